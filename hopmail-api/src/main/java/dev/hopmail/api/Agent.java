@@ -1,0 +1,28 @@
+package dev.hopmail.api;
+
+/**
+ * An agent's code: a public class with a public no-argument constructor. Its simple name is its type.
+ *
+ * <p>Each call is one <em>turn</em>. Everything asked of the {@link Turn} commits together with the consumption of
+ * what caused the turn, or not at all. A call may be run again after a crash or a hop, so it must touch the world only
+ * through the turn. Fields are not state: they neither travel nor survive. Calls for one agent never overlap.
+ */
+public interface Agent {
+    /** Handles one message. One sender's messages come in the order they were sent. */
+    void onMessage(Turn turn, Message message);
+
+    /** Runs first on a new host: after creation, a hop, a drain or the loss of the last host. */
+    default void onArrival(Turn turn, Arrival arrival) {}
+
+    /** Handles a timer that has fallen due. It is no longer set, unless this turn sets it again. */
+    default void onTimer(Turn turn, Timer timer) {}
+
+    /** Hears that a hop did not happen. The agent is where it was. */
+    default void onHopFailed(Turn turn, HopFailure failure) {}
+
+    /** Hears how an effect ended. */
+    default void onOutcome(Turn turn, Outcome outcome) {}
+
+    /** Gets back a message whose receiver has retired, or whose {@link Turn#create} failed. */
+    default void onUndeliverable(Turn turn, Undeliverable undeliverable) {}
+}

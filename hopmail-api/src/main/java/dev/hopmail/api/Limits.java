@@ -1,0 +1,58 @@
+package dev.hopmail.api;
+
+/** Every limit that a user can meet, and the checks that name them. */
+public final class Limits {
+    public static final int NAME_CHARS = 200;
+    public static final int MESSAGE_BYTES = 1 << 20;
+    public static final int STATE_BYTES = 64 << 20;
+    /** What one turn may write, send and record. */
+    public static final int TURN_BYTES = 24 << 20;
+    /** The most that a mailbox, or an outbox for one receiver, holds. */
+    public static final int QUEUE_BYTES = 32 << 20;
+
+    public static final int MAILBOX_MESSAGES = 20_000;
+    /** For each receiver. */
+    public static final int OUTBOX_MESSAGES = 20_000;
+
+    public static final int TIMERS = 10_000;
+    /** Unfinished effects. */
+    public static final int EFFECTS = 10_000;
+    /** Outside senders with an open lane to one agent. */
+    public static final int OUTSIDE_LANES = 4_096;
+    /** The latest numbers for which an outside lane remembers a digest and a reply. */
+    public static final int LANE_WINDOW = 256;
+
+    private Limits() {}
+
+    /** Checks the name of an agent or a sender, and returns it. */
+    public static String checkName(String what, String name) {
+        if (name.isEmpty() || name.length() > NAME_CHARS) {
+            throw new IllegalArgumentException(
+                    what + " name must have 1 to " + NAME_CHARS + " characters, not " + name.length());
+        }
+        if (name.charAt(0) == '@') {
+            throw new IllegalArgumentException(
+                    what + " name must not start with @, which marks outside senders: " + name);
+        }
+        for (int i = 0; i < name.length(); ) {
+            int point = name.codePointAt(i);
+            if (Character.isISOControl(point) || Character.getType(point) == Character.SURROGATE) {
+                throw new IllegalArgumentException(what + " name has an unprintable character at position " + (i + 1));
+            }
+            i += Character.charCount(point);
+        }
+        return name;
+    }
+
+    /** Checks the size of a message, a timer's payload or a command, and returns it. */
+    public static Payload checkSize(Payload payload) {
+        if (payload.bytes().length > MESSAGE_BYTES) {
+            throw new IllegalArgumentException(
+                    "a message of " + payload.bytes().length + " bytes is over the limit of " + MESSAGE_BYTES);
+        }
+        if (payload.kind().length() > NAME_CHARS) {
+            throw new IllegalArgumentException("a message's kind is over the limit of " + NAME_CHARS + " characters");
+        }
+        return payload;
+    }
+}

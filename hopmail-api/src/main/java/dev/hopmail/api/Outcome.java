@@ -1,0 +1,14 @@
+package dev.hopmail.api;
+
+/** How the effect with this id ended. */
+public record Outcome(String id, String device, Status status, String detail) {
+    /** The order is part of the disk and wire formats. */
+    public enum Status {
+        CONFIRMED,
+        REFUSED,
+        /** Its deadline passed and it was never released. */
+        EXPIRED,
+        /** It may or may not have acted. The device's later commands wait until an operator resolves it. */
+        UNKNOWN
+    }
+}

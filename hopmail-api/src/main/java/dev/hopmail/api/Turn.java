@@ -1,0 +1,104 @@
+package dev.hopmail.api;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * What an agent can see and do in one turn. Valid only until the handler returns, and only on its thread.
+ *
+ * <p>Values and messages are anything that {@link Payload#of} takes. A call past one of the {@link Limits} throws
+ * {@link IllegalArgumentException} and changes nothing.
+ */
+public interface Turn {
+    /** This agent's name. */
+    String self();
+
+    /** The host that runs this turn. */
+    String host();
+
+    /** Rises with each change of host. */
+    long incarnation();
+
+    /** The host's wall clock at the start of the turn. */
+    Instant now();
+
+    /** Reads a value, including this turn's own writes. */
+    <T> Optional<T> get(StateKey<T> key);
+
+    /** Reads a value, or gives {@code absent} if there is none. */
+    default <T> T get(StateKey<T> key, T absent) {
+        return get(key).orElse(absent);
+    }
+
+    /** Writes a value. Only the keys that a turn writes are saved again. */
+    <T> void set(StateKey<T> key, T value);
+
+    void remove(StateKey<?> key);
+
+    /** The names of all keys that have a value. */
+    Set<String> keys();
+
+    /** Reads part of a byte value without copying the rest. */
+    byte[] read(StateKey<byte[]> key, int offset, int length);
+
+    /** Overwrites part of an existing byte value. Only these bytes are saved again. */
+    void patch(StateKey<byte[]> key, int offset, byte[] bytes);
+
+    /**
+     * Sends a message, which takes effect exactly once. Mail for a name that does not exist yet waits for it.
+     *
+     * @throws OutboxFullException if too much mail already waits for this receiver
+     */
+    void send(String agent, Object message);
+
+    /**
+     * Answers the message that this turn handles. An outside client gets the last answer that a turn gives.
+     *
+     * @throws IllegalStateException if the turn handles no message
+     */
+    void reply(Object message);
+
+    /** Sets a durable timer, replacing any of that name. It travels with the agent and fires once. */
+    void setTimer(String name, Instant due, Object payload);
+
+    default void setTimer(String name, Instant due) {
+        setTimer(name, due, Payload.EMPTY);
+    }
+
+    default void setTimer(String name, Duration delay) {
+        setTimer(name, now().plus(delay));
+    }
+
+    void cancelTimer(String name);
+
+    /**
+     * Asks to move, with state, mailbox and timers, once this turn commits. The agent then hears {@link
+     * Agent#onArrival} or {@link Agent#onHopFailed}. While a hop has to wait the agent keeps running here, and a later
+     * request replaces it.
+     */
+    void hop(String host);
+
+    /**
+     * Creates an agent on a host, with a first message from this one. If the name was ever used or the type is
+     * unknown, that message and those queued behind it come back through {@link Agent#onUndeliverable}.
+     */
+    void create(String name, String type, String host, Object firstMessage);
+
+    /**
+     * Records an effect, which its connector performs after this turn commits.
+     *
+     * @return the effect's id, which the device and the {@link Outcome} also get
+     */
+    String effect(Effect effect);
+
+    /**
+     * Closes the mailbox for good and cancels all timers. Mail that was already saved is still handled, and the agent
+     * ends when its mail, sends and effects have drained.
+     */
+    void retire();
+
+    /** Attaches bytes to this turn. A server that keeps a trace writes them down with the time of the commit. */
+    void note(byte[] note);
+}

@@ -1,0 +1,74 @@
+package dev.hopmail.client;
+
+import dev.hopmail.api.Payload;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a cluster. Safe for any thread. Futures complete on the client's own thread, so do not block in
+ * their callbacks. Calls are retried until the client's timeout, and fail with {@link HopmailException}.
+ */
+public interface Client extends AutoCloseable {
+    /**
+     * Creates an agent. A name is used once, ever.
+     *
+     * @param host where it starts, or null for any
+     * @param firstMessage handled before any other, or null for none
+     */
+    CompletableFuture<Void> create(String name, String type, @Nullable String host, @Nullable Object firstMessage);
+
+    default CompletableFuture<Void> create(String name, String type) {
+        return create(name, type, null, null);
+    }
+
+    /**
+     * Sends under a stable name, numbering and retrying the mail itself. Only one live client may use a name: a newer
+     * one fences the older, receiver by receiver.
+     */
+    Sender sender(String name);
+
+    /** Opens a lane for a caller that numbers its own mail, and fences any earlier holder. */
+    CompletableFuture<Lane> openLane(String sender, String agent);
+
+    /** Sends one numbered message. Repeating the call with the same number and content is always safe. */
+    CompletableFuture<Receipt> post(Lane lane, long number, Payload payload, @Nullable String traceparent);
+
+    /** Waits until that message has been handled. Empty if its turn gave no reply. */
+    CompletableFuture<Optional<Payload>> awaitReply(Lane lane, long number);
+
+    /** Forgets a lane. Its next opening starts from number 1 again. */
+    CompletableFuture<Void> closeLane(Lane lane);
+
+    CompletableFuture<Location> locate(String agent);
+
+    /** Reads committed state, after the mail that was saved before this call has been handled. */
+    CompletableFuture<AgentState> read(String agent);
+
+    /** Reads committed state at once, whatever waits in the mailbox. */
+    CompletableFuture<AgentState> peek(String agent);
+
+    /** Describes an agent without running it. */
+    CompletableFuture<AgentInfo> inspect(String agent);
+
+    /** Moves an agent, and completes once it is seated on that host. */
+    CompletableFuture<Location> move(String agent, String host);
+
+    /** Stops an agent's turns. Its mail is still saved. */
+    CompletableFuture<Void> pause(String agent);
+
+    /** Lets a paused agent run again, starting with whatever it failed on. */
+    CompletableFuture<Void> resume(String agent);
+
+    /** Drops the message or timer that a paused agent failed on, and resumes it. The audit trail records it. */
+    CompletableFuture<Void> skip(String agent);
+
+    /** As {@code Turn.retire}. */
+    CompletableFuture<Void> retire(String agent);
+
+    /** Says whether an effect with an unknown outcome acted, which frees the device's later commands. */
+    CompletableFuture<Void> resolve(String agent, String effectId, boolean acted);
+
+    @Override
+    void close();
+}

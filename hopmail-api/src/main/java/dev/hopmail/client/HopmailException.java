@@ -1,0 +1,17 @@
+package dev.hopmail.client;
+
+/** A call that the cluster refused or did not answer. */
+public final class HopmailException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final Problem problem;
+
+    public HopmailException(Problem problem, String detail) {
+        super(detail);
+        this.problem = problem;
+    }
+
+    public Problem problem() {
+        return problem;
+    }
+}

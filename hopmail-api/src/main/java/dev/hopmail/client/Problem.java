@@ -1,0 +1,28 @@
+package dev.hopmail.client;
+
+/** Why a call failed. The order is part of the wire format. */
+public enum Problem {
+    /** Malformed, or past a limit. */
+    INVALID,
+    /** The caller's identity does not allow it. */
+    DENIED,
+    UNKNOWN_AGENT,
+    UNKNOWN_TYPE,
+    UNKNOWN_HOST,
+    NAME_TAKEN,
+    RETIRED,
+    /** A queue is full. Try again later. */
+    OVERLOADED,
+    /** The lane was closed, or opened again by someone else. */
+    FENCED,
+    /** An earlier number has not been saved yet. */
+    OUT_OF_ORDER,
+    /** That number was saved with other content. */
+    NUMBER_REUSED,
+    /** That number has left the lane's window, so its content and reply are forgotten. */
+    TOO_OLD,
+    /** The present state of things does not allow it, such as a skip for an agent that has not failed. */
+    CONFLICT,
+    /** No answer came in time. The call may or may not have taken effect. */
+    TIMEOUT
+}

@@ -1,0 +1,17 @@
+package dev.hopmail.client;
+
+import dev.hopmail.api.Payload;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends pipelined mail under one name. Messages to one agent are applied in the order of the calls. */
+public interface Sender {
+    /** Sends a message. The future never fails: the receipt says what happened. */
+    CompletableFuture<Receipt> send(String agent, Object message);
+
+    /** Sends a message and waits for its turn to commit. Empty if the turn gave no reply. */
+    CompletableFuture<Optional<Payload>> ask(String agent, Object message);
+
+    /** Closes this sender's lanes, once their mail has its receipts. */
+    CompletableFuture<Void> close();
+}

@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.hopmail</groupId>
+    <artifactId>hopmail-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>hopmail-core</artifactId>
+  <description>The protocol, without I/O</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.hopmail</groupId>
+      <artifactId>hopmail-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>

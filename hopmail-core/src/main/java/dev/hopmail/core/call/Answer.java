@@ -1,0 +1,7 @@
+package dev.hopmail.core.call;
+
+import dev.hopmail.core.codec.Union;
+
+/** What a call returns. Tags: general 1 to 19, agents 20 to 49, roster 50 upward. */
+@Union({ServerAnswer.class})
+public interface Answer {}

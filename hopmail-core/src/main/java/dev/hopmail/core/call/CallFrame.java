@@ -1,0 +1,33 @@
+package dev.hopmail.core.call;
+
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Identity;
+import org.jspecify.annotations.Nullable;
+
+/** A request and its answer. The caller repeats a call until it is answered, so every request must bear repeating. */
+public sealed interface CallFrame extends Frame {
+    /**
+     * A request.
+     *
+     * @param onBehalfOf the client that a server's gateway has authenticated; ignored from any other peer
+     */
+    @Tag(30)
+    record Call(long id, Request request, @Nullable Identity onBehalfOf) implements CallFrame {}
+
+    /**
+     * An answer.
+     *
+     * @param depot where the agent concerned was, with its {@code incarnation}; 0 if that does not apply
+     */
+    @Tag(31)
+    record Return(long id, Answer answer, int depot, long incarnation) implements CallFrame {
+        public static Return of(long id, Answer answer) {
+            return new Return(id, answer, 0, 0);
+        }
+    }
+
+    /** This member does not lead. {@code leader} is empty if it knows of none. */
+    @Tag(32)
+    record NotLeader(long id, String leader, long term) implements CallFrame {}
+}

@@ -1,0 +1,37 @@
+package dev.hopmail.core.call;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a depot's leader adds to its status. Distributions and flows count from its member's start.
+ *
+ * @param parcels agents that have left and are not yet known to have landed
+ * @param legs how many messages landed here after 0, 1, 2, … legs between depots and homes
+ * @param latency a compressed HdrHistogram of microseconds from a message's sending to its turn's commit
+ * @param flows hops away from this district's hosts, by the region that they went to
+ */
+public record DepotStatus(
+        List<HostStatus> hosts,
+        long mailbox,
+        long outbox,
+        long effects,
+        long lanes,
+        long pointers,
+        long parcels,
+        List<Long> legs,
+        byte[] latency,
+        Map<String, Long> flows,
+        List<Alert> alerts) {
+    /** One host of the district. */
+    public record HostStatus(String name, boolean up, int agents, long clockOffsetMicros) {}
+
+    /**
+     * Something that needs an operator.
+     *
+     * @param kind {@code paused}, {@code unknown-effect}, {@code unknown-receiver}, {@code backlog}, {@code unseated}
+     *     or {@code clock-skew}
+     * @param subject an agent or a host
+     */
+    public record Alert(String kind, String subject, String detail) {}
+}

@@ -1,0 +1,51 @@
+package dev.hopmail.core.call;
+
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.District;
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.log.LogStatus;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** General answers, and those to a {@link ServerRequest}. */
+public sealed interface ServerAnswer extends Answer {
+    @Tag(1)
+    record Done() implements ServerAnswer {}
+
+    /** Fails the caller's future with a {@code HopmailException}. */
+    @Tag(2)
+    record Refused(Problem problem, String detail) implements ServerAnswer {}
+
+    @Tag(3)
+    record CurrentMap(ClusterMap map) implements ServerAnswer {}
+
+    @Tag(4)
+    record YourDistrict(District district) implements ServerAnswer {}
+
+    /**
+     * One member's status.
+     *
+     * @param counters by the name of each {@code Counter}, since this member started; they rise only while it leads
+     * @param agents the names that a home knows, or the agents resident in a depot
+     * @param depot present while it leads a depot
+     */
+    @Tag(5)
+    record MemberStatus(
+            int group,
+            String server,
+            boolean leading,
+            LogStatus log,
+            Map<String, Long> counters,
+            long agents,
+            @Nullable DepotStatus depot)
+            implements ServerAnswer {}
+
+    @Tag(6)
+    record Agents(List<AgentInfo> agents) implements ServerAnswer {}
+
+    @Tag(7)
+    record Audit(List<AuditEntry> entries) implements ServerAnswer {}
+}

@@ -1,0 +1,44 @@
+package dev.hopmail.core.call;
+
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.node.Identity;
+import org.jspecify.annotations.Nullable;
+
+/** Requests for a steward, a member or a group's leader. */
+public sealed interface ServerRequest extends Request {
+    @Override
+    default Identity.Role needs() {
+        return Identity.Role.READ;
+    }
+
+    /** Of a steward. Answered with the map, or with {@code Done} if it has nothing newer than {@code have}. */
+    @Tag(1)
+    record GetMap(long have) implements ServerRequest {}
+
+    /** Of a steward, by a host. */
+    @Tag(2)
+    record FindDistrict() implements ServerRequest {}
+
+    /** Of any member. */
+    @Tag(3)
+    record GetStatus() implements ServerRequest {}
+
+    /** Of any member: the operator's override of the restart rule. */
+    @Tag(4)
+    record TrustDisk() implements ServerRequest {
+        @Override
+        public Identity.Role needs() {
+            return Identity.Role.ADMIN;
+        }
+    }
+
+    /** Of a depot's leader: its first agents in name order after {@code after}. Empty filters match anything. */
+    @Tag(5)
+    record ListAgents(String after, int limit, String prefix, String type, String host, AgentInfo.@Nullable Phase phase)
+            implements ServerRequest {}
+
+    /** Of the leader of a depot or the roster: operators' latest actions. */
+    @Tag(6)
+    record GetAudit() implements ServerRequest {}
+}

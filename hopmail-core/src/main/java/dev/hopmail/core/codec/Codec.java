@@ -1,0 +1,51 @@
+package dev.hopmail.core.codec;
+
+/**
+ * Encodes a record, or an interface whose alternatives are records, from its declaration alone.
+ *
+ * <pre>
+ * int, long, enum   zigzag varint (an enum's ordinal)
+ * boolean           one byte
+ * String, byte[]    length, then UTF-8 or the bytes
+ * List, Map         count, then the elements or pairs in iteration order
+ * nullable          a boolean, then the value if present
+ * record            its components in order; the record must be public
+ * interface         the alternative's {@link Tag} in one byte, then the record
+ * </pre>
+ *
+ * <p>So a record's declaration is its format: changing a released one needs a new format version.
+ */
+public abstract class Codec<T> {
+    private static final ClassValue<Codec<?>> BY_TYPE = new ClassValue<>() {
+        @Override
+        protected Codec<?> computeValue(Class<?> type) {
+            return type.isRecord() ? new RecordCodec(type) : new UnionCodec(type);
+        }
+    };
+
+    @SuppressWarnings("unchecked")
+    public static <T> Codec<T> of(Class<T> type) {
+        return (Codec<T>) BY_TYPE.get(type);
+    }
+
+    public abstract void write(Out out, T value);
+
+    public abstract T read(In in);
+
+    public final byte[] encode(T value) {
+        Out out = new Out(256);
+        write(out, value);
+        return out.toBytes();
+    }
+
+    /** Decodes exactly one value. */
+    public final T decode(byte[] bytes) {
+        In in = new In(bytes);
+        T value = read(in);
+        if (in.hasMore()) {
+            throw new MalformedException(
+                    "bytes are left over after " + value.getClass().getSimpleName());
+        }
+        return value;
+    }
+}

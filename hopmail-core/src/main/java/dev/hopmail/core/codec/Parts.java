@@ -1,0 +1,121 @@
+package dev.hopmail.core.codec;
+
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Codecs for what a record's components can be, other than primitives. */
+@SuppressWarnings("NullAway") // A nullable component is the one place where a codec handles null.
+final class Parts {
+    private Parts() {}
+
+    static boolean isNullable(AnnotatedType type) {
+        return type.isAnnotationPresent(Nullable.class);
+    }
+
+    static Codec<Object> of(AnnotatedType type) {
+        Codec<Object> present = present(type);
+        if (!isNullable(type)) {
+            return present;
+        }
+        return codec(
+                (out, value) -> {
+                    out.writeBoolean(value != null);
+                    if (value != null) {
+                        present.write(out, value);
+                    }
+                },
+                in -> in.readBoolean() ? present.read(in) : null);
+    }
+
+    @SuppressWarnings("unchecked")
+    private static Codec<Object> present(AnnotatedType annotated) {
+        if (annotated instanceof AnnotatedParameterizedType generic) {
+            AnnotatedType[] arguments = generic.getAnnotatedActualTypeArguments();
+            return arguments.length == 1 ? list(of(arguments[0])) : map(of(arguments[0]), of(arguments[1]));
+        }
+        Class<?> type = (Class<?>) annotated.getType();
+        if (type == String.class) {
+            return codec((out, value) -> out.writeString((String) value), In::readString);
+        } else if (type == byte[].class) {
+            return codec((out, value) -> out.writeBytes((byte[]) value), In::readBytes);
+        } else if (type == Long.class) {
+            return codec((out, value) -> out.writeLong((Long) value), In::readLong);
+        } else if (type == Integer.class) {
+            return codec((out, value) -> out.writeInt((Integer) value), In::readInt);
+        }
+        return type.isEnum() ? enumeration(type) : (Codec<Object>) Codec.of(type);
+    }
+
+    private static Codec<Object> enumeration(Class<?> type) {
+        Object[] constants = type.getEnumConstants();
+        return codec((out, value) -> out.writeInt(((Enum<?>) value).ordinal()), in -> {
+            int ordinal = in.readInt();
+            if (ordinal < 0 || ordinal >= constants.length) {
+                throw new MalformedException("no " + type.getSimpleName() + " has number " + ordinal);
+            }
+            return constants[ordinal];
+        });
+    }
+
+    private static Codec<Object> list(Codec<Object> element) {
+        return codec(
+                (out, value) -> {
+                    List<?> list = (List<?>) value;
+                    out.writeInt(list.size());
+                    for (int i = 0; i < list.size(); i++) {
+                        element.write(out, list.get(i));
+                    }
+                },
+                in -> {
+                    int count = in.readCount();
+                    if (count <= 1) {
+                        return count == 0 ? List.of() : List.of(element.read(in));
+                    }
+                    List<Object> list = new ArrayList<>(Math.min(count, 1024));
+                    for (int i = 0; i < count; i++) {
+                        list.add(element.read(in));
+                    }
+                    return list;
+                });
+    }
+
+    private static Codec<Object> map(Codec<Object> keys, Codec<Object> values) {
+        return codec(
+                (out, value) -> {
+                    Map<?, ?> map = (Map<?, ?>) value;
+                    out.writeInt(map.size());
+                    map.forEach((k, v) -> {
+                        keys.write(out, k);
+                        values.write(out, v);
+                    });
+                },
+                in -> {
+                    Map<Object, Object> map = new LinkedHashMap<>();
+                    for (int left = in.readCount(); left > 0; left--) {
+                        map.put(keys.read(in), values.read(in));
+                    }
+                    return map;
+                });
+    }
+
+    private static Codec<Object> codec(BiConsumer<Out, Object> writer, Function<In, Object> reader) {
+        return new Codec<>() {
+            @Override
+            public void write(Out out, Object value) {
+                writer.accept(out, value);
+            }
+
+            @Override
+            public Object read(In in) {
+                return reader.apply(in);
+            }
+        };
+    }
+}

@@ -1,0 +1,67 @@
+package dev.hopmail.core.codec;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes an interface as the tag of an alternative and then that record. */
+final class UnionCodec extends Codec<Object> {
+    private final Class<?> type;
+    private final @Nullable Class<?>[] types = new Class<?>[256];
+    // Filled on first use: a process builds method handles only for the records that it meets.
+    private final @Nullable Codec<?>[] codecs = new Codec<?>[256];
+    private final Map<Class<?>, Integer> tags = new HashMap<>();
+
+    UnionCodec(Class<?> type) {
+        this.type = type;
+        add(type);
+    }
+
+    private void add(Class<?> alternative) {
+        if (alternative.isRecord()) {
+            int tag = Objects.requireNonNull(alternative.getAnnotation(Tag.class), alternative + " needs a @Tag")
+                    .value();
+            if (types[tag] != null && types[tag] != alternative) {
+                throw new IllegalArgumentException(alternative + " and " + types[tag] + " share tag " + tag);
+            }
+            types[tag] = alternative;
+            tags.put(alternative, tag);
+            return;
+        }
+        Union union = alternative.getAnnotation(Union.class);
+        Class<?>[] members = union != null ? union.value() : alternative.getPermittedSubclasses();
+        for (Class<?> member : Objects.requireNonNull(members, alternative + " must be sealed or a @Union")) {
+            add(member);
+        }
+    }
+
+    @Override
+    public void write(Out out, Object value) {
+        Integer tag = tags.get(value.getClass());
+        if (tag == null) {
+            throw new IllegalArgumentException(value.getClass() + " is not listed in " + type);
+        }
+        out.writeByte(tag);
+        codec(tag).write(out, value);
+    }
+
+    @Override
+    public Object read(In in) {
+        return codec(in.readByte()).read(in);
+    }
+
+    @SuppressWarnings("unchecked")
+    private Codec<Object> codec(int tag) {
+        Codec<?> codec = codecs[tag];
+        if (codec == null) {
+            Class<?> alternative = types[tag];
+            if (alternative == null) {
+                throw new MalformedException("no " + type.getSimpleName() + " has tag " + tag);
+            }
+            codec = Codec.of(alternative);
+            codecs[tag] = codec;
+        }
+        return (Codec<Object>) codec;
+    }
+}

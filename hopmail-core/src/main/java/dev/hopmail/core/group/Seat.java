@@ -1,0 +1,58 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.node.Tuning;
+
+/** What a {@link Service} gets from the member that runs it. */
+public interface Seat<R> {
+    long TICK_NANOS = 10_000_000;
+
+    int group();
+
+    String server();
+
+    Env env();
+
+    Topology topology();
+
+    Observer observer();
+
+    Tuning tuning();
+
+    boolean leading();
+
+    /** As {@code ReplicatedLog.elected}. */
+    boolean elected();
+
+    long term();
+
+    /** Adds a record to the next batch. A batch commits whole or not at all. Only while leading. */
+    void propose(R record);
+
+    /** As {@link #propose}, for a record that nobody waits for: it rides on a later batch. */
+    void proposeLazily(R record);
+
+    /** Runs the action once all that was proposed so far has been applied. Dropped if leadership ends first. */
+    void afterCommit(Runnable action);
+
+    /** Runs the action once a quorum has confirmed this leadership. Dropped if it does not. */
+    void confirm(Runnable action);
+
+    /** Whether so much is proposed and not applied that new load should be turned away. */
+    boolean overloaded();
+
+    /** Sends to another group's leader, at best effort. */
+    void send(int group, Frame frame);
+
+    /** Whether that group's leader has been heard from lately. */
+    boolean reachable(int group);
+
+    /** Whether that depot's leader lately said that the host is down. */
+    boolean reportedDown(int depot, String host);
+
+    void count(Counter counter);
+}

@@ -1,0 +1,76 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A deterministic state machine over records of type {@code R}, with the work that only its leader does.
+ *
+ * <p>{@link #apply} runs on every member and may depend on nothing but the state and its arguments. The leader decides
+ * everything else, and puts its decisions into records.
+ */
+public interface Service<R> {
+    Class<R> recordType();
+
+    /** Applies a committed record. {@code micros} is the proposing leader's clock. */
+    void apply(R record, long micros);
+
+    /** As {@code StateMachine.snapshot}. */
+    Iterator<byte[]> snapshot();
+
+    void clear();
+
+    void restore(byte[] chunk);
+
+    /** Starts leading, with everything from earlier terms applied. */
+    void lead();
+
+    /** Stops leading. Anything kept only for leading must be dropped. */
+    void follow();
+
+    /** A client's call, with its role already checked. Only while leading. Answer with {@code CallFrame.Return}. */
+    void call(Link link, long id, Identity caller, Request request);
+
+    /** Any frame other than the log's and clients' calls, whether leading or not. */
+    default void receive(Link link, Frame frame) {}
+
+    default void closed(Link link) {}
+
+    /** Every {@link Seat#TICK_NANOS}, whether leading or not. */
+    default void tick() {}
+
+    /** Before each batch is cut, while leading. */
+    default void flush() {}
+
+    /** Another group has a new leader. Only while leading. */
+    default void leaderChanged(int group) {}
+
+    /** {@link Seat#topology} has changed. */
+    default void topologyChanged() {}
+
+    /** How many of the group's hosts this member hears. Leadership goes to a member that hears clearly more. */
+    default int hostsHeard() {
+        return 0;
+    }
+
+    /** The hosts that other groups should not send agents to. Only while leading. */
+    default List<String> hostsDown() {
+        return List.of();
+    }
+
+    /** For status. */
+    default long agents() {
+        return 0;
+    }
+
+    /** For status. */
+    default @Nullable DepotStatus depotStatus() {
+        return null;
+    }
+}

@@ -1,0 +1,15 @@
+package dev.hopmail.core.host;
+
+import dev.hopmail.api.Agent;
+
+/** The agent classes that a host can run. */
+public interface Code {
+    /** Makes that bundle current, fetching it if need be, then calls {@code ready} from any thread. 0 is no bundle. */
+    void require(long bundle, Runnable ready);
+
+    /** The current bundle. When it changes, each agent gets a new instance before its next turn. */
+    long bundle();
+
+    /** A new instance from the current bundle or the built-in types. Throws if there is no such type. */
+    Agent instantiate(String type);
+}

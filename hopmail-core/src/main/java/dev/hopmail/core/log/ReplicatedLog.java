@@ -1,0 +1,61 @@
+package dev.hopmail.core.log;
+
+import dev.hopmail.core.node.Env;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One member's view of its group's log. Members are named by their servers. */
+public interface ReplicatedLog {
+    /** How a member reaches the others: best effort, and never blocking. */
+    interface Network {
+        void send(String member, LogFrame frame);
+
+        /** Bytes queued for that member in this process. */
+        long backlogBytes(String member);
+    }
+
+    /** Makes a member's log, over its storage. */
+    interface Factory {
+        ReplicatedLog create(Env env, Network network, StateMachine machine);
+    }
+
+    /** Recovers from storage and starts its timers. */
+    void start();
+
+    void receive(String member, LogFrame frame);
+
+    /** The link to that member closed, which hints that it died. */
+    void linkClosed(String member);
+
+    /** Writes and sends what has gathered since the last call. */
+    void flush();
+
+    /**
+     * Appends an entry, only while the state machine has been told that it leads. Entries proposed in one leadership
+     * are applied in order, with no gap and no other leader's entry between them.
+     */
+    void propose(byte[] entry);
+
+    /** Runs the action once a quorum has confirmed, after this call, that this member leads. Dropped if it does not. */
+    void confirm(Runnable action);
+
+    /** Hands leadership to that member, if it is verified and caught up. */
+    void transferTo(String member);
+
+    /** Tells every member who should be in the group. The leader moves there by safe steps. */
+    void aimFor(List<String> members);
+
+    /** The operator's override: counts this member as verified, on the operator's word that its disk is current. */
+    void trustDisk();
+
+    /** Whether it has won the current term, even if it is still applying earlier terms' entries. */
+    boolean elected();
+
+    long term();
+
+    /** The leader as far as this member knows, or null. */
+    @Nullable
+    String leader();
+
+    LogStatus status();
+}

@@ -1,0 +1,27 @@
+package dev.hopmail.core.log;
+
+import java.util.Iterator;
+
+/** What a replicated log drives. Every call is on the member's thread. */
+public interface StateMachine {
+    /** Applies a committed entry. The array must not be changed. */
+    void apply(byte[] entry);
+
+    /**
+     * The state as it is now, in chunks. The log pulls them at its own pace while it goes on applying entries, and may
+     * abandon the iterator. A new call abandons the last.
+     */
+    Iterator<byte[]> snapshot();
+
+    /** Forgets all state, before a snapshot is restored. */
+    void clear();
+
+    /** Takes a snapshot's chunks, in order. */
+    void restore(byte[] chunk);
+
+    /**
+     * True once this member leads and has applied everything from earlier terms. False as soon as it stops leading;
+     * what it proposed and has not applied may then commit or not.
+     */
+    void leadershipChanged(boolean leading);
+}

@@ -1,0 +1,39 @@
+package dev.hopmail.core.node;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** A node's whole world. Only {@link #execute} may be called from another thread. */
+public interface Env extends Executor {
+    /** A monotonic clock. */
+    long nanos();
+
+    /** The wall clock, in microseconds since 1970. It may jump, and no promise rests on it. */
+    long micros();
+
+    /** Differs with each start of a process, since boot ids and tokens are drawn from it. */
+    RandomGenerator random();
+
+    /** Runs a task on the node's thread, later. */
+    void schedule(long delayNanos, Runnable task);
+
+    /** Runs a task on the node's thread, soon and in order. */
+    @Override
+    void execute(Runnable task);
+
+    /**
+     * Starts a link to a node of a server. Frames may be sent at once.
+     *
+     * @param server the name that the other end must prove, or empty for any server of the cluster
+     * @param group the group whose member is wanted, or {@link Link#STEWARD}
+     */
+    Link connect(String server, String address, int group);
+
+    /** Runs a task at a fixed interval, for as long as the node lives. */
+    default void every(long intervalNanos, Runnable task) {
+        schedule(intervalNanos, () -> {
+            task.run();
+            every(intervalNanos, task);
+        });
+    }
+}

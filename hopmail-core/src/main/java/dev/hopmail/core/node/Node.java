@@ -1,0 +1,17 @@
+package dev.hopmail.core.node;
+
+/**
+ * One single-threaded participant: a group's member, a server's steward, a host or a client. Its {@link Env} makes
+ * every call, one at a time, and never from inside another.
+ */
+public interface Node {
+    void start();
+
+    void receive(Link link, Frame frame);
+
+    /** The link ended or could not be made. Not called for a link that this node closed itself. */
+    void closed(Link link);
+
+    /** Follows each burst of frames, timers and tasks, just before what was sent goes out. The place to batch. */
+    default void flush() {}
+}

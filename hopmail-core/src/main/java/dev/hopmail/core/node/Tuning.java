@@ -1,0 +1,24 @@
+package dev.hopmail.core.node;
+
+/**
+ * Timeouts and sizes. No promise rests on any of them, so the simulator shrinks them to reach rare paths.
+ *
+ * @param laneIdleMillis how long a lane is idle before a sweep asks for its sender's mark
+ * @param restMillis how long an agent stays before its home is told
+ * @param chainLimit the depots that an agent may pass before its home must be told
+ * @param hostSilenceMillis the least silence after which a host has failed
+ * @param handlerMillis how long a handler may run
+ * @param pieceBytes the size of the pieces in which parcels and loads travel
+ * @param batchMicros the least time between a leader's batches while one is uncommitted
+ */
+public record Tuning(
+        int pointerTtlMillis,
+        int laneIdleMillis,
+        int restMillis,
+        int chainLimit,
+        int hostSilenceMillis,
+        int handlerMillis,
+        int pieceBytes,
+        int batchMicros) {
+    public static final Tuning DEFAULT = new Tuning(120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 1_000);
+}
