@@ -1,0 +1,78 @@
+package dev.hopmail.core.log;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * One member's disk. No call blocks. Calls and callbacks are on the member's thread, and a callback never runs inside
+ * the call that asked for it. Ballots and entries reach the disk in the order given, so a crash loses only a suffix.
+ */
+public interface Storage {
+    /**
+     * What a disk held.
+     *
+     * @param entries those that follow the snapshot; only rolls come with their data
+     * @param damage what was found damaged and dropped, or empty
+     */
+    record Recovered(Ballot ballot, Snapshot snapshot, List<Entry> entries, String damage) {}
+
+    /**
+     * Consecutive chunks of a snapshot.
+     *
+     * @param next the position of the following piece, or {@link #END} or {@link #GONE}
+     */
+    record Piece(List<byte[]> chunks, long next) {
+        public static final long END = -1;
+
+        /** A newer snapshot has replaced the one asked for. */
+        public static final long GONE = -2;
+    }
+
+    /** A snapshot on its way to the disk. Until it is finished, a crash leaves the previous one. */
+    interface SnapshotWriter {
+        /** Adds chunks. The callback paces the caller. */
+        void write(List<byte[]> chunks, Runnable written);
+
+        /** Makes this the member's snapshot, after which the entries that it covers may vanish at any time. */
+        void finish(Runnable durable);
+
+        /** Drops it, with its callbacks. Not after {@link #finish}. */
+        void abandon();
+    }
+
+    /**
+     * Starts a member's use of the disk.
+     *
+     * @param damaged told what remains if a later read finds damage; no earlier callback runs after that
+     */
+    Recovered open(Executor thread, Consumer<Recovered> damaged);
+
+    void save(Ballot ballot);
+
+    /** Writes an entry, which replaces any at or after its index. Its data must never change. */
+    void append(long index, long previousTerm, Entry entry);
+
+    /** Calls back, in order, once every ballot and entry given so far is durable. */
+    void sync(Runnable durable);
+
+    /** Reads synced entries from an index on: about {@code maxBytes}, at least one, or none if it has vanished. */
+    void read(long index, int maxBytes, Consumer<List<Entry>> found);
+
+    /** Whether it is this member's turn to take a snapshot, which bounds its replay and frees space. */
+    boolean wantsSnapshot();
+
+    /**
+     * Starts a snapshot, once the last one is finished, abandoned or has failed.
+     *
+     * @param urgent whether the member is useless until it is done, so that it should not be paced
+     * @param failed runs in place of the writer's remaining callbacks if the disk refuses it
+     */
+    SnapshotWriter writeSnapshot(Snapshot snapshot, boolean urgent, Runnable failed);
+
+    /** Reads about {@code maxBytes} of the snapshot at that index. Its first piece is at position 0. */
+    void readSnapshot(long index, long position, int maxBytes, Consumer<Piece> found);
+
+    /** Why nothing can be synced at present, or empty. Pending writes are kept, and complete when this clears. */
+    String fault();
+}
