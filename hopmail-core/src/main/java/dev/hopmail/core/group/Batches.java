@@ -1,0 +1,153 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.In;
+import dev.hopmail.core.codec.MalformedException;
+import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.log.ReplicatedLog;
+import dev.hopmail.core.node.Invariant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Gathers a leader's records into log entries, and applies committed entries on every member.
+ *
+ * <pre>entry = format version (1 byte), the leader's clock (varint), records</pre>
+ */
+final class Batches<R> {
+    private static final int VERSION = 1;
+    private static final int FULL_BYTES = 1 << 20;
+    private static final int MAX_UNCOMMITTED = 128;
+    private static final long OVERLOAD_BYTES = 96 << 20;
+
+    // The leader applies the records that it made, and spares itself decoding them.
+    private record Batch<R>(byte[] entry, long micros, List<R> records, List<Runnable> afterwards) {}
+
+    private final Seat<R> seat;
+    private final Service<R> service;
+    private final Codec<R> codec;
+    private final ArrayDeque<Batch<R>> full = new ArrayDeque<>();
+    private final ArrayDeque<Batch<R>> uncommitted = new ArrayDeque<>();
+    private Out open = new Out(4096);
+    private List<R> records = new ArrayList<>();
+    private List<Runnable> afterwards = new ArrayList<>();
+    private long micros;
+    private boolean urgent;
+    private long cutAt;
+    private boolean wakeScheduled;
+    private long pendingBytes;
+    private long proposedEntries;
+    private long proposedBytes;
+
+    Batches(Seat<R> seat, Service<R> service) {
+        this.seat = seat;
+        this.service = service;
+        this.codec = Codec.of(service.recordType());
+    }
+
+    void add(R record, boolean awaited) {
+        if (open.size() >= FULL_BYTES) {
+            close();
+        }
+        begin();
+        codec.write(open, record);
+        records.add(record);
+        urgent |= awaited;
+    }
+
+    void afterCommit(Runnable action) {
+        begin();
+        afterwards.add(action);
+        urgent = true;
+    }
+
+    private void begin() {
+        if (open.size() == 0) {
+            micros = seat.env().micros();
+            open.writeByte(VERSION);
+            open.writeLong(micros);
+        }
+    }
+
+    private void close() {
+        full.add(new Batch<>(open.toBytes(), micros, records, afterwards));
+        pendingBytes += open.size();
+        open = open.size() > 2 * FULL_BYTES ? new Out(4096) : open;
+        open.clear();
+        records = new ArrayList<>(records.size() + 8);
+        afterwards = new ArrayList<>();
+        urgent = false;
+    }
+
+    /** Lazy records wait no longer than a tick. */
+    void tick() {
+        urgent |= open.size() > 0;
+    }
+
+    /** Proposes at once if the log is idle. Otherwise records gather for a moment, to share a sync and a packet. */
+    void flush(ReplicatedLog log) {
+        if (urgent && uncommitted.size() < MAX_UNCOMMITTED) {
+            long now = seat.env().nanos();
+            long wait = uncommitted.isEmpty() ? 0 : cutAt + seat.tuning().batchMicros() * 1000L - now;
+            if (wait <= 0) {
+                close();
+                cutAt = now;
+            } else if (!wakeScheduled) {
+                wakeScheduled = true;
+                seat.env().schedule(wait, () -> wakeScheduled = false);
+            }
+        }
+        while (!full.isEmpty()) {
+            Batch<R> batch = full.remove();
+            uncommitted.add(batch);
+            proposedEntries++;
+            proposedBytes += batch.entry().length;
+            log.propose(batch.entry());
+        }
+    }
+
+    void apply(byte[] entry) {
+        Batch<R> own = uncommitted.poll();
+        if (own != null) {
+            Invariant.check(own.entry().length == entry.length, "a leader applies what it proposed");
+            pendingBytes -= entry.length;
+            for (R record : own.records()) {
+                service.apply(record, own.micros());
+            }
+            own.afterwards().forEach(Runnable::run);
+            return;
+        }
+        In in = new In(entry);
+        int version = in.readByte();
+        if (version != VERSION) {
+            throw new MalformedException("a log entry has format " + version + ", and this release reads " + VERSION);
+        }
+        long stamp = in.readLong();
+        while (in.hasMore()) {
+            service.apply(codec.read(in), stamp);
+        }
+    }
+
+    void abandon() {
+        open.clear();
+        records.clear();
+        afterwards.clear();
+        full.clear();
+        uncommitted.clear();
+        urgent = false;
+        pendingBytes = 0;
+    }
+
+    boolean overloaded() {
+        return pendingBytes > OVERLOAD_BYTES;
+    }
+
+    long proposedEntries() {
+        return proposedEntries;
+    }
+
+    long proposedBytes() {
+        return proposedBytes;
+    }
+}

@@ -1,0 +1,78 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.In;
+import dev.hopmail.core.codec.MalformedException;
+import dev.hopmail.core.codec.Out;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+import java.util.function.Consumer;
+
+/**
+ * Packs a snapshot's items into chunks, and unpacks them.
+ *
+ * <pre>chunk = format version (1 byte), items</pre>
+ */
+public final class Chunks<T> implements Iterator<byte[]> {
+    private static final int VERSION = 1;
+    private static final int CHUNK_BYTES = 256 << 10;
+
+    private final Codec<T> codec;
+    private final Iterator<? extends T> items;
+    private final ArrayDeque<byte[]> ready = new ArrayDeque<>();
+    private final Out open = new Out(4096);
+
+    /** Items are pulled only as chunks are. */
+    public Chunks(Class<T> type, Iterator<? extends T> items) {
+        this.codec = Codec.of(type);
+        this.items = items;
+    }
+
+    /** Encodes an item now, ahead of its turn, because it is about to change. */
+    public void add(T item) {
+        if (open.size() == 0) {
+            open.writeByte(VERSION);
+        }
+        codec.write(open, item);
+        if (open.size() >= CHUNK_BYTES) {
+            close();
+        }
+    }
+
+    private void close() {
+        ready.add(open.toBytes());
+        open.clear();
+    }
+
+    @Override
+    public boolean hasNext() {
+        while (ready.isEmpty() && items.hasNext()) {
+            add(items.next());
+        }
+        if (ready.isEmpty() && open.size() > 0) {
+            close();
+        }
+        return !ready.isEmpty();
+    }
+
+    @Override
+    public byte[] next() {
+        if (!hasNext()) {
+            throw new NoSuchElementException();
+        }
+        return ready.remove();
+    }
+
+    public static <T> void unpack(Class<T> type, byte[] chunk, Consumer<T> consumer) {
+        In in = new In(chunk);
+        int version = in.readByte();
+        if (version != VERSION) {
+            throw new MalformedException("a snapshot has format " + version + ", and this release reads " + VERSION);
+        }
+        Codec<T> codec = Codec.of(type);
+        while (in.hasMore()) {
+            consumer.accept(codec.read(in));
+        }
+    }
+}

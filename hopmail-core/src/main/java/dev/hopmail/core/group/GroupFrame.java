@@ -1,0 +1,16 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.node.Frame;
+import java.util.List;
+
+/** How members keep track of leaders. */
+public sealed interface GroupFrame extends Frame {
+    /** From a leader to the other groups. */
+    @Tag(40)
+    record Leading(long term, List<String> hostsDown) implements GroupFrame {}
+
+    /** From a follower to its leader. */
+    @Tag(41)
+    record Hearing(int hosts) implements GroupFrame {}
+}

@@ -1,0 +1,138 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.Frame;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Who leads the other groups. Each leader announces itself to the others' leaders, and to all of a group's members
+ * while it cannot find theirs.
+ */
+final class Leaders {
+    private static final long ANNOUNCE_NANOS = 1_000_000_000;
+    private static final long STALE_NANOS = 2_500_000_000L;
+    private static final long SEARCH_NANOS = 150_000_000;
+    // Past this, frames are dropped. Their senders repeat them, more slowly.
+    private static final long BACKLOG_BYTES = 96 << 20;
+
+    private static final class Leader {
+        Peers.Peer peer;
+        long term;
+        boolean confirmed;
+        long heardAt;
+        long announceAt;
+        int searches;
+        Set<String> hostsDown = Set.of();
+
+        Leader(Peers.Peer peer, long now) {
+            this.peer = peer;
+            this.announceAt = now;
+        }
+    }
+
+    private final Seat<?> seat;
+    private final Peers peers;
+    private final Map<Integer, Leader> leaders = new LinkedHashMap<>();
+    private List<String> ownHostsDown = List.of();
+    private long ledSince;
+
+    Leaders(Seat<?> seat, Peers peers) {
+        this.seat = seat;
+        this.peers = peers;
+    }
+
+    void topologyChanged() {
+        for (ClusterMap.Group group : seat.topology().map().groups()) {
+            if (group.id() != seat.group() && group.kind() != ClusterMap.Kind.ROSTER) {
+                leaders.computeIfAbsent(
+                        group.id(),
+                        id -> new Leader(
+                                peers.peer(group.members().getFirst(), id),
+                                seat.env().nanos()));
+            }
+        }
+    }
+
+    void lead() {
+        ledSince = seat.env().nanos();
+        for (Leader leader : leaders.values()) {
+            leader.confirmed = false;
+            leader.searches = 0;
+            leader.announceAt = ledSince;
+        }
+    }
+
+    void send(int group, Frame frame) {
+        Leader leader = leaders.get(group);
+        if (leader != null && peers.backlogBytes(leader.peer) < BACKLOG_BYTES) {
+            peers.send(leader.peer, frame);
+        }
+    }
+
+    boolean reachable(int group) {
+        Leader leader = leaders.get(group);
+        // A new leader has had no time to hear from anyone, and assumes the best.
+        return leader != null && (leader.confirmed || seat.env().nanos() - ledSince < ANNOUNCE_NANOS / 2);
+    }
+
+    boolean reportedDown(int depot, String host) {
+        Leader leader = leaders.get(depot);
+        return leader != null && leader.hostsDown.contains(host);
+    }
+
+    /** Takes an announcement, and says whether it tells of a leader that was not known to be there. */
+    boolean announced(Peers.Peer from, GroupFrame.Leading leading) {
+        Leader leader = leaders.get(from.group);
+        if (leader == null || (leading.term() < leader.term && leader.confirmed)) {
+            return false;
+        }
+        boolean news = !leader.confirmed || leading.term() != leader.term;
+        leader.peer = from;
+        leader.term = leading.term();
+        leader.confirmed = true;
+        leader.searches = 0;
+        leader.heardAt = seat.env().nanos();
+        leader.hostsDown = Set.copyOf(leading.hostsDown());
+        if (news && seat.leading()) {
+            peers.send(from, announcement());
+        }
+        return news;
+    }
+
+    void closed(Peers.Peer peer) {
+        Leader leader = leaders.get(peer.group);
+        if (leader != null && leader.peer == peer && leader.searches <= 1) {
+            leader.confirmed = false;
+            leader.searches = 1;
+            leader.announceAt = seat.env().nanos();
+        }
+    }
+
+    /** Only while leading. */
+    void tick(List<String> hostsDown) {
+        long now = seat.env().nanos();
+        boolean changed = !hostsDown.equals(ownHostsDown);
+        ownHostsDown = hostsDown;
+        for (Leader leader : leaders.values()) {
+            leader.confirmed &= now - leader.heardAt < STALE_NANOS;
+            if (now - leader.announceAt < 0 && !(changed && leader.confirmed)) {
+                continue;
+            }
+            if (leader.confirmed || leader.searches++ == 0) {
+                peers.send(leader.peer, announcement());
+            } else {
+                int group = leader.peer.group;
+                seat.topology().members(group).forEach(server -> peers.send(peers.peer(server, group), announcement()));
+            }
+            leader.announceAt = now
+                    + (leader.confirmed ? ANNOUNCE_NANOS : Math.min(SEARCH_NANOS * leader.searches, ANNOUNCE_NANOS));
+        }
+    }
+
+    private GroupFrame.Leading announcement() {
+        return new GroupFrame.Leading(seat.term(), ownHostsDown);
+    }
+}

@@ -1,0 +1,328 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.log.LogFrame;
+import dev.hopmail.core.log.ReplicatedLog;
+import dev.hopmail.core.log.StateMachine;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Node;
+import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.node.Tuning;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+
+/** One server's member of one group: a replicated log, the service that it drives, and the links around them. */
+public final class Member<R> implements Node, Seat<R> {
+    private final Env env;
+    private final int group;
+    private final String server;
+    private final Observer observer;
+    private final Tuning tuning;
+    private final Peers peers;
+    private final Leaders leaders;
+    private final Succession succession = new Succession();
+    private final long[] counters = new long[Counter.values().length];
+    private final Service<R> service;
+    private final Batches<R> batches;
+    private final ReplicatedLog log;
+    private Topology topology;
+    private boolean leading;
+
+    public Member(
+            Env env,
+            int group,
+            String server,
+            Topology topology,
+            ReplicatedLog.Factory logs,
+            Function<Seat<R>, Service<R>> services,
+            Observer observer,
+            Tuning tuning) {
+        this.env = env;
+        this.group = group;
+        this.server = server;
+        this.topology = topology;
+        this.observer = observer;
+        this.tuning = tuning;
+        this.peers = new Peers(env, this::topology);
+        this.leaders = new Leaders(this, peers);
+        this.service = services.apply(this);
+        this.batches = new Batches<>(this, service);
+        this.log = logs.create(env, new Fellows(), new Machine());
+    }
+
+    @Override
+    public void start() {
+        log.start();
+        update(topology);
+        env.every(TICK_NANOS, this::tick);
+        env.every(Succession.INTERVAL_NANOS, this::reviewLeadership);
+    }
+
+    /** Takes a newer cluster map. */
+    public void update(Topology newer) {
+        topology = newer;
+        if (group != ClusterMap.ROSTER) {
+            leaders.topologyChanged();
+        }
+        log.aimFor(topology.members(group));
+        service.topologyChanged();
+    }
+
+    private void tick() {
+        peers.tick();
+        batches.tick();
+        service.tick();
+        if (leading) {
+            leaders.tick(service.hostsDown());
+        }
+    }
+
+    private void reviewLeadership() {
+        String leader = log.leader();
+        if (leading) {
+            String successor = succession.successor(topology.members(group), service.hostsHeard(), env.nanos());
+            if (successor != null) {
+                log.transferTo(successor);
+            }
+        } else if (leader != null && !leader.equals(server)) {
+            peers.send(peers.peer(leader, group), new GroupFrame.Hearing(service.hostsHeard()));
+        }
+    }
+
+    @Override
+    public void receive(Link link, Frame frame) {
+        Identity.Role role = link.peer().role();
+        if (frame instanceof CallFrame.Call call) {
+            answer(link, call);
+        } else if (role == Identity.Role.SERVER && link.peerGroup() != Link.STEWARD) {
+            fromMember(peers.heard(link), link, frame);
+        } else if (role == Identity.Role.SERVER || role == Identity.Role.HOST) {
+            service.receive(link, frame);
+        }
+    }
+
+    private void fromMember(Peers.Peer peer, Link link, Frame frame) {
+        if (frame instanceof LogFrame logFrame) {
+            if (peer.group == group) {
+                log.receive(peer.server, logFrame);
+            }
+        } else if (frame instanceof GroupFrame.Hearing hearing) {
+            succession.heard(peer.server, hearing.hosts(), env.nanos());
+        } else if (frame instanceof GroupFrame.Leading announcement) {
+            if (leaders.announced(peer, announcement) && leading) {
+                service.leaderChanged(peer.group);
+            }
+        } else {
+            service.receive(link, frame);
+        }
+    }
+
+    private void answer(Link link, CallFrame.Call call) {
+        Identity peer = link.peer();
+        Identity caller = peer.role() == Identity.Role.SERVER && call.onBehalfOf() != null ? call.onBehalfOf() : peer;
+        Request request = call.request();
+        if (caller.role() != Identity.Role.SERVER && !caller.may(request.needs())) {
+            String detail = caller.name() + " has the role " + caller.role() + ", and this needs " + request.needs();
+            link.send(CallFrame.Return.of(call.id(), new ServerAnswer.Refused(Problem.DENIED, detail)));
+        } else if (request instanceof ServerRequest.GetStatus) {
+            link.send(CallFrame.Return.of(call.id(), status()));
+        } else if (request instanceof ServerRequest.TrustDisk) {
+            log.trustDisk();
+            link.send(CallFrame.Return.of(call.id(), new ServerAnswer.Done()));
+        } else if (leading) {
+            service.call(link, call.id(), caller, request);
+        } else {
+            link.send(new CallFrame.NotLeader(call.id(), Objects.requireNonNullElse(log.leader(), ""), log.term()));
+        }
+    }
+
+    /** Only on this member's thread. */
+    public ServerAnswer.MemberStatus status() {
+        counters[Counter.LOG_ENTRIES.ordinal()] = batches.proposedEntries();
+        counters[Counter.LOG_BYTES.ordinal()] = batches.proposedBytes();
+        Map<String, Long> named = new LinkedHashMap<>();
+        for (Counter counter : Counter.values()) {
+            named.put(counter.name(), counters[counter.ordinal()]);
+        }
+        return new ServerAnswer.MemberStatus(
+                group, server, leading, log.status(), named, service.agents(), service.depotStatus());
+    }
+
+    @Override
+    public void closed(Link link) {
+        Peers.Peer peer = peers.closed(link);
+        if (peer == null) {
+            service.closed(link);
+        } else if (peer.group == group) {
+            log.linkClosed(peer.server);
+        } else {
+            leaders.closed(peer);
+        }
+    }
+
+    @Override
+    public void flush() {
+        if (leading) {
+            service.flush();
+            batches.flush(log);
+        }
+        log.flush();
+    }
+
+    @Override
+    public int group() {
+        return group;
+    }
+
+    @Override
+    public String server() {
+        return server;
+    }
+
+    @Override
+    public Env env() {
+        return env;
+    }
+
+    @Override
+    public Topology topology() {
+        return topology;
+    }
+
+    @Override
+    public Observer observer() {
+        return observer;
+    }
+
+    @Override
+    public Tuning tuning() {
+        return tuning;
+    }
+
+    @Override
+    public boolean leading() {
+        return leading;
+    }
+
+    @Override
+    public boolean elected() {
+        return log.elected();
+    }
+
+    @Override
+    public long term() {
+        return log.term();
+    }
+
+    @Override
+    public void propose(R record) {
+        Invariant.check(leading, "only a leader proposes");
+        batches.add(record, true);
+    }
+
+    @Override
+    public void proposeLazily(R record) {
+        Invariant.check(leading, "only a leader proposes");
+        batches.add(record, false);
+    }
+
+    @Override
+    public void afterCommit(Runnable action) {
+        batches.afterCommit(action);
+    }
+
+    @Override
+    public void confirm(Runnable action) {
+        log.confirm(action);
+    }
+
+    @Override
+    public boolean overloaded() {
+        return batches.overloaded();
+    }
+
+    @Override
+    public void send(int target, Frame frame) {
+        leaders.send(target, frame);
+    }
+
+    @Override
+    public boolean reachable(int target) {
+        return target == group || leaders.reachable(target);
+    }
+
+    @Override
+    public boolean reportedDown(int depot, String host) {
+        return leaders.reportedDown(depot, host);
+    }
+
+    @Override
+    public void count(Counter counter) {
+        counters[counter.ordinal()]++;
+    }
+
+    private final class Fellows implements ReplicatedLog.Network {
+        @Override
+        public void send(String member, LogFrame frame) {
+            peers.send(peers.peer(member, group), frame);
+        }
+
+        @Override
+        public long backlogBytes(String member) {
+            return peers.backlogBytes(peers.peer(member, group));
+        }
+    }
+
+    private final class Machine implements StateMachine {
+        @Override
+        public void apply(byte[] entry) {
+            batches.apply(entry);
+        }
+
+        @Override
+        public Iterator<byte[]> snapshot() {
+            return service.snapshot();
+        }
+
+        @Override
+        public void clear() {
+            service.clear();
+        }
+
+        @Override
+        public void restore(byte[] chunk) {
+            service.restore(chunk);
+        }
+
+        @Override
+        public void leadershipChanged(boolean leads) {
+            if (leads == leading) {
+                return;
+            }
+            leading = leads;
+            batches.abandon();
+            if (leads) {
+                leaders.lead();
+                leaders.tick(List.of());
+                service.lead();
+            } else {
+                service.follow();
+            }
+        }
+    }
+}

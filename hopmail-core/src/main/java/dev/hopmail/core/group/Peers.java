@@ -1,0 +1,125 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Link;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One member's links to other members: dialled on demand, and used in both directions. */
+final class Peers {
+    private static final long REDIAL_NANOS = 50_000_000;
+    private static final long MAX_REDIAL_NANOS = 400_000_000;
+    private static final long REPLACE_NANOS = 1_000_000_000;
+    // TCP backs off for minutes after a long outage, so an unanswered link is dialled afresh.
+    private static final long UNANSWERED_NANOS = 4_000_000_000L;
+    private static final long NEVER = Long.MIN_VALUE;
+
+    /** Another member. */
+    static final class Peer {
+        final String server;
+        final int group;
+        private @Nullable Link link;
+        private long heardAt;
+        private long unansweredSince = NEVER;
+        private long redialAt;
+        private long redialNanos;
+
+        private Peer(String server, int group, long now) {
+            this.server = server;
+            this.group = group;
+            this.redialAt = now;
+        }
+    }
+
+    private record Key(String server, int group) {}
+
+    private final Env env;
+    private final Supplier<Topology> topology;
+    private final Map<Key, Peer> peers = new LinkedHashMap<>();
+    private final Map<Link, Peer> byLink = new HashMap<>();
+    // As of the last tick: reading the clock for every frame would cost more than the precision is worth.
+    private long now;
+
+    Peers(Env env, Supplier<Topology> topology) {
+        this.env = env;
+        this.topology = topology;
+        this.now = env.nanos();
+    }
+
+    Peer peer(String server, int group) {
+        return peers.computeIfAbsent(new Key(server, group), _ -> new Peer(server, group, now));
+    }
+
+    void send(Peer peer, Frame frame) {
+        Link link = peer.link != null ? peer.link : dial(peer);
+        if (link != null) {
+            link.send(frame);
+            if (peer.unansweredSince == NEVER) {
+                peer.unansweredSince = now;
+            }
+        }
+    }
+
+    long backlogBytes(Peer peer) {
+        return peer.link == null ? 0 : peer.link.backlogBytes();
+    }
+
+    private @Nullable Link dial(Peer peer) {
+        ClusterMap.Server server = topology.get().server(peer.server);
+        if (server == null || now - peer.redialAt < 0) {
+            return null;
+        }
+        Link link = env.connect(server.name(), server.address(), peer.group);
+        byLink.put(link, peer);
+        peer.link = link;
+        peer.heardAt = now;
+        return link;
+    }
+
+    /** Notes a frame from another member, and adopts its link if there is no live one. */
+    Peer heard(Link link) {
+        Peer peer = byLink.get(link);
+        if (peer == null) {
+            peer = peer(link.peer().name(), link.peerGroup());
+            byLink.put(link, peer);
+        }
+        if (peer.link == null || link.equals(peer.link) || now - peer.heardAt > REPLACE_NANOS) {
+            peer.link = link;
+            peer.heardAt = now;
+        }
+        peer.unansweredSince = NEVER;
+        peer.redialNanos = 0;
+        return peer;
+    }
+
+    /** The member whose link this was, or null if it was no member's current link. */
+    @Nullable
+    Peer closed(Link link) {
+        Peer peer = byLink.remove(link);
+        if (peer == null || !link.equals(peer.link)) {
+            return null;
+        }
+        peer.link = null;
+        peer.unansweredSince = NEVER;
+        peer.redialAt = now + peer.redialNanos;
+        peer.redialNanos = Math.min(peer.redialNanos + REDIAL_NANOS, MAX_REDIAL_NANOS);
+        return peer;
+    }
+
+    void tick() {
+        now = env.nanos();
+        for (Peer peer : peers.values()) {
+            Link link = peer.link;
+            if (link != null && peer.unansweredSince != NEVER && now - peer.unansweredSince > UNANSWERED_NANOS) {
+                link.close();
+                closed(link);
+            }
+        }
+    }
+}
