@@ -1,0 +1,47 @@
+package dev.hopmail.connectors;
+
+import dev.hopmail.api.Connector;
+import java.net.URI;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Makes a host's connectors from its configuration. */
+public final class Connectors {
+    private Connectors() {}
+
+    /**
+     * Checks the settings and makes the connectors, without touching the network.
+     *
+     * @param settings keys of the form {@code NAME.SETTING}, such as {@code breakers.url}
+     * @throws IllegalArgumentException naming the setting that is wrong
+     */
+    public static Map<String, Connector> open(Map<String, String> settings) {
+        Map<String, Map<String, String>> byName = new TreeMap<>();
+        settings.forEach((key, value) -> {
+            int dot = key.indexOf('.');
+            if (dot <= 0) {
+                throw new IllegalArgumentException(
+                        "connector setting '" + key + "' must have the form NAME.SETTING, such as breakers.url");
+            }
+            byName.computeIfAbsent(key.substring(0, dot).strip(), _ -> new TreeMap<>())
+                    .put(key.substring(dot + 1).strip(), value.strip());
+        });
+        Map<String, Connector> connectors = new TreeMap<>();
+        byName.forEach((name, values) -> connectors.put(name, open(new Settings(name, values))));
+        return connectors;
+    }
+
+    private static Connector open(Settings settings) {
+        URI url = settings.url();
+        Connector connector =
+                switch (Objects.requireNonNullElse(url.getScheme(), "").toLowerCase(Locale.ROOT)) {
+                    case "http", "https" -> new Webhook(url, settings);
+                    case "modbus" -> new ModbusTcp(url, settings);
+                    default -> throw settings.wrong("url", "must start with http://, https:// or modbus://");
+                };
+        settings.rejectUnread();
+        return connector;
+    }
+}

@@ -1,0 +1,89 @@
+package dev.hopmail.connectors;
+
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** One connector's settings. Whatever nobody reads is a mistake, so that a misspelt setting cannot pass unnoticed. */
+final class Settings {
+    private final String connector;
+    private final Map<String, String> unread;
+    private final Set<String> known = new TreeSet<>();
+
+    Settings(String connector, Map<String, String> values) {
+        this.connector = connector;
+        this.unread = new TreeMap<>(values);
+    }
+
+    Optional<String> text(String key) {
+        known.add(key);
+        return Optional.ofNullable(unread.remove(key));
+    }
+
+    URI url() {
+        String text = text("url").orElseThrow(() -> wrong("url", "is missing"));
+        URI url;
+        try {
+            url = new URI(text);
+        } catch (URISyntaxException e) {
+            throw wrong("url", "is not a URL: " + e.getMessage());
+        }
+        if (url.getHost() == null || url.getPort() > 65_535) {
+            throw wrong(
+                    "url", "needs a scheme and an address, as in https://gateway:8443/breakers or modbus://rtu:502");
+        }
+        if (url.getUserInfo() != null) {
+            throw wrong("url", "must not hold a password; use token_file");
+        }
+        return url;
+    }
+
+    Duration timeout() {
+        return Duration.ofMillis(number("timeout_ms", 1, 600_000, 5_000));
+    }
+
+    /** False unless it is set. */
+    boolean flag(String key) {
+        String text = text(key).orElse("false");
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw wrong(key, "must be true or false, not '" + text + "'");
+        };
+    }
+
+    int number(String key, int least, int most, int absent) {
+        String text = text(key).orElse(Integer.toString(absent));
+        if (!text.matches("[0-9]{1,9}") || Integer.parseInt(text) < least || Integer.parseInt(text) > most) {
+            throw wrong(key, "must be a whole number from " + least + " to " + most + ", not '" + text + "'");
+        }
+        return Integer.parseInt(text);
+    }
+
+    /** The addresses under {@code TABLE.NAME}, by name. */
+    Map<String, Integer> addresses(String table) {
+        Map<String, Integer> addresses = new TreeMap<>();
+        Set<String> keys = new TreeSet<>(unread.keySet());
+        keys.removeIf(key -> !key.startsWith(table + "."));
+        keys.forEach(key -> addresses.put(key.substring(table.length() + 1), number(key, 0, 65_535, 0)));
+        known.removeAll(keys);
+        known.add(table + ".DEVICE");
+        return addresses;
+    }
+
+    void rejectUnread() {
+        if (!unread.isEmpty()) {
+            throw wrong(unread.keySet().iterator().next(), "is not one of its settings: " + String.join(", ", known));
+        }
+    }
+
+    IllegalArgumentException wrong(String key, String problem) {
+        return new IllegalArgumentException("connector " + connector + ": " + key + " " + problem);
+    }
+}

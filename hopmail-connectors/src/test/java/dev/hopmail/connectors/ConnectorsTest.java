@@ -1,0 +1,35 @@
+package dev.hopmail.connectors;
+
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConnectorsTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            url=http://127.0.0.1                                   | NAME.SETTING
+            a.stores_ids=true                                      | connector a: url is missing
+            a.url=ftp://127.0.0.1                                  | http://, https:// or modbus://
+            a.url=gateway/breakers                                 | needs a scheme and an address
+            a.url=http://127.0.0.1 a.store_ids=true                | store_ids is not one of its settings: stores_ids
+            a.url=http://127.0.0.1 a.stores_ids=yes                | true or false
+            a.url=http://127.0.0.1 a.timeout_ms=5s                 | timeout_ms must be a whole number
+            a.url=modbus://127.0.0.1                               | at least one device
+            a.url=modbus://127.0.0.1 a.coils.x=70000               | coils.x must be a whole number from 0 to 65535
+            a.url=modbus://127.0.0.1 a.coils.x=1 a.coils.y=1       | each address one name
+            a.url=modbus://127.0.0.1 a.coils.x=1 a.stores_ids=true | stores_ids is not one of its settings
+            """)
+    void namesWhatIsWrong(String flags, String cause) {
+        Map<String, String> settings = Arrays.stream(flags.split(" ", -1))
+                .map(flag -> flag.split("=", 2))
+                .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Connectors.open(settings))
+                .withMessageContaining(cause);
+    }
+}
