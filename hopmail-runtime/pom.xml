@@ -11,6 +11,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-toml</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.hopmail</groupId>
       <artifactId>hopmail-core</artifactId>
       <version>${project.version}</version>

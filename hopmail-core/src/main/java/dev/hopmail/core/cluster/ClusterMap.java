@@ -1,12 +1,18 @@
 package dev.hopmail.core.cluster;
 
+import dev.hopmail.core.node.Identity;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * The roster's state, as every server and client holds it. A higher version replaces a lower.
  *
  * @param agentTypes every type that can be created: those built in and those of the active bundle
- * @param bundle the active code bundle's version, or 0
+ * @param bundle the active code bundle's version, or 0. A roll-back lowers it.
+ * @param retiring servers that are handing their groups over, and leave the map once they have
+ * @param revoked identities as {@link #revocationOf} writes them, and serial numbers of single certificates
+ * @param replaceAfterSeconds how long a server stays down before a spare replaces it; 0 for never
  */
 public record ClusterMap(
         String cluster,
@@ -15,8 +21,56 @@ public record ClusterMap(
         List<Group> groups,
         List<Host> hosts,
         List<String> agentTypes,
-        long bundle) {
+        long bundle,
+        List<String> retiring,
+        List<String> revoked,
+        int replaceAfterSeconds) {
     public static final int ROSTER = 0;
+    public static final int DEFAULT_REPLACE_AFTER_SECONDS = 600;
+
+    /** A map in which nothing is retiring or revoked. */
+    public ClusterMap(
+            String cluster,
+            long version,
+            List<Server> servers,
+            List<Group> groups,
+            List<Host> hosts,
+            List<String> agentTypes,
+            long bundle) {
+        this(
+                cluster,
+                version,
+                servers,
+                groups,
+                hosts,
+                agentTypes,
+                bundle,
+                List.of(),
+                List.of(),
+                DEFAULT_REPLACE_AFTER_SECONDS);
+    }
+
+    /** The entry of {@link #revoked} that bars every certificate of an identity. A client's role does not matter. */
+    public static String revocationOf(Identity identity) {
+        String kind = switch (identity.role()) {
+            case SERVER -> "server:";
+            case HOST -> "host:";
+            case READ, SEND, ADMIN -> "client:";
+        };
+        return kind + identity.name();
+    }
+
+    /** Whether everything is on one machine, so that no placement can survive its loss. */
+    public boolean trial() {
+        String machine = servers.getFirst().machine();
+        return servers.stream().allMatch(server -> server.machine().equals(machine))
+                && hosts.stream().allMatch(host -> host.machine().equals(machine));
+    }
+
+    /** Where a newcomer can ask for the map. */
+    public List<String> seeds() {
+        return servers.stream().map(Server::address).toList();
+    }
 
     /** A process that runs members of groups. */
     public record Server(String name, String address, String region, String machine) {}
@@ -25,8 +79,38 @@ public record ClusterMap(
      * A replicated log.
      *
      * @param members servers, the preferred leader first
+     * @param founders its members when it was created. Anyone else who starts with an empty disk waits to hear from the
+     *     leader, so that joiners can never found a second log.
+     * @param leaving former members, which keep running until the log has committed their removal
      */
-    public record Group(int id, Kind kind, List<String> members) {}
+    public record Group(int id, Kind kind, List<String> members, List<String> founders, List<String> leaving) {
+        /** A new group. */
+        public Group(int id, Kind kind, List<String> members) {
+            this(id, kind, members, members, List.of());
+        }
+
+        public boolean runsOn(String server) {
+            return members.contains(server) || leaving.contains(server);
+        }
+
+        /** This group on its way to other members. */
+        public Group movingTo(List<String> next) {
+            List<String> gone = Stream.concat(leaving.stream(), members.stream())
+                    .filter(server -> !next.contains(server))
+                    .toList();
+            return new Group(id, kind, next, founders, gone);
+        }
+
+        /** This group once its log's configuration is exactly its members. */
+        public Group settled() {
+            return new Group(id, kind, members, founders, List.of());
+        }
+
+        /** Its name for people, such as {@code depot 5}. */
+        public String label() {
+            return kind == Kind.ROSTER ? "roster" : kind.name().toLowerCase(Locale.ROOT) + " " + id;
+        }
+    }
 
     /** What a group's log holds. */
     public enum Kind {
@@ -36,5 +120,13 @@ public record ClusterMap(
     }
 
     /** A process that runs agents, in the district of one depot. */
-    public record Host(String name, String region, String machine, int depot, boolean draining) {}
+    public record Host(String name, String region, String machine, int depot, boolean draining) {
+        public Host inDistrict(int newDepot) {
+            return new Host(name, region, machine, newDepot, draining);
+        }
+
+        public Host withDraining(boolean nowDraining) {
+            return new Host(name, region, machine, depot, nowDraining);
+        }
+    }
 }

@@ -4,9 +4,10 @@ import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.codec.Union;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.log.LogFrame;
+import dev.hopmail.core.roster.RosterFrame;
 
 /** Anything sent over a {@link Link}. Tags: log 1 to 29, calls 30 to 39, peers 40 to 69, uplinks 70 to 109. */
-@Union({LogFrame.class, CallFrame.class, GroupFrame.class})
+@Union({LogFrame.class, CallFrame.class, GroupFrame.class, RosterFrame.class})
 public interface Frame {
     /** Exchanged when a link starts. */
     int VERSION = 1;

@@ -1,0 +1,75 @@
+package dev.hopmail.cli;
+
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.runtime.cluster.Durations;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+
+/**
+ * How every command reports a failure: one line that names the cause, and a stack trace only for a bug. A command just
+ * throws. Bad input ({@link IllegalArgumentException}) exits with 2, and a refusal or an I/O error with 1.
+ */
+public final class Failures {
+    private Failures() {}
+
+    /** Sets a parser up to report failures this way, and returns it. */
+    public static CommandLine reportedBy(CommandLine line) {
+        // A message or a name may start with @, which picocli would take for a file of arguments.
+        return line.setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Duration.class, Durations::parse)
+                .setParameterExceptionHandler((problem, _) -> badUsage(problem))
+                .setExecutionExceptionHandler((failure, command, _) -> report(failure, command.getErr()));
+    }
+
+    private static int badUsage(CommandLine.ParameterException problem) {
+        CommandLine command = problem.getCommandLine();
+        PrintWriter err = command.getErr();
+        if (String.valueOf(problem.getMessage()).startsWith("Missing required subcommand")) {
+            command.usage(err);
+            return 2;
+        }
+        err.println("hopmail: " + problem.getMessage());
+        CommandLine.UnmatchedArgumentException.printSuggestions(problem, err);
+        err.println("See: " + command.getCommandSpec().qualifiedName() + " --help");
+        return 2;
+    }
+
+    private static int report(Throwable failure, PrintWriter err) {
+        Throwable cause = unwrap(failure);
+        err.println("hopmail: " + describe(cause));
+        if (!(cause instanceof IllegalArgumentException
+                || cause instanceof HopmailException
+                || cause instanceof IOException)) {
+            cause.printStackTrace(err);
+        }
+        err.flush();
+        return cause instanceof IllegalArgumentException ? 2 : 1;
+    }
+
+    /** What a future or a stream was wrapping. */
+    public static Throwable unwrap(Throwable failure) {
+        boolean wrapper = failure instanceof CompletionException
+                || failure instanceof ExecutionException
+                || failure instanceof UncheckedIOException;
+        Throwable cause = failure.getCause();
+        return wrapper && cause != null ? unwrap(cause) : failure;
+    }
+
+    public static String describe(Throwable failure) {
+        return switch (unwrap(failure)) {
+            case NoSuchFileException missing -> missing.getFile() + " does not exist";
+            case AccessDeniedException denied -> "no permission to use " + denied.getFile();
+            case java.nio.file.FileAlreadyExistsException exists -> exists.getFile() + " exists already";
+            case Throwable other -> Objects.requireNonNullElse(other.getMessage(), other.toString());
+        };
+    }
+}

@@ -1,0 +1,50 @@
+package dev.hopmail.core.cluster;
+
+/**
+ * The choices that shape a new cluster. 0 asks for the default.
+ *
+ * @param districtSize the most hosts in a district. By default there is a district for each region and three at least,
+ *     none with more than {@link #DISTRICT_HOSTS}.
+ * @param groupSize 3 or 5; by default 3
+ * @param homes by default one for each server that runs homes
+ * @param homeServers how many servers run only homes; by default homes share the depots' servers
+ * @param spares how many servers run nothing until they replace another
+ */
+public record Layout(int districtSize, int groupSize, int homes, int homeServers, int spares) {
+    public static final int DISTRICT_HOSTS = 250;
+    public static final Layout DEFAULT = new Layout(0, 0, 0, 0, 0);
+
+    public Layout {
+        if (groupSize == 0) {
+            groupSize = 3;
+        }
+        if (groupSize != 3 && groupSize != 5) {
+            throw new IllegalArgumentException("the group size must be 3 or 5, not " + groupSize);
+        }
+        if (districtSize < 0 || homes < 0 || homeServers < 0 || spares < 0) {
+            throw new IllegalArgumentException(
+                    "the district size and the numbers of homes, home servers and spares cannot be negative");
+        }
+        if (homeServers > 0 && homeServers < groupSize) {
+            throw new IllegalArgumentException(
+                    "homes on servers of their own need at least " + groupSize + " of them, not " + homeServers);
+        }
+    }
+
+    public Layout withDistrictSize(int hosts) {
+        return new Layout(hosts, groupSize, homes, homeServers, spares);
+    }
+
+    public Layout withGroupSize(int members) {
+        return new Layout(districtSize, members, homes, homeServers, spares);
+    }
+
+    public Layout withSpares(int servers) {
+        return new Layout(districtSize, groupSize, homes, homeServers, servers);
+    }
+
+    /** The fewest servers that this layout can run on. */
+    public int leastServers() {
+        return groupSize + homeServers + spares;
+    }
+}

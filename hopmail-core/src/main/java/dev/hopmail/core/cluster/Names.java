@@ -1,0 +1,55 @@
+package dev.hopmail.core.cluster;
+
+import java.util.regex.Pattern;
+
+/** What the parts of a cluster may be called. Each check returns its argument. */
+public final class Names {
+    // These become file names and certificates' subjects.
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+    private static final Pattern ADDRESS = Pattern.compile("([A-Za-z0-9._-]+|\\[[0-9A-Fa-f:.]+]):([0-9]{1,5})");
+
+    private Names() {}
+
+    /** The name of a cluster, a machine, a server or a host. */
+    public static String check(String what, String name) {
+        if (!NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException(
+                    "the " + what + " name \"" + name
+                            + "\" must be 1 to 63 ASCII letters, digits, dots, dashes or underscores, starting with a letter or digit");
+        }
+        return name;
+    }
+
+    public static String checkRegion(String region) {
+        if (region.isBlank() || region.length() > 63 || region.chars().anyMatch(Character::isISOControl)) {
+            throw new IllegalArgumentException("a region's name must be 1 to 63 printable characters");
+        }
+        return region;
+    }
+
+    public static String checkAddress(String address) {
+        if (!ADDRESS.matcher(address).matches() || portOf(address) < 1 || portOf(address) > 65_534) {
+            throw new IllegalArgumentException(
+                    "the address \"" + address + "\" must look like 10.0.0.1:7400, with a port from 1 to 65534");
+        }
+        return address;
+    }
+
+    /** The part of an address before its port, without an IPv6 address's brackets. */
+    public static String hostOf(String address) {
+        return address.substring(0, address.lastIndexOf(':')).replace("[", "").replace("]", "");
+    }
+
+    public static int portOf(String address) {
+        return Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+    }
+
+    public static String address(String host, int port) {
+        return (host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host) + ":" + port;
+    }
+
+    /** A server answers HTTP on the port after its own. */
+    public static String httpAddressOf(String serverAddress) {
+        return address(hostOf(serverAddress), portOf(serverAddress) + 1);
+    }
+}

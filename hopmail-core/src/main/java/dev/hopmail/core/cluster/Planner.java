@@ -1,0 +1,176 @@
+package dev.hopmail.core.cluster;
+
+import dev.hopmail.core.cluster.ClusterMap.Group;
+import dev.hopmail.core.cluster.ClusterMap.Host;
+import dev.hopmail.core.cluster.ClusterMap.Kind;
+import dev.hopmail.core.cluster.ClusterMap.Server;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Makes a new cluster's first map. The same arguments give the same map. Hosts are {@code host-0}, {@code host-1} and
+ * so on, and servers likewise. An impossible or unsafe plan throws {@link IllegalArgumentException}.
+ */
+public final class Planner {
+    public static final String LOCAL_MACHINE = "local";
+
+    private Planner() {}
+
+    /**
+     * A trial cluster on one machine, with regions {@code region-0}, {@code region-1} and so on. Each region holds
+     * consecutive hosts, and servers go round the regions.
+     *
+     * @param regionHosts how many hosts each region has
+     * @param addresses one for each server
+     */
+    public static ClusterMap local(
+            List<Integer> regionHosts, List<String> addresses, Layout layout, List<String> agentTypes) {
+        List<Host> hosts = new ArrayList<>();
+        for (int region = 0; region < regionHosts.size(); region++) {
+            addHosts(hosts, regionHosts.get(region), "region-" + region, LOCAL_MACHINE);
+        }
+        List<Server> servers = IntStream.range(0, addresses.size())
+                .mapToObj(i ->
+                        new Server("server-" + i, addresses.get(i), "region-" + i % regionHosts.size(), LOCAL_MACHINE))
+                .toList();
+        return plan("local", servers, hosts, layout, agentTypes);
+    }
+
+    /**
+     * A cluster on those machines, with hosts and servers numbered in their order.
+     *
+     * @param port that of each machine's first server; each further one is two higher
+     */
+    public static ClusterMap across(
+            String cluster, List<Machine> machines, int port, Layout layout, List<String> agentTypes) {
+        List<Host> hosts = new ArrayList<>();
+        List<Server> servers = new ArrayList<>();
+        for (Machine machine : machines) {
+            addHosts(hosts, machine.hosts(), machine.region(), machine.name());
+            for (int i = 0; i < machine.servers(); i++) {
+                String address = Names.address(machine.address(), port + 2 * i);
+                servers.add(new Server("server-" + servers.size(), address, machine.region(), machine.name()));
+            }
+        }
+        return plan(cluster, servers, hosts, layout, agentTypes);
+    }
+
+    private static void addHosts(List<Host> hosts, int count, String region, String machine) {
+        for (int i = 0; i < count; i++) {
+            hosts.add(new Host("host-" + hosts.size(), region, machine, 0, false));
+        }
+    }
+
+    /** Divides a total into near-equal parts, the larger first. */
+    public static List<Integer> split(int total, int parts) {
+        return IntStream.range(0, parts)
+                .mapToObj(i -> total / parts + (i < total % parts ? 1 : 0))
+                .toList();
+    }
+
+    /** Groups and districts for servers and hosts that have their names already. The hosts' depots are ignored. */
+    public static ClusterMap plan(
+            String cluster, List<Server> servers, List<Host> hosts, Layout layout, List<String> agentTypes) {
+        if (servers.size() < layout.leastServers()) {
+            throw new IllegalArgumentException("groups of " + layout.groupSize() + " with " + layout.homeServers()
+                    + " home servers and " + layout.spares() + " spares need at least " + layout.leastServers()
+                    + " servers, not " + servers.size());
+        }
+        if (hosts.isEmpty()) {
+            throw new IllegalArgumentException("a cluster needs at least one host");
+        }
+        List<Server> depotPool = new ArrayList<>(servers);
+        takeFromEnd(depotPool, layout.spares());
+        List<Server> homePool = layout.homeServers() == 0 ? depotPool : takeFromEnd(depotPool, layout.homeServers());
+        int homes = layout.homes() == 0 ? homePool.size() : layout.homes();
+
+        Spreader spreader = new Spreader(List.of(), hosts);
+        List<Group> groups = new ArrayList<>();
+        Map<String, Integer> depotOf = new HashMap<>();
+        List<List<Host>> districts = districts(hosts, layout.districtSize());
+        Set<String> served = depotPool.stream().map(Server::region).collect(Collectors.toSet());
+        // Districts that can be led from their own region choose first, and the rest even out the load.
+        IntStream.range(0, districts.size())
+                .boxed()
+                .sorted(Comparator.comparing(
+                        i -> !served.contains(districts.get(i).getFirst().region())))
+                .forEachOrdered(i -> {
+                    List<Host> district = districts.get(i);
+                    int id = 1 + homes + i;
+                    groups.add(new Group(
+                            id,
+                            Kind.DEPOT,
+                            spreader.choose(
+                                    depotPool,
+                                    layout.groupSize(),
+                                    district.getFirst().region())));
+                    district.forEach(host -> depotOf.put(host.name(), id));
+                });
+        for (int id = 1; id <= homes; id++) {
+            groups.add(new Group(id, Kind.HOME, spreader.choose(homePool, layout.groupSize(), null)));
+        }
+        groups.add(new Group(ClusterMap.ROSTER, Kind.ROSTER, spreader.choose(depotPool, layout.groupSize(), null)));
+        groups.sort(Comparator.comparingInt(Group::id));
+
+        List<Host> seated = hosts.stream()
+                .map(host -> host.inDistrict(depotOf.getOrDefault(host.name(), 0)))
+                .toList();
+        ClusterMap map = new ClusterMap(cluster, 1, List.copyOf(servers), List.copyOf(groups), seated, agentTypes, 0);
+        Consistency.check(map);
+        Placement.check(map, map.groups());
+        return map;
+    }
+
+    /** Takes servers from the end of the pool, from as many regions as it can while leaving each region its share. */
+    private static List<Server> takeFromEnd(List<Server> pool, int count) {
+        List<Server> taken = new ArrayList<>();
+        while (taken.size() < count) {
+            Server next = Collections.min(
+                    pool.reversed(),
+                    Comparator.<Server>comparingLong(server -> inRegion(taken, server) - inRegion(pool, server)));
+            pool.remove(next);
+            taken.addFirst(next);
+        }
+        return taken;
+    }
+
+    private static long inRegion(List<Server> servers, Server like) {
+        return servers.stream()
+                .filter(server -> server.region().equals(like.region()))
+                .count();
+    }
+
+    private static List<List<Host>> districts(List<Host> hosts, int districtSize) {
+        List<List<Host>> regions = List.copyOf(hosts.stream()
+                .collect(Collectors.groupingBy(Host::region, LinkedHashMap::new, Collectors.toList()))
+                .values());
+        int most = districtSize == 0 ? Layout.DISTRICT_HOSTS : districtSize;
+        int[] counts = regions.stream()
+                .mapToInt(region -> Math.ceilDiv(region.size(), most))
+                .toArray();
+        while (districtSize == 0 && Arrays.stream(counts).sum() < Math.min(3, hosts.size())) {
+            int fullest = Collections.max(
+                    IntStream.range(0, counts.length).boxed().toList(),
+                    Comparator.comparingDouble(i -> (double) regions.get(i).size() / counts[i]));
+            counts[fullest]++;
+        }
+        List<List<Host>> districts = new ArrayList<>();
+        for (int i = 0; i < counts.length; i++) {
+            int from = 0;
+            for (int size : split(regions.get(i).size(), counts[i])) {
+                districts.add(regions.get(i).subList(from, from + size));
+                from += size;
+            }
+        }
+        return districts;
+    }
+}

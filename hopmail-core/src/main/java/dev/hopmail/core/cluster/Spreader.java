@@ -1,0 +1,78 @@
+package dev.hopmail.core.cluster;
+
+import dev.hopmail.core.cluster.ClusterMap.Group;
+import dev.hopmail.core.cluster.ClusterMap.Server;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses servers for groups: far apart, and so that members and leaders are spread evenly. */
+public final class Spreader {
+    private final Map<String, Integer> members = new HashMap<>();
+    private final Map<String, Integer> leaders = new HashMap<>();
+    private final Set<String> hostMachines = new HashSet<>();
+
+    public Spreader(List<Group> placed, List<ClusterMap.Host> hosts) {
+        placed.forEach(group -> count(group.members()));
+        hosts.forEach(host -> hostMachines.add(host.machine()));
+    }
+
+    private void count(List<String> group) {
+        leaders.merge(group.getFirst(), 1, Integer::sum);
+        group.forEach(server -> members.merge(server, 1, Integer::sum));
+    }
+
+    /** The members of a new group, led from {@code region} if the pool has a server there. */
+    public List<String> choose(List<Server> pool, int size, @Nullable String region) {
+        if (pool.size() < size) {
+            throw new IllegalArgumentException(
+                    "a group of " + size + " needs " + size + " servers, and has " + pool.size() + " to choose from");
+        }
+        List<Server> chosen = new ArrayList<>();
+        chosen.add(Collections.min(
+                pool,
+                Comparator.<Server, Boolean>comparing(server -> !server.region().equals(region))
+                        .thenComparing(server -> hostMachines.contains(server.machine()))
+                        .thenComparingInt(server -> leaders.getOrDefault(server.name(), 0))
+                        .thenComparingInt(this::load)));
+        while (chosen.size() < size) {
+            chosen.add(ranked(pool, chosen).getFirst());
+        }
+        List<String> names = chosen.stream().map(Server::name).toList();
+        count(names);
+        return names;
+    }
+
+    /** The servers of the pool that could join those others in a group, the best first. */
+    public List<Server> ranked(List<Server> pool, List<Server> others) {
+        return pool.stream()
+                .filter(server -> !others.contains(server))
+                .sorted(Comparator.<Server>comparingLong(server -> sharing(others, server, Server::machine))
+                        .thenComparingLong(server -> sharing(others, server, Server::region))
+                        .thenComparing(server -> hostMachines.contains(server.machine()))
+                        .thenComparingInt(this::load))
+                .toList();
+    }
+
+    /** Notes that a server has joined a group. */
+    public void joined(Server server) {
+        members.merge(server.name(), 1, Integer::sum);
+    }
+
+    private int load(Server server) {
+        return members.getOrDefault(server.name(), 0);
+    }
+
+    private static long sharing(List<Server> others, Server server, Function<Server, String> part) {
+        return others.stream()
+                .filter(other -> part.apply(other).equals(part.apply(server)))
+                .count();
+    }
+}

@@ -1,0 +1,84 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.Identity;
+import java.util.List;
+
+/** Decides revocations and the use of join tokens. */
+final class AccessChanges {
+    private static final int MOST_TOKENS = 20_000;
+    private static final int SEALED_BYTES = 64 << 10;
+
+    private final Decision decision;
+    private final RosterState state;
+
+    AccessChanges(Decision decision) {
+        this.decision = decision;
+        this.state = decision.state;
+    }
+
+    void revoke(String entry) {
+        ClusterMap map = state.map();
+        if (map.revoked().contains(Limits.checkName("a revoked identity's", entry))) {
+            return;
+        }
+        if (entry.equals(ClusterMap.revocationOf(new Identity(Identity.Role.ADMIN, decision.caller)))) {
+            throw new HopmailException(
+                    Problem.CONFLICT,
+                    "you would lock yourself out; revoke " + decision.caller + " as another administrator");
+        }
+        for (ClusterMap.Server server : map.servers()) {
+            if (entry.equals(RosterState.revocationOfServer(server.name()))) {
+                throw new HopmailException(
+                        Problem.CONFLICT,
+                        "a server's identity is revoked by removing it: hopmail servers remove " + server.name());
+            }
+        }
+        decision.records.add(RosterRecord.Edited.ofRevoked(List.of(entry)));
+        decision.audit("revoke", entry, "");
+    }
+
+    void put(RosterRequest.PutToken token) {
+        if (state.tokens.containsKey(token.ticket())) {
+            return;
+        }
+        if (token.validSeconds() < 1 || token.sealed().length > SEALED_BYTES) {
+            throw new IllegalArgumentException(
+                    "a token lasts a second at least and holds at most " + SEALED_BYTES + " bytes");
+        }
+        if (state.tokens.values().stream()
+                        .filter(old -> old.expiresMicros() >= decision.micros)
+                        .count()
+                >= MOST_TOKENS) {
+            throw new HopmailException(
+                    Problem.OVERLOADED, MOST_TOKENS + " tokens are outstanding; wait for some to expire");
+        }
+        long expires = decision.micros + token.validSeconds() * 1_000_000L;
+        decision.records.add(new RosterRecord.Token(token.ticket(), token.subject(), token.sealed(), expires, 0));
+        decision.audit("make token", token.subject(), "valid for " + token.validSeconds() + " s");
+    }
+
+    Answer redeem(long attempt) {
+        RosterRecord.Token token = state.tokens.get(decision.caller);
+        if (token == null || token.expiresMicros() < decision.micros) {
+            throw new HopmailException(
+                    Problem.DENIED, "this token has expired or is not from this cluster; ask for a new one");
+        }
+        if (attempt == 0 || (token.attempt() != 0 && token.attempt() != attempt)) {
+            throw new HopmailException(
+                    Problem.DENIED,
+                    "this token has been used; ask for a new one, and if you did not use it, revoke "
+                            + token.subject());
+        }
+        if (token.attempt() == 0) {
+            decision.records.add(new RosterRecord.Token(
+                    token.ticket(), token.subject(), token.sealed(), token.expiresMicros(), attempt));
+            decision.audit("join", token.subject(), "");
+        }
+        return new RosterAnswer.Joined(token.sealed());
+    }
+}

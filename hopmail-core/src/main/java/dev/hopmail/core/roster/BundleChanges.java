@@ -1,0 +1,86 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Decides the uploading and activating of code bundles. */
+final class BundleChanges {
+    private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
+
+    private final Decision decision;
+    private final BundleShelf shelf;
+
+    BundleChanges(Decision decision) {
+        this.decision = decision;
+        this.shelf = decision.state.shelf;
+    }
+
+    void put(RosterRequest.PutPiece piece) {
+        if (!SHA_256.matcher(piece.sha256()).matches()) {
+            throw new IllegalArgumentException("a bundle's digest must be 64 lower-case hexadecimal digits");
+        }
+        if (piece.index() < 0
+                || piece.index() >= Bundle.MAX_BYTES / Bundle.PIECE_BYTES
+                || piece.bytes().length > Bundle.PIECE_BYTES) {
+            throw new IllegalArgumentException("a bundle is at most " + (Bundle.MAX_BYTES >> 20) + " MiB, in pieces of "
+                    + Bundle.PIECE_BYTES + " bytes");
+        }
+        if (shelf.withDigest(piece.sha256()).isEmpty()) {
+            decision.records.add(new RosterRecord.Uploaded(piece.sha256(), piece.index(), piece.bytes()));
+        }
+    }
+
+    void deploy(RosterRequest.Deploy deploy) {
+        Optional<Bundle> known = shelf.withDigest(deploy.sha256());
+        if (known.isPresent()) {
+            activate(known.get().version());
+            return;
+        }
+        if (!shelf.isWhole(deploy.sha256(), deploy.bytes())) {
+            throw new HopmailException(
+                    Problem.CONFLICT, "the uploaded pieces do not make up " + deploy.name() + "; deploy it again");
+        }
+        Bundle bundle = new Bundle(
+                shelf.nextVersion(),
+                Limits.checkName("a bundle's", deploy.name()),
+                deploy.sha256(),
+                deploy.bytes(),
+                deploy.agentTypes(),
+                decision.micros,
+                decision.caller);
+        decision.records.add(new RosterRecord.Stored(bundle));
+        decision.records.add(new RosterRecord.Activated(bundle.version()));
+        decision.audit("deploy", "version " + bundle.version(), bundle.name() + ", SHA-256 " + bundle.sha256());
+    }
+
+    void activate(long version) {
+        long active = decision.state.map().bundle();
+        if (version != active) {
+            String name = version == 0 ? "no bundle" : stored(shelf, version).name();
+            decision.records.add(new RosterRecord.Activated(version));
+            decision.audit("activate", "version " + version, name + ", in place of version " + active);
+        }
+    }
+
+    static Answer fetch(BundleShelf shelf, StewardRequest.FetchPiece fetch) {
+        Bundle bundle = stored(shelf, fetch.version());
+        byte[] piece = shelf.piece(bundle, fetch.index());
+        if (piece == null) {
+            throw new IllegalArgumentException("version " + fetch.version() + " has no piece " + fetch.index());
+        }
+        return new RosterAnswer.Piece(bundle, fetch.index(), piece);
+    }
+
+    private static Bundle stored(BundleShelf shelf, long version) {
+        Bundle bundle = shelf.bundle(version);
+        if (bundle == null) {
+            throw new IllegalArgumentException("version " + version + " is not among the stored versions "
+                    + shelf.bundles().stream().map(Bundle::version).toList());
+        }
+        return bundle;
+    }
+}

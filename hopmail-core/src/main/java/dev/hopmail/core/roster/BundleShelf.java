@@ -1,0 +1,110 @@
+package dev.hopmail.core.roster;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The roster's code bundles, and the pieces of those still being uploaded. */
+final class BundleShelf {
+    /** An abandoned upload is dropped once this many others have begun. */
+    private static final int UPLOADS = 3;
+
+    private final TreeMap<Long, Bundle> bundles = new TreeMap<>();
+    private final Map<String, TreeMap<Integer, byte[]>> stored = new HashMap<>();
+    private final SequencedMap<String, TreeMap<Integer, byte[]>> uploads = new LinkedHashMap<>();
+
+    List<Bundle> bundles() {
+        return List.copyOf(bundles.values());
+    }
+
+    @Nullable
+    Bundle bundle(long version) {
+        return bundles.get(version);
+    }
+
+    Optional<Bundle> withDigest(String sha256) {
+        return bundles.values().stream()
+                .filter(bundle -> bundle.sha256().equals(sha256))
+                .findFirst();
+    }
+
+    /** The newest version is never dropped, so no number is used twice. */
+    long nextVersion() {
+        return bundles.isEmpty() ? 1 : bundles.lastKey() + 1;
+    }
+
+    byte @Nullable [] piece(Bundle bundle, int index) {
+        return Objects.requireNonNull(stored.get(bundle.sha256())).get(index);
+    }
+
+    /** Whether the pieces uploaded under that digest are exactly a jar of that size with that digest. */
+    boolean isWhole(String sha256, int bytes) {
+        TreeMap<Integer, byte[]> pieces = uploads.get(sha256);
+        int count = Math.ceilDiv(bytes, Bundle.PIECE_BYTES);
+        if (pieces == null || pieces.size() != count) {
+            return false;
+        }
+        MessageDigest digest = sha256();
+        for (int index = 0; index < count; index++) {
+            byte[] piece = pieces.get(index);
+            if (piece == null || piece.length != Math.min(Bundle.PIECE_BYTES, bytes - index * Bundle.PIECE_BYTES)) {
+                return false;
+            }
+            digest.update(piece);
+        }
+        return HexFormat.of().formatHex(digest.digest()).equals(sha256);
+    }
+
+    private static MessageDigest sha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+
+    void put(RosterRecord.Uploaded piece) {
+        uploads.computeIfAbsent(piece.sha256(), _ -> new TreeMap<>()).put(piece.index(), piece.bytes());
+        if (uploads.size() > UPLOADS) {
+            uploads.pollFirstEntry();
+        }
+    }
+
+    void store(Bundle bundle) {
+        bundles.put(bundle.version(), bundle);
+        stored.put(bundle.sha256(), Objects.requireNonNull(uploads.remove(bundle.sha256())));
+    }
+
+    /** Drops the oldest versions beyond {@link Bundle#KEPT}, other than those two. */
+    void trim(long active, long previous) {
+        for (Bundle bundle : bundles()) {
+            if (bundles.size() > Bundle.KEPT && bundle.version() != active && bundle.version() != previous) {
+                bundles.remove(bundle.version());
+                stored.remove(bundle.sha256());
+            }
+        }
+    }
+
+    List<RosterRecord> asRecords() {
+        List<RosterRecord> records = new ArrayList<>();
+        BiConsumer<String, TreeMap<Integer, byte[]>> upload = (sha256, pieces) ->
+                pieces.forEach((index, bytes) -> records.add(new RosterRecord.Uploaded(sha256, index, bytes)));
+        for (Bundle bundle : bundles.values()) {
+            upload.accept(bundle.sha256(), Objects.requireNonNull(stored.get(bundle.sha256())));
+            records.add(new RosterRecord.Stored(bundle));
+        }
+        uploads.forEach(upload);
+        return records;
+    }
+}

@@ -1,0 +1,181 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.ClusterMap.Group;
+import dev.hopmail.core.cluster.ClusterMap.Host;
+import dev.hopmail.core.cluster.ClusterMap.Kind;
+import dev.hopmail.core.cluster.ClusterMap.Server;
+import dev.hopmail.core.cluster.Layout;
+import dev.hopmail.core.cluster.Spreader;
+import dev.hopmail.core.cluster.Topology;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Decides the adding, draining and removing of hosts. */
+final class HostChanges {
+    private final Decision decision;
+    private final ClusterMap map;
+    private final Topology topology;
+    private final Set<String> revoked;
+    private final Set<String> up;
+
+    HostChanges(Decision decision, Set<String> up) {
+        this.up = up;
+        this.decision = decision;
+        this.map = decision.state.map();
+        this.topology = new Topology(map);
+        this.revoked = Set.copyOf(map.revoked());
+    }
+
+    void add(List<Host> asked, boolean newDistrict) {
+        List<Host> fresh = asked.stream().filter(this::isNew).toList();
+        if (fresh.isEmpty()) {
+            return;
+        }
+        Map<String, Map<Integer, Integer>> districtSizes = new HashMap<>();
+        Consumer<Host> count = host -> districtSizes
+                .computeIfAbsent(host.region(), _ -> new TreeMap<>())
+                .merge(host.depot(), 1, Integer::sum);
+        map.hosts().forEach(count);
+        List<Group> depots = new ArrayList<>();
+        List<Host> seated = new ArrayList<>();
+        int together = newDistrict ? addDepot(depots, fresh.getFirst().region()) : 0;
+        for (Host host : fresh) {
+            int depot = newDistrict ? together : host.depot();
+            if (depot == 0) {
+                depot = districtSizes.getOrDefault(host.region(), Map.of()).entrySet().stream()
+                        .filter(district -> district.getValue() < Layout.DISTRICT_HOSTS)
+                        .min(Map.Entry.comparingByValue())
+                        .map(Map.Entry::getKey)
+                        .orElseGet(() -> addDepot(depots, host.region()));
+            }
+            seated.add(host.inDistrict(depot));
+            count.accept(seated.getLast());
+        }
+        decision.edit(RosterRecord.Edited.ofHosts(depots, seated));
+        depots.forEach(
+                depot -> decision.audit("add district", depot.label(), "on " + String.join(", ", depot.members())));
+        decision.audit(
+                "add hosts", Decision.summary(fresh.stream().map(Host::name).toList()), "");
+    }
+
+    private boolean isNew(Host host) {
+        Host known = topology.host(host.name());
+        if (known != null
+                && known.region().equals(host.region())
+                && known.machine().equals(host.machine())
+                && (host.depot() == 0 || host.depot() == known.depot())) {
+            return false;
+        }
+        if (known != null || revoked.contains(RosterState.revocationOfHost(host.name()))) {
+            throw new HopmailException(
+                    Problem.NAME_TAKEN, "the cluster has had a host named " + host.name() + "; choose a new name");
+        }
+        return true;
+    }
+
+    /** Places a depot on the servers that run depots now, so that spares and the homes' own servers stay as they are. */
+    private int addDepot(List<Group> added, String region) {
+        List<Group> groups =
+                Stream.concat(map.groups().stream(), added.stream()).toList();
+        Set<String> inUse = new HashSet<>();
+        groups.stream().filter(group -> group.kind() == Kind.DEPOT).forEach(group -> inUse.addAll(group.members()));
+        List<Server> pool = map.servers().stream()
+                .filter(server -> inUse.contains(server.name()) && up.contains(server.name()))
+                .toList();
+        int size = topology.members(ClusterMap.ROSTER).size();
+        if (pool.size() < size) {
+            // A log is founded only by all of its members together.
+            throw new HopmailException(
+                    Problem.CONFLICT,
+                    "a new district needs " + size + " running depot servers, and there are " + pool.size());
+        }
+        int id = groups.stream().mapToInt(Group::id).max().orElseThrow() + 1;
+        added.add(new Group(id, Kind.DEPOT, new Spreader(groups, map.hosts()).choose(pool, size, region)));
+        return id;
+    }
+
+    void remove(List<String> names) {
+        List<String> leaving = names.stream()
+                .distinct()
+                .filter(name -> !revoked.contains(RosterState.revocationOfHost(name)))
+                .toList();
+        if (leaving.isEmpty()) {
+            return;
+        }
+        for (String name : leaving) {
+            if (!host(name).draining()) {
+                throw new HopmailException(
+                        Problem.CONFLICT, name + " may still run agents; first run: hopmail drain " + name);
+            }
+        }
+        decision.records.add(RosterRecord.Edited.ofRevoked(
+                leaving.stream().map(RosterState::revocationOfHost).toList()));
+        decision.records.add(new RosterRecord.Stopping(leaving, false));
+        decision.audit("remove hosts", Decision.summary(leaving), "");
+    }
+
+    /** An operator's drain, which outlasts the hosts' restarts. */
+    void drain(List<String> names, boolean draining) {
+        List<Host> changed = names.stream()
+                .distinct()
+                .map(this::host)
+                .filter(host -> host.draining() != draining)
+                .toList();
+        if (draining && !changed.isEmpty() && changed.size() == inService()) {
+            throw new HopmailException(Problem.CONFLICT, "that would drain every host, and leave agents nowhere to go");
+        }
+        List<String> stopping =
+                names.stream().filter(decision.state.stopping::contains).toList();
+        if (!stopping.isEmpty()) {
+            decision.records.add(new RosterRecord.Stopping(stopping, false));
+        }
+        setDraining(changed, draining, "");
+    }
+
+    /** A host's own drain as it is shut down, which ends when it starts again. */
+    void stopping(String name, boolean stopping) {
+        Host host = host(name);
+        if (stopping ? host.draining() : !decision.state.stopping.contains(name)) {
+            return;
+        }
+        if (stopping && inService() == 1) {
+            throw new HopmailException(Problem.CONFLICT, "every other host is draining");
+        }
+        decision.records.add(new RosterRecord.Stopping(List.of(name), stopping));
+        setDraining(List.of(host), stopping, stopping ? "it is being shut down" : "it has started again");
+    }
+
+    private void setDraining(List<Host> hosts, boolean draining, String why) {
+        if (!hosts.isEmpty()) {
+            decision.records.add(RosterRecord.Edited.ofHosts(
+                    List.of(),
+                    hosts.stream().map(host -> host.withDraining(draining)).toList()));
+            decision.audit(
+                    draining ? "drain" : "undo drain",
+                    Decision.summary(hosts.stream().map(Host::name).toList()),
+                    why);
+        }
+    }
+
+    private long inService() {
+        return map.hosts().stream().filter(host -> !host.draining()).count();
+    }
+
+    private Host host(String name) {
+        Host host = topology.host(name);
+        if (host == null) {
+            throw new HopmailException(Problem.UNKNOWN_HOST, "there is no host named " + name);
+        }
+        return host;
+    }
+}

@@ -1,0 +1,24 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.log.LogStatus;
+import java.util.function.Consumer;
+
+/** The members of groups that one server runs, as its {@link Steward} controls them. Called on the steward's thread. */
+public interface Members {
+    /** Starts this server's member of a group. */
+    void start(ClusterMap.Group group, Topology topology);
+
+    /** Gives every running member a newer map. */
+    void update(Topology topology);
+
+    /** Stops a member that its group has removed, and deletes its data. */
+    void stop(int group);
+
+    /** Deletes the data of groups that are not running, which this server left while it was down. */
+    void deleteStrays();
+
+    /** Asks a running member for its log's status. The answer may come on any thread, or never. */
+    void status(int group, Consumer<LogStatus> answer);
+}

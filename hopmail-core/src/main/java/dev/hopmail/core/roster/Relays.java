@@ -1,0 +1,87 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Identity;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+
+/**
+ * The requests that a steward has passed to the roster. Pieces of bundles are kept, and fetched once however many
+ * hosts ask, so a deployment costs the roster one copy for each server.
+ */
+final class Relays {
+    private static final long PATIENCE_NANOS = 2_000_000_000L;
+    private static final int MOST_WAITING = 20_000;
+    private static final int MOST_PIECES = Bundle.MAX_BYTES / Bundle.PIECE_BYTES;
+
+    private final Env env;
+    private final RosterLink roster;
+    private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
+    private final Map<StewardRequest, Waiting> fetching = new HashMap<>();
+    private final SequencedMap<StewardRequest, Answer> pieces = new LinkedHashMap<>();
+    private long lastId;
+
+    private record Waiting(StewardRequest request, long sinceNanos, List<Consumer<Answer>> replies) {}
+
+    Relays(Env env, RosterLink roster) {
+        this.env = env;
+        this.roster = roster;
+    }
+
+    void fetch(Identity caller, StewardRequest.FetchPiece fetch, Consumer<Answer> reply) {
+        Answer piece = pieces.get(fetch);
+        Waiting others = fetching.get(fetch);
+        if (piece != null) {
+            reply.accept(piece);
+        } else if (others == null) {
+            pass(caller, fetch, reply);
+        } else if (others.replies().size() < MOST_WAITING) {
+            others.replies().add(reply);
+        }
+    }
+
+    /** Drops the request if it cannot be passed on. Its caller repeats it. */
+    void pass(Identity caller, StewardRequest request, Consumer<Answer> reply) {
+        if (waiting.size() < MOST_WAITING && roster.send(new RosterFrame.Relay(++lastId, caller, request))) {
+            Waiting relay = new Waiting(request, env.nanos(), new ArrayList<>(List.of(reply)));
+            waiting.put(lastId, relay);
+            if (request instanceof StewardRequest.FetchPiece) {
+                fetching.put(request, relay);
+            }
+        }
+    }
+
+    void answered(CallFrame.Return answer) {
+        Waiting relay = waiting.remove(answer.id());
+        if (relay == null) {
+            return;
+        }
+        fetching.remove(relay.request());
+        if (answer.answer() instanceof RosterAnswer.Piece) {
+            pieces.put(relay.request(), answer.answer());
+            if (pieces.size() > MOST_PIECES) {
+                pieces.pollFirstEntry();
+            }
+        }
+        relay.replies().forEach(reply -> reply.accept(answer.answer()));
+    }
+
+    void expire() {
+        for (Iterator<Waiting> oldestFirst = waiting.values().iterator(); oldestFirst.hasNext(); ) {
+            Waiting relay = oldestFirst.next();
+            if (env.nanos() - relay.sinceNanos() < PATIENCE_NANOS) {
+                return;
+            }
+            oldestFirst.remove();
+            fetching.remove(relay.request());
+        }
+    }
+}

@@ -1,0 +1,282 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.Service;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The replicated cluster map, with code bundles, join tokens and the audit trail. No message passes through it.
+ *
+ * <p>The leader decides one request at a time, each against the committed result of the last. So two changes that are
+ * each safe can never add up to an unsafe one.
+ */
+public final class Roster implements Service<RosterRecord> {
+    private static final Codec<RosterRecord> CODEC = Codec.of(RosterRecord.class);
+    private static final Answer DONE = new ServerAnswer.Done();
+    private static final String SELF = "roster";
+    private static final int MOST_QUEUED = 10_000;
+    private static final long REVIEW_NANOS = 1_000_000_000;
+    private static final long HEARING_NANOS = 1_000_000_000;
+
+    private final Seat<RosterRecord> seat;
+    private final ArrayDeque<Task> queue = new ArrayDeque<>();
+    private RosterState state = new RosterState();
+    private Watchers watchers;
+    private boolean deciding;
+    private long reviewedNanos;
+
+    /** Something to decide. The function returns its answer, which is computed after its records commit. */
+    private record Task(String caller, Function<Decision, Supplier<Answer>> decide, Consumer<Answer> reply) {}
+
+    public Roster(Seat<RosterRecord> seat) {
+        this.seat = seat;
+        this.watchers = new Watchers(seat.env());
+    }
+
+    @Override
+    public Class<RosterRecord> recordType() {
+        return RosterRecord.class;
+    }
+
+    @Override
+    public void apply(RosterRecord record, long micros) {
+        state.apply(record, micros);
+    }
+
+    @Override
+    public Iterator<byte[]> snapshot() {
+        return state.asRecords().stream().map(CODEC::encode).iterator();
+    }
+
+    @Override
+    public void clear() {
+        state = new RosterState();
+    }
+
+    @Override
+    public void restore(byte[] chunk) {
+        state.apply(CODEC.decode(chunk), 0);
+    }
+
+    @Override
+    public void lead() {
+        watchers = new Watchers(seat.env());
+        if (!state.founded()) {
+            ClusterMap first = seat.topology().map();
+            decideAlone(decision -> decision.records.add(new RosterRecord.Founded(first)));
+        }
+    }
+
+    @Override
+    public void follow() {
+        queue.clear();
+        deciding = false;
+    }
+
+    @Override
+    public void call(Link link, long id, Identity caller, Request request) {
+        Consumer<Answer> reply = answer -> link.send(CallFrame.Return.of(id, answer));
+        Task task = new Task(caller.name(), decision -> decide(decision, request), reply);
+        if (request instanceof RosterRequest.RemoveServer || request instanceof RosterRequest.AddHosts) {
+            enqueueOnceHeard(task, seat.term(), seat.env().nanos());
+        } else {
+            enqueue(task);
+        }
+    }
+
+    /** Placing a group needs to know who is up, and after a start or an election a server takes a moment to be heard. */
+    private void enqueueOnceHeard(Task task, long term, long sinceNanos) {
+        if (!seat.leading() || seat.term() != term) {
+            return;
+        }
+        Set<String> up = watchers.up();
+        boolean allHeard =
+                state.founded() && state.map().servers().stream().allMatch(server -> up.contains(server.name()));
+        if (allHeard || seat.env().nanos() - sinceNanos > HEARING_NANOS) {
+            enqueue(task);
+        } else {
+            seat.env().schedule(Seat.TICK_NANOS, () -> enqueueOnceHeard(task, term, sinceNanos));
+        }
+    }
+
+    private Supplier<Answer> decide(Decision decision, Request request) {
+        switch (request) {
+            case RosterRequest.AddServer add -> new ServerChanges(decision).add(add.server());
+            case RosterRequest.RemoveServer remove ->
+                new ServerChanges(decision)
+                        .remove(
+                                remove.name(),
+                                remove.heir().isEmpty() ? List.of() : List.of(remove.heir()),
+                                watchers.up());
+            case RosterRequest.AddHosts add ->
+                new HostChanges(decision, watchers.up()).add(add.hosts(), add.newDistrict());
+            case RosterRequest.RemoveHosts remove -> new HostChanges(decision, watchers.up()).remove(remove.hosts());
+            case RosterRequest.Drain drain ->
+                new HostChanges(decision, watchers.up()).drain(drain.hosts(), drain.draining());
+            case RosterRequest.Revoke revoke -> new AccessChanges(decision).revoke(revoke.entry());
+            case RosterRequest.PutToken token -> new AccessChanges(decision).put(token);
+            case RosterRequest.PutPiece piece -> new BundleChanges(decision).put(piece);
+            case RosterRequest.Note note -> decision.audit(note.action(), note.subject(), note.detail());
+            case StewardRequest.Stopping stopping ->
+                new HostChanges(decision, watchers.up()).stopping(decision.caller, stopping.stopping());
+            default -> {
+                return decideWithAnswer(decision, request);
+            }
+        }
+        return () -> DONE;
+    }
+
+    private Supplier<Answer> decideWithAnswer(Decision decision, Request request) {
+        return switch (request) {
+            case RosterRequest.Deploy deploy -> {
+                new BundleChanges(decision).deploy(deploy);
+                yield state::bundles;
+            }
+            case RosterRequest.Activate activate -> {
+                new BundleChanges(decision).activate(activate.version());
+                yield state::bundles;
+            }
+            case RosterRequest.ListBundles _ -> state::bundles;
+            case RosterRequest.ReadMap _ -> () -> new ServerAnswer.CurrentMap(state.map());
+            case ServerRequest.GetAudit _ -> () -> new ServerAnswer.Audit(List.copyOf(state.audit));
+            case StewardRequest.FetchPiece fetch -> constant(BundleChanges.fetch(state.shelf, fetch));
+            case StewardRequest.Redeem redeem -> constant(new AccessChanges(decision).redeem(redeem.attempt()));
+            default ->
+                throw new IllegalArgumentException(
+                        "the roster does not answer " + request.getClass().getSimpleName());
+        };
+    }
+
+    private static Supplier<Answer> constant(Answer answer) {
+        return () -> answer;
+    }
+
+    private void decideAlone(Consumer<Decision> change) {
+        enqueue(new Task(
+                SELF,
+                decision -> {
+                    change.accept(decision);
+                    return () -> DONE;
+                },
+                _ -> {}));
+    }
+
+    private void enqueue(Task task) {
+        if (queue.size() >= MOST_QUEUED) {
+            task.reply()
+                    .accept(new ServerAnswer.Refused(Problem.OVERLOADED, "the roster has too many changes waiting"));
+            return;
+        }
+        queue.add(task);
+        decideNext();
+    }
+
+    private void decideNext() {
+        Task task = deciding ? null : queue.poll();
+        if (task == null) {
+            return;
+        }
+        deciding = true;
+        Decision decision = new Decision(state, task.caller(), seat.env().micros());
+        Supplier<Answer> answer = decideOrRefuse(task, decision);
+        Runnable finish = () -> {
+            task.reply().accept(answer.get());
+            deciding = false;
+            decideNext();
+        };
+        if (decision.records.isEmpty()) {
+            seat.confirm(finish);
+        } else {
+            decision.records.forEach(seat::propose);
+            seat.afterCommit(finish);
+        }
+    }
+
+    private static Supplier<Answer> decideOrRefuse(Task task, Decision decision) {
+        try {
+            return task.decide().apply(decision);
+        } catch (HopmailException | IllegalArgumentException refusal) {
+            decision.records.clear();
+            Problem problem = refusal instanceof HopmailException known ? known.problem() : Problem.INVALID;
+            return constant(new ServerAnswer.Refused(problem, String.valueOf(refusal.getMessage())));
+        }
+    }
+
+    @Override
+    public void receive(Link link, Frame frame) {
+        if (link.peer().role() != Identity.Role.SERVER) {
+            return;
+        }
+        if (frame instanceof RosterFrame.Watch watch) {
+            watch(link, watch);
+        } else if (frame instanceof RosterFrame.Relay relay && seat.leading()) {
+            enqueue(new Task(
+                    relay.caller().name(),
+                    decision -> decide(decision, relay.request()),
+                    answer -> link.send(CallFrame.Return.of(relay.id(), answer))));
+        }
+    }
+
+    private void watch(Link link, RosterFrame.Watch watch) {
+        if (!seat.leading()) {
+            // A follower's map is committed too, if perhaps old.
+            long version = state.version();
+            link.send(new RosterFrame.Pulse(false, version, version > watch.have() ? state.map() : null));
+            return;
+        }
+        watchers.heard(link, watch.have());
+        link.send(new RosterFrame.Pulse(true, state.version(), null));
+        if (!watch.settled().isEmpty()) {
+            decideAlone(decision -> {
+                // A report made under an older map may be about other members than the group has now.
+                if (state.map().version() == watch.have()) {
+                    new ServerChanges(decision).settle(watch.settled());
+                }
+            });
+        }
+    }
+
+    @Override
+    public void closed(Link link) {
+        watchers.closed(link);
+    }
+
+    @Override
+    public void tick() {
+        if (!seat.leading() || !state.founded()) {
+            return;
+        }
+        ClusterMap map = state.map();
+        watchers.push(map);
+        if (seat.env().nanos() - reviewedNanos < REVIEW_NANOS
+                || map.replaceAfterSeconds() == 0
+                || !watchers.complete()
+                || deciding) {
+            return;
+        }
+        reviewedNanos = seat.env().nanos();
+        for (ClusterMap.Server server : map.servers()) {
+            if (watchers.silentNanos(server.name()) > map.replaceAfterSeconds() * 1_000_000_000L) {
+                decideAlone(decision -> new ServerChanges(decision).replaceWithSpare(server.name(), watchers.up()));
+            }
+        }
+    }
+}

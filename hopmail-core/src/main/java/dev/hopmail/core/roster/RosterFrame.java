@@ -1,0 +1,33 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Identity;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What stewards say to the roster and to each other. */
+public sealed interface RosterFrame extends Frame {
+    /**
+     * A steward's heartbeat. Answered with {@link Pulse}.
+     *
+     * @param have the version of its map
+     * @param settled groups that it leads, and whose logs have committed exactly the members in that map
+     */
+    @Tag(110)
+    record Watch(long have, List<Integer> settled) implements RosterFrame {}
+
+    /**
+     * The answer to a heartbeat, which the roster's leader also sends unasked when the map changes.
+     *
+     * @param version of the sender's map
+     * @param map present if it is newer than the steward's
+     */
+    @Tag(111)
+    record Pulse(boolean leading, long version, @Nullable ClusterMap map) implements RosterFrame {}
+
+    /** A request that a steward passes to the roster's leader. Answered with {@code CallFrame.Return}. */
+    @Tag(112)
+    record Relay(long id, Identity caller, StewardRequest request) implements RosterFrame {}
+}

@@ -1,0 +1,102 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Link;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A steward's one link to the roster's leader, and its search for that leader. An unchanged map costs two small frames
+ * a beat.
+ */
+final class RosterLink {
+    static final long BEAT_NANOS = 200_000_000;
+    private static final long SILENCE_NANOS = 3_000_000_000L;
+
+    private final Env env;
+    private final String server;
+    private @Nullable Link link;
+    private boolean leads;
+    private boolean awaitingPulse;
+    private long heardNanos;
+    private int attempt;
+
+    RosterLink(Env env, String server) {
+        this.env = env;
+        this.server = server;
+    }
+
+    void beat(Topology topology, List<Integer> settled) {
+        if (link != null && env.nanos() - heardNanos > SILENCE_NANOS) {
+            drop(link);
+        }
+        if (link == null) {
+            link = dialNext(topology);
+            heardNanos = env.nanos();
+        }
+        // Until the peer is known to lead, each heartbeat could be answered with a whole map.
+        if (leads || !awaitingPulse) {
+            awaitingPulse = true;
+            link.send(new RosterFrame.Watch(topology.map().version(), settled));
+        }
+    }
+
+    /**
+     * Tries each member of the roster and then one other steward. The steward is what saves a server whose map is so
+     * old that the roster has since moved to other servers.
+     */
+    private Link dialNext(Topology topology) {
+        List<String> roster = topology.members(ClusterMap.ROSTER);
+        List<ClusterMap.Server> servers = topology.map().servers();
+        int turn = attempt % (roster.size() + 1);
+        int round = attempt / (roster.size() + 1);
+        attempt = (attempt + 1) & Integer.MAX_VALUE;
+        if (turn < roster.size()) {
+            ClusterMap.Server member = Objects.requireNonNull(topology.server(roster.get(turn)));
+            return env.connect(member.name(), member.address(), ClusterMap.ROSTER);
+        }
+        ClusterMap.Server other = servers.get(Math.floorMod(round + server.hashCode(), servers.size()));
+        return env.connect(other.name(), other.address(), Link.STEWARD);
+    }
+
+    void heard(Link from, boolean leading, Topology topology) {
+        if (!from.equals(link)) {
+            return;
+        }
+        heardNanos = env.nanos();
+        awaitingPulse = false;
+        leads = leading;
+        if (!leading) {
+            drop(from);
+            // A whole round of the roster's members needs no pause.
+            if (attempt % (topology.members(ClusterMap.ROSTER).size() + 1) != 0) {
+                beat(topology, List.of());
+            }
+        }
+    }
+
+    void closed(Link ended) {
+        if (ended.equals(link)) {
+            link = null;
+            leads = false;
+            awaitingPulse = false;
+        }
+    }
+
+    private void drop(Link current) {
+        current.close();
+        closed(current);
+    }
+
+    /** Sends to the roster's leader, and says whether one is known. */
+    boolean send(RosterFrame frame) {
+        if (link == null || !leads) {
+            return false;
+        }
+        link.send(frame);
+        return true;
+    }
+}

@@ -1,0 +1,70 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.codec.Tag;
+import java.util.List;
+
+/** What the roster's log holds: the leader's decisions, already checked. */
+public sealed interface RosterRecord {
+    /** The first map, which the first leader takes from its own server. */
+    @Tag(1)
+    record Founded(ClusterMap map) implements RosterRecord {}
+
+    /**
+     * A change to the map, which does not grow with the fleet. Servers, groups and hosts replace those of the same name
+     * or id, or are added.
+     *
+     * @param retiring servers that start to retire
+     * @param revoked new entries. A server or a host whose identity is among them leaves the map.
+     */
+    @Tag(2)
+    record Edited(
+            List<ClusterMap.Server> servers,
+            List<ClusterMap.Group> groups,
+            List<ClusterMap.Host> hosts,
+            List<String> retiring,
+            List<String> revoked)
+            implements RosterRecord {
+        static Edited ofServer(ClusterMap.Server server) {
+            return new Edited(List.of(server), List.of(), List.of(), List.of(), List.of());
+        }
+
+        static Edited ofHosts(List<ClusterMap.Group> groups, List<ClusterMap.Host> hosts) {
+            return new Edited(List.of(), groups, hosts, List.of(), List.of());
+        }
+
+        static Edited ofRevoked(List<String> revoked) {
+            return new Edited(List.of(), List.of(), List.of(), List.of(), revoked);
+        }
+    }
+
+    /** Whether those hosts drain only because they are being shut down, so that starting again ends it. */
+    @Tag(3)
+    record Stopping(List<String> hosts, boolean stopping) implements RosterRecord {}
+
+    /**
+     * A join token.
+     *
+     * @param attempt of the caller that used it, or 0
+     */
+    @Tag(4)
+    record Token(String ticket, String subject, byte[] sealed, long expiresMicros, long attempt)
+            implements RosterRecord {}
+
+    @Tag(5)
+    record Uploaded(String sha256, int index, byte[] bytes) implements RosterRecord {}
+
+    @Tag(6)
+    record Stored(Bundle bundle) implements RosterRecord {}
+
+    @Tag(7)
+    record Activated(long version) implements RosterRecord {}
+
+    @Tag(8)
+    record Audited(AuditEntry entry) implements RosterRecord {}
+
+    /** Only in snapshots, where it comes last: the map, and what the records above do not restore. */
+    @Tag(9)
+    record Restored(ClusterMap map, List<String> builtInTypes, long previousBundle) implements RosterRecord {}
+}

@@ -1,0 +1,93 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.node.Identity;
+import java.util.List;
+
+/** What an operator asks of the roster's leader. Each is answered with {@code Done} unless it says otherwise. */
+public sealed interface RosterRequest extends Request {
+    @Override
+    default Identity.Role needs() {
+        return Identity.Role.ADMIN;
+    }
+
+    /** Adds a spare. */
+    @Tag(50)
+    record AddServer(ClusterMap.Server server) implements RosterRequest {}
+
+    /**
+     * Starts moving a server's groups away. It leaves the map, and its identity is revoked, once they have moved.
+     *
+     * @param heir the server that takes them all, or empty to spread them
+     */
+    @Tag(51)
+    record RemoveServer(String name, String heir) implements RosterRequest {}
+
+    /**
+     * Adds hosts. One whose depot is 0 goes to the smallest district of its region, or to a new one if none has room.
+     *
+     * @param newDistrict puts them all in a new district instead
+     */
+    @Tag(52)
+    record AddHosts(List<ClusterMap.Host> hosts, boolean newDistrict) implements RosterRequest {}
+
+    /** Removes hosts that are draining, and revokes their identities. */
+    @Tag(53)
+    record RemoveHosts(List<String> hosts) implements RosterRequest {}
+
+    /** Starts or ends the draining of hosts. */
+    @Tag(54)
+    record Drain(List<String> hosts, boolean draining) implements RosterRequest {}
+
+    /** Adds an entry to {@link ClusterMap#revoked}. */
+    @Tag(55)
+    record Revoke(String entry) implements RosterRequest {}
+
+    /**
+     * Keeps credentials for whoever first shows a join token.
+     *
+     * @param ticket the name in the token's certificate
+     * @param sealed the credentials, encrypted with a key that only the token holds
+     */
+    @Tag(56)
+    record PutToken(String ticket, String subject, byte[] sealed, int validSeconds) implements RosterRequest {}
+
+    /** Stores one piece of a jar. Every piece but the last has {@link Bundle#PIECE_BYTES}. */
+    @Tag(57)
+    record PutPiece(String sha256, int index, byte[] bytes) implements RosterRequest {}
+
+    /**
+     * Makes an uploaded jar the active bundle. Answered with {@link RosterAnswer.Bundles}. A jar that is stored already
+     * keeps its version.
+     */
+    @Tag(58)
+    record Deploy(String sha256, int bytes, String name, List<String> agentTypes) implements RosterRequest {}
+
+    /** Makes a stored version active, or none for 0. Answered with {@link RosterAnswer.Bundles}. */
+    @Tag(59)
+    record Activate(long version) implements RosterRequest {}
+
+    /** Answered with {@link RosterAnswer.Bundles}. */
+    @Tag(60)
+    record ListBundles() implements RosterRequest {
+        @Override
+        public Identity.Role needs() {
+            return Identity.Role.READ;
+        }
+    }
+
+    /** Answered with {@code CurrentMap}, which unlike a steward's is never behind. */
+    @Tag(61)
+    record ReadMap() implements RosterRequest {
+        @Override
+        public Identity.Role needs() {
+            return Identity.Role.READ;
+        }
+    }
+
+    /** Adds to the audit trail something that an operator did elsewhere. */
+    @Tag(62)
+    record Note(String action, String subject, String detail) implements RosterRequest {}
+}

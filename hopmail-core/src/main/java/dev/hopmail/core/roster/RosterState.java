@@ -1,0 +1,153 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.ClusterMap.Group;
+import dev.hopmail.core.cluster.ClusterMap.Host;
+import dev.hopmail.core.cluster.ClusterMap.Server;
+import dev.hopmail.core.node.Identity;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The roster's replicated state. Only records change it. */
+final class RosterState {
+    private static final int AUDIT_ENTRIES = 2_000;
+
+    final BundleShelf shelf = new BundleShelf();
+    final Map<String, RosterRecord.Token> tokens = new LinkedHashMap<>();
+    final Set<String> stopping = new TreeSet<>();
+    final ArrayDeque<AuditEntry> audit = new ArrayDeque<>();
+    private @Nullable ClusterMap map;
+    private List<String> builtInTypes = List.of();
+    private long previousBundle;
+
+    boolean founded() {
+        return map != null;
+    }
+
+    /** 0 until it is founded. */
+    long version() {
+        return map == null ? 0 : map.version();
+    }
+
+    ClusterMap map() {
+        return Objects.requireNonNull(map, "the roster has no map yet");
+    }
+
+    RosterAnswer.Bundles bundles() {
+        return new RosterAnswer.Bundles(shelf.bundles(), map().bundle(), previousBundle);
+    }
+
+    void apply(RosterRecord record, long micros) {
+        switch (record) {
+            case RosterRecord.Founded first -> {
+                map = first.map();
+                builtInTypes = first.map().agentTypes();
+            }
+            case RosterRecord.Edited edit -> map = edited(map(), edit);
+            case RosterRecord.Stopping hosts ->
+                hosts.hosts().forEach(hosts.stopping() ? stopping::add : stopping::remove);
+            case RosterRecord.Token token -> {
+                tokens.values().removeIf(old -> old.expiresMicros() < micros);
+                tokens.put(token.ticket(), token);
+            }
+            case RosterRecord.Uploaded piece -> shelf.put(piece);
+            case RosterRecord.Stored stored -> shelf.store(stored.bundle());
+            case RosterRecord.Activated activated -> activate(activated.version());
+            case RosterRecord.Audited audited -> {
+                audit.add(audited.entry());
+                if (audit.size() > AUDIT_ENTRIES) {
+                    audit.remove();
+                }
+            }
+            case RosterRecord.Restored last -> {
+                map = last.map();
+                builtInTypes = last.builtInTypes();
+                previousBundle = last.previousBundle();
+            }
+        }
+    }
+
+    private void activate(long version) {
+        ClusterMap old = map();
+        Bundle bundle = shelf.bundle(version);
+        List<String> types = union(builtInTypes, bundle == null ? List.of() : bundle.agentTypes());
+        previousBundle = old.bundle();
+        map = new ClusterMap(
+                old.cluster(),
+                old.version() + 1,
+                old.servers(),
+                old.groups(),
+                old.hosts(),
+                types,
+                version,
+                old.retiring(),
+                old.revoked(),
+                old.replaceAfterSeconds());
+        shelf.trim(version, previousBundle);
+    }
+
+    /** The map that an edit leads to. */
+    static ClusterMap edited(ClusterMap old, RosterRecord.Edited edit) {
+        Set<String> revoked = Set.copyOf(edit.revoked());
+        Predicate<String> serverStays = name -> !revoked.contains(revocationOfServer(name));
+        return new ClusterMap(
+                old.cluster(),
+                old.version() + 1,
+                merged(old.servers(), edit.servers(), Server::name)
+                        .filter(server -> serverStays.test(server.name()))
+                        .toList(),
+                merged(old.groups(), edit.groups(), Group::id).toList(),
+                merged(old.hosts(), edit.hosts(), Host::name)
+                        .filter(host -> !revoked.contains(revocationOfHost(host.name())))
+                        .toList(),
+                old.agentTypes(),
+                old.bundle(),
+                union(old.retiring(), edit.retiring()).stream()
+                        .filter(serverStays)
+                        .toList(),
+                union(old.revoked(), edit.revoked()),
+                old.replaceAfterSeconds());
+    }
+
+    static String revocationOfServer(String name) {
+        return ClusterMap.revocationOf(new Identity(Identity.Role.SERVER, name));
+    }
+
+    static String revocationOfHost(String name) {
+        return ClusterMap.revocationOf(new Identity(Identity.Role.HOST, name));
+    }
+
+    private static <T> Stream<T> merged(List<T> old, List<T> changed, Function<T, Object> key) {
+        Map<Object, T> byKey = new LinkedHashMap<>();
+        old.forEach(item -> byKey.put(key.apply(item), item));
+        changed.forEach(item -> byKey.put(key.apply(item), item));
+        return byKey.values().stream();
+    }
+
+    private static List<String> union(List<String> first, List<String> second) {
+        return Stream.concat(first.stream(), second.stream()).distinct().toList();
+    }
+
+    /** Records that rebuild this state from nothing, when applied at time 0. */
+    List<RosterRecord> asRecords() {
+        List<RosterRecord> records = new ArrayList<>(shelf.asRecords());
+        records.addAll(tokens.values());
+        records.add(new RosterRecord.Stopping(List.copyOf(stopping), true));
+        audit.forEach(entry -> records.add(new RosterRecord.Audited(entry)));
+        if (map != null) {
+            records.add(new RosterRecord.Restored(map, builtInTypes, previousBundle));
+        }
+        return records;
+    }
+}

@@ -1,0 +1,171 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.ClusterMap.Group;
+import dev.hopmail.core.cluster.ClusterMap.Server;
+import dev.hopmail.core.cluster.Spreader;
+import dev.hopmail.core.cluster.Topology;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Decides the adding, replacing and removing of servers. */
+final class ServerChanges {
+    private final Decision decision;
+    private final ClusterMap map;
+    private final Topology topology;
+
+    ServerChanges(Decision decision) {
+        this.decision = decision;
+        this.map = decision.state.map();
+        this.topology = new Topology(map);
+    }
+
+    void add(Server server) {
+        if (server.equals(topology.server(server.name()))) {
+            return;
+        }
+        if (topology.server(server.name()) != null
+                || map.revoked().contains(RosterState.revocationOfServer(server.name()))) {
+            throw new HopmailException(
+                    Problem.NAME_TAKEN, "the cluster has had a server named " + server.name() + "; choose a new name");
+        }
+        decision.edit(RosterRecord.Edited.ofServer(server));
+        decision.audit("add server", server.name(), server.address() + " in " + server.region());
+    }
+
+    /**
+     * Moves a server's groups to others.
+     *
+     * @param heirs the servers that may take them, or none for any that is up
+     * @param up the servers that the roster hears
+     */
+    void remove(String name, List<String> heirs, Set<String> up) {
+        if (map.retiring().contains(name) || map.revoked().contains(RosterState.revocationOfServer(name))) {
+            return;
+        }
+        Server old = server(name);
+        List<Server> pool = heirs.isEmpty()
+                ? map.servers().stream()
+                        .filter(server -> up.contains(server.name()) && canInherit(server, old))
+                        .toList()
+                : heirs.stream().map(heir -> heir(heir, old, up)).toList();
+        Spreader spreader = new Spreader(map.groups(), map.hosts());
+        List<Group> moved = new ArrayList<>();
+        for (Group group : map.groups()) {
+            if (group.members().contains(name)) {
+                List<Server> others = group.members().stream()
+                        .filter(member -> !member.equals(name))
+                        .map(this::server)
+                        .toList();
+                Server heir = spreader.ranked(pool, others).stream()
+                        .findFirst()
+                        .orElseThrow(() -> new HopmailException(
+                                Problem.CONFLICT,
+                                "no other running server can take " + name + "'s place in " + group.label()
+                                        + "; add one with: hopmail servers add"));
+                spreader.joined(heir);
+                moved.add(group.movingTo(membersWith(group, old, heir)));
+            }
+        }
+        boolean idle = map.groups().stream().noneMatch(group -> group.runsOn(name));
+        List<String> revoked = idle ? List.of(RosterState.revocationOfServer(name)) : List.of();
+        decision.edit(new RosterRecord.Edited(List.of(), moved, List.of(), List.of(name), revoked));
+        decision.audit(
+                "remove server",
+                name,
+                moved.size() + " groups move" + (heirs.isEmpty() ? "" : " to " + heirs.getFirst()));
+    }
+
+    /** The heir takes the old server's place, but leads only if that keeps the leader in the same region. */
+    private List<String> membersWith(Group group, Server old, Server heir) {
+        String leaderRegion = server(group.members().getFirst()).region();
+        return group.members().stream()
+                .map(member -> member.equals(old.name()) ? heir.name() : member)
+                .sorted(Comparator.comparing(member -> !server(member).region().equals(leaderRegion)))
+                .toList();
+    }
+
+    private Server heir(String name, Server old, Set<String> up) {
+        Server heir = server(name);
+        if (!canInherit(heir, old)) {
+            throw new HopmailException(Problem.CONFLICT, name + " is itself being removed");
+        }
+        if (!up.contains(name)) {
+            throw new HopmailException(
+                    Problem.CONFLICT, name + " is not running, or cannot reach the roster; start it first");
+        }
+        return heir;
+    }
+
+    private boolean canInherit(Server heir, Server old) {
+        return !heir.equals(old) && !map.retiring().contains(heir.name());
+    }
+
+    /** Ends those groups' moves, and with them the servers that have nothing left to hand over. */
+    void settle(List<Integer> ids) {
+        List<Group> settled = new ArrayList<>();
+        Set<String> busy = new HashSet<>();
+        for (Group group : map.groups()) {
+            if (!group.leaving().isEmpty() && ids.contains(group.id())) {
+                settled.add(group.settled());
+            } else {
+                busy.addAll(group.leaving());
+            }
+        }
+        if (settled.isEmpty()) {
+            return;
+        }
+        List<String> done =
+                map.retiring().stream().filter(name -> !busy.contains(name)).toList();
+        List<String> revoked =
+                done.stream().map(RosterState::revocationOfServer).toList();
+        // Not checked for placement: the members are those that were checked, and refusing would strand the move.
+        decision.records.add(new RosterRecord.Edited(List.of(), settled, List.of(), List.of(), revoked));
+        done.forEach(
+                name -> decision.audit("server removed", name, "its groups have moved and its identity is revoked"));
+    }
+
+    /**
+     * Has a spare replace a server that stays down. Nothing happens unless each of its groups has every other member
+     * up, since only then can the group spare a vote during the move.
+     */
+    void replaceWithSpare(String name, Set<String> up) {
+        Set<String> used = new HashSet<>();
+        for (Group group : map.groups()) {
+            used.addAll(group.members());
+            if (group.members().contains(name)
+                    && !group.members().stream().allMatch(member -> member.equals(name) || up.contains(member))) {
+                return;
+            }
+        }
+        if (!used.contains(name)) {
+            return;
+        }
+        String region = server(name).region();
+        List<Server> spares = map.servers().stream()
+                .filter(server -> up.contains(server.name()) && !used.contains(server.name()))
+                .sorted(Comparator.comparing(server -> !server.region().equals(region)))
+                .toList();
+        for (Server spare : spares) {
+            try {
+                remove(name, List.of(spare.name()), up);
+                return;
+            } catch (IllegalArgumentException | HopmailException unsuitable) {
+                // The next spare may be better placed.
+            }
+        }
+    }
+
+    private Server server(String name) {
+        Server server = topology.server(name);
+        if (server == null) {
+            throw new HopmailException(Problem.INVALID, "there is no server named " + name);
+        }
+        return server;
+    }
+}

@@ -1,0 +1,175 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.District;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Node;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A server's link to the roster. It keeps the map current, runs the members that the map gives this server, and
+ * answers hosts and clients so that they never need the roster itself.
+ */
+public final class Steward implements Node {
+    private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+
+    private final Env env;
+    private final String server;
+    private final MapStore store;
+    private final Members members;
+    private final Set<Integer> running = new TreeSet<>();
+    private final RosterLink roster;
+    private final Settling settling;
+    private final Relays relays;
+    private Topology topology;
+    private Set<String> revoked;
+    private boolean tidied;
+
+    /**
+     * Makes a server's steward.
+     *
+     * @param seed any map of this cluster, however old; used unless the store has a newer one
+     */
+    public Steward(Env env, String server, ClusterMap seed, MapStore store, Members members) {
+        this.env = env;
+        this.server = server;
+        this.store = store;
+        this.members = members;
+        ClusterMap saved = store.load();
+        // The saved map wins a tie, so that an edited file cannot reshape a cluster that exists.
+        topology = new Topology(saved != null && saved.version() >= seed.version() ? saved : seed);
+        revoked = Set.copyOf(topology.map().revoked());
+        roster = new RosterLink(env, server);
+        settling = new Settling(env, server, members);
+        relays = new Relays(env, roster);
+    }
+
+    /** The newest map that this server has. */
+    public Topology topology() {
+        return topology;
+    }
+
+    @Override
+    public void start() {
+        adopt(topology);
+        beat();
+        env.every(RosterLink.BEAT_NANOS, this::beat);
+    }
+
+    private void beat() {
+        roster.beat(topology, settling.poll(topology));
+        relays.expire();
+    }
+
+    private void adopt(Topology next) {
+        // Saved first: a member's data must never be newer than the map that explains it.
+        store.save(next.map());
+        topology = next;
+        revoked = Set.copyOf(next.map().revoked());
+        for (ClusterMap.Group group : next.map().groups()) {
+            if (!group.runsOn(server) && running.remove(group.id())) {
+                LOG.info("{} has left {}", server, group.label());
+                members.stop(group.id());
+            }
+        }
+        members.update(next);
+        for (ClusterMap.Group group : next.map().groups()) {
+            if (group.runsOn(server) && running.add(group.id())) {
+                members.start(group, next);
+            }
+        }
+        if (revoked.contains(ClusterMap.revocationOf(new Identity(Identity.Role.SERVER, server)))) {
+            LOG.warn("{} has been removed from the cluster, and can be switched off", server);
+        }
+    }
+
+    @Override
+    public void receive(Link link, Frame frame) {
+        if (frame instanceof CallFrame.Call call) {
+            call(link, call);
+        } else if (link.peer().role() != Identity.Role.SERVER) {
+            link.close();
+        } else if (frame instanceof RosterFrame.Watch watch) {
+            ClusterMap map = topology.map();
+            link.send(new RosterFrame.Pulse(false, map.version(), map.version() > watch.have() ? map : null));
+        } else if (frame instanceof RosterFrame.Pulse pulse) {
+            ClusterMap map = pulse.map();
+            if (map != null && map.version() > topology.map().version()) {
+                adopt(new Topology(map));
+            }
+            // Only a map known to be current may condemn data.
+            if (!tidied && pulse.leading() && pulse.version() == topology.map().version()) {
+                tidied = true;
+                members.deleteStrays();
+            }
+            roster.heard(link, pulse.leading(), topology);
+        } else if (frame instanceof CallFrame.Return answer) {
+            relays.answered(answer);
+        }
+    }
+
+    private void call(Link link, CallFrame.Call call) {
+        Identity caller = link.peer();
+        Consumer<Answer> reply = answer -> link.send(CallFrame.Return.of(call.id(), answer));
+        if (revoked.contains(ClusterMap.revocationOf(caller))) {
+            reply.accept(
+                    new ServerAnswer.Refused(Problem.DENIED, "the identity " + caller.name() + " has been revoked"));
+            return;
+        }
+        boolean isHost = caller.role() == Identity.Role.HOST;
+        ClusterMap.Host host = isHost ? topology.host(caller.name()) : null;
+        switch (call.request()) {
+            case ServerRequest.GetMap get
+            when !isHost ->
+                reply.accept(
+                        topology.map().version() > get.have()
+                                ? new ServerAnswer.CurrentMap(topology.map())
+                                : new ServerAnswer.Done());
+            case ServerRequest.FindDistrict _ when isHost -> reply.accept(districtOf(caller.name()));
+            case StewardRequest.FetchPiece fetch
+            when host != null || caller.may(Identity.Role.ADMIN) -> relays.fetch(caller, fetch, reply);
+            case StewardRequest.Stopping stopping
+            when host != null -> {
+                // Every host says so as it starts, and the roster need hear only of those that were draining.
+                if (stopping.stopping() || host.draining()) {
+                    relays.pass(caller, stopping, reply);
+                } else {
+                    reply.accept(new ServerAnswer.Done());
+                }
+            }
+            case StewardRequest.Redeem redeem when isHost -> relays.pass(caller, redeem, reply);
+            default ->
+                reply.accept(new ServerAnswer.Refused(
+                        Problem.DENIED,
+                        caller.name() + " may not ask a steward for "
+                                + call.request().getClass().getSimpleName()));
+        }
+    }
+
+    private Answer districtOf(String host) {
+        District district = topology.districtOf(host);
+        return district != null
+                ? new ServerAnswer.YourDistrict(district)
+                : new ServerAnswer.Refused(
+                        Problem.UNKNOWN_HOST,
+                        server + " knows of no host named " + host + "; add it with: hopmail hosts add");
+    }
+
+    @Override
+    public void closed(Link link) {
+        roster.closed(link);
+    }
+}

@@ -1,0 +1,29 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.node.Identity;
+
+/** What a host, or the bearer of a join token, asks of any steward. The steward decides who may ask. */
+public sealed interface StewardRequest extends Request {
+    @Override
+    default Identity.Role needs() {
+        return Identity.Role.ADMIN;
+    }
+
+    /** Answered with {@link RosterAnswer.Piece}. */
+    @Tag(70)
+    record FetchPiece(long version, int index) implements StewardRequest {}
+
+    /** The calling host is being shut down and wants draining, or has started again and no longer does. */
+    @Tag(71)
+    record Stopping(boolean stopping) implements StewardRequest {}
+
+    /**
+     * Uses up the caller's join token. Answered with {@link RosterAnswer.Joined}.
+     *
+     * @param attempt drawn at random, so that a repeat is told from a second use
+     */
+    @Tag(72)
+    record Redeem(long attempt) implements StewardRequest {}
+}

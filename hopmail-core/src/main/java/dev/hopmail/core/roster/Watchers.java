@@ -1,0 +1,91 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Link;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The stewards that follow the roster's leader: which map each has, and when each was last heard. */
+final class Watchers {
+    private static final long UP_NANOS = 3_000_000_000L;
+    private static final long PUSH_GAP_NANOS = 50_000_000;
+    private static final long RESEND_NANOS = 2_000_000_000L;
+
+    private final Env env;
+    private final long sinceNanos;
+    private final Map<String, Watcher> byServer = new TreeMap<>();
+    private long pushedNanos;
+
+    private static final class Watcher {
+        final Link link;
+        long heardNanos;
+        long sentVersion;
+        long sentNanos;
+        boolean open = true;
+
+        Watcher(Link link) {
+            this.link = link;
+        }
+    }
+
+    Watchers(Env env) {
+        this.env = env;
+        sinceNanos = env.nanos();
+        pushedNanos = sinceNanos - PUSH_GAP_NANOS;
+    }
+
+    void heard(Link link, long have) {
+        Watcher watcher = byServer.compute(
+                link.peer().name(), (_, old) -> old != null && old.link.equals(link) ? old : new Watcher(link));
+        watcher.heardNanos = env.nanos();
+        // A heartbeat may have crossed the map on its way, so only a lasting lag means that the map was lost.
+        if (have > watcher.sentVersion
+                || (env.nanos() - watcher.sentNanos > RESEND_NANOS && link.backlogBytes() == 0)) {
+            watcher.sentVersion = have;
+        }
+    }
+
+    void closed(Link link) {
+        for (Watcher watcher : byServer.values()) {
+            watcher.open &= !watcher.link.equals(link);
+        }
+    }
+
+    /** Sends the map to those that lack it. A burst of changes shares one copy, and a slow link skips versions. */
+    void push(ClusterMap map) {
+        if (env.nanos() - pushedNanos < PUSH_GAP_NANOS) {
+            return;
+        }
+        for (Watcher watcher : byServer.values()) {
+            if (watcher.open
+                    && watcher.sentVersion < map.version()
+                    && watcher.link.backlogBytes() < Bundle.PIECE_BYTES) {
+                watcher.link.send(new RosterFrame.Pulse(true, map.version(), map));
+                watcher.sentVersion = map.version();
+                watcher.sentNanos = env.nanos();
+                pushedNanos = env.nanos();
+            }
+        }
+    }
+
+    /** Whether this leader has led long enough to have heard every steward that runs. */
+    boolean complete() {
+        return env.nanos() - sinceNanos > UP_NANOS;
+    }
+
+    Set<String> up() {
+        return byServer.entrySet().stream()
+                .filter(entry -> entry.getValue().open && silentNanos(entry.getKey()) < UP_NANOS)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    /** Counts from the start of this leadership at the earliest. */
+    long silentNanos(String server) {
+        Watcher watcher = byServer.get(server);
+        return env.nanos() - (watcher == null ? sinceNanos : watcher.heardNanos);
+    }
+}
