@@ -1,5 +1,8 @@
 package dev.hopmail.core.cluster;
 
+import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.Collectors;
 import dev.hopmail.core.node.Identity;
 import java.util.List;
 import java.util.Locale;
@@ -11,7 +14,7 @@ import java.util.stream.Stream;
  * @param agentTypes every type that can be created: those built in and those of the active bundle
  * @param bundle the active code bundle's version, or 0. A roll-back lowers it.
  * @param retiring servers that are handing their groups over, and leave the map once they have
- * @param revoked identities as {@link #revocationOf} writes them, and serial numbers of single certificates
+ * @param revoked identities as {@link #revocationOf} writes them
  * @param replaceAfterSeconds how long a server stays down before a spare replaces it; 0 for never
  */
 public record ClusterMap(
@@ -60,14 +63,25 @@ public record ClusterMap(
         return kind + identity.name();
     }
 
-    /** Whether everything is on one machine, so that no placement can survive its loss. */
+    /** Every identity that {@link #revoked} bars. */
+public Set<Identity> revokedIdentities() {
+ Set<String> entries = Set.copyOf(revoked);
+ return revoked.stream().map(entry -> entry.substring(entry.indexOf(':') + 1))
+   .flatMap(name -> Arrays.stream(Identity.Role.values()).map(role -> new Identity(role, name)))
+   .filter(identity -> entries.contains(revocationOf(identity))).collect(Collectors.toSet());
+}
+
+/** Whether everything is on one machine, so that no placement can survive its loss. */
     public boolean trial() {
         String machine = servers.getFirst().machine();
         return servers.stream().allMatch(server -> server.machine().equals(machine))
                 && hosts.stream().allMatch(host -> host.machine().equals(machine));
     }
 
-    /** Where a newcomer can ask for the map. */
+    /** This map with another {@link #replaceAfterSeconds}. */
+public ClusterMap replacingAfter(int seconds) { return new ClusterMap(cluster, version, servers, groups, hosts, agentTypes, bundle, retiring, revoked, seconds); }
+
+/** Where a newcomer can ask for the map. */
     public List<String> seeds() {
         return servers.stream().map(Server::address).toList();
     }

@@ -11,7 +11,7 @@ import java.util.List;
 /** Decides revocations and the use of join tokens. */
 final class AccessChanges {
     private static final int MOST_TOKENS = 20_000;
-    private static final int SEALED_BYTES = 64 << 10;
+    private static final int SEALED_BYTES = 1 << 20;
 
     private final Decision decision;
     private final RosterState state;

@@ -9,6 +9,6 @@ public interface MapStore {
     @Nullable
     ClusterMap load();
 
-    /** Returns once the map is durable. */
+    /** Returns once the map is durable, or once saving it has failed. */
     void save(ClusterMap map);
 }

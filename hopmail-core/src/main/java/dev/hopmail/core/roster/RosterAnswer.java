@@ -20,4 +20,7 @@ public sealed interface RosterAnswer extends Answer {
     /** What a join token was kept for. */
     @Tag(52)
     record Joined(byte[] sealed) implements RosterAnswer {}
+
+/** A number that differs with each start of the server's process. */
+@Tag(53) record Boot(long boot) implements RosterAnswer {}
 }

@@ -22,7 +22,8 @@ final class RosterLink {
     private boolean leads;
     private boolean awaitingPulse;
     private long heardNanos;
-    private int attempt;
+    private long leaderVersion;
+private int attempt;
 
     RosterLink(Env env, String server) {
         this.env = env;
@@ -62,14 +63,13 @@ final class RosterLink {
         return env.connect(other.name(), other.address(), Link.STEWARD);
     }
 
-    void heard(Link from, boolean leading, Topology topology) {
+    void heard(Link from, RosterFrame.Pulse pulse, Topology topology) {
         if (!from.equals(link)) {
             return;
         }
         heardNanos = env.nanos();
         awaitingPulse = false;
-        leads = leading;
-        if (!leading) {
+        leads = pulse.leading(); leaderVersion = pulse.version(); if (!leads) {
             drop(from);
             // A whole round of the roster's members needs no pause.
             if (attempt % (topology.members(ClusterMap.ROSTER).size() + 1) != 0) {
@@ -78,7 +78,10 @@ final class RosterLink {
         }
     }
 
-    void closed(Link ended) {
+    /** Whether the roster's leader had that very map when it was last heard. */
+boolean confirms(Topology topology) { return leads && leaderVersion == topology.map().version(); }
+
+void closed(Link ended) {
         if (ended.equals(link)) {
             link = null;
             leads = false;

@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import org.jspecify.annotations.Nullable;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
@@ -34,9 +35,11 @@ public final class Steward implements Node {
     private final RosterLink roster;
     private final Settling settling;
     private final Relays relays;
+private final long boot;
     private Topology topology;
     private Set<String> revoked;
     private boolean tidied;
+private @Nullable Runnable exit;
 
     /**
      * Makes a server's steward.
@@ -54,8 +57,10 @@ public final class Steward implements Node {
         revoked = Set.copyOf(topology.map().revoked());
         roster = new RosterLink(env, server);
         settling = new Settling(env, server, members);
-        relays = new Relays(env, roster);
-    }
+        relays = new Relays(env, roster); boot = env.random().nextLong(); }
+
+/** Lets operators restart this server, by an action that ends the process. Only before it starts. */
+public void allowRestart(Runnable exit) { this.exit = exit; }
 
     /** The newest map that this server has. */
     public Topology topology() {
@@ -110,12 +115,12 @@ public final class Steward implements Node {
             if (map != null && map.version() > topology.map().version()) {
                 adopt(new Topology(map));
             }
+            roster.heard(link, pulse, topology);
             // Only a map known to be current may condemn data.
-            if (!tidied && pulse.leading() && pulse.version() == topology.map().version()) {
+            if (!tidied && roster.confirms(topology)) {
                 tidied = true;
                 members.deleteStrays();
             }
-            roster.heard(link, pulse.leading(), topology);
         } else if (frame instanceof CallFrame.Return answer) {
             relays.answered(answer);
         }
@@ -144,22 +149,29 @@ public final class Steward implements Node {
             case StewardRequest.Stopping stopping
             when host != null -> {
                 // Every host says so as it starts, and the roster need hear only of those that were draining.
-                if (stopping.stopping() || host.draining()) {
+                if (stopping.stopping() || host.draining() || !roster.confirms(topology)) {
                     relays.pass(caller, stopping, reply);
                 } else {
                     reply.accept(new ServerAnswer.Done());
                 }
             }
             case StewardRequest.Redeem redeem when isHost -> relays.pass(caller, redeem, reply);
-            default ->
-                reply.accept(new ServerAnswer.Refused(
+            case StewardRequest.GetBoot _ when !isHost -> reply.accept(new RosterAnswer.Boot(boot));
+case StewardRequest.Restart asked when caller.may(Identity.Role.ADMIN) -> reply.accept(restart(asked));
+default -> reply.accept(new ServerAnswer.Refused(
                         Problem.DENIED,
                         caller.name() + " may not ask a steward for "
                                 + call.request().getClass().getSimpleName()));
         }
     }
 
-    private Answer districtOf(String host) {
+    private Answer restart(StewardRequest.Restart asked) {
+ if (exit == null) { return new ServerAnswer.Refused(Problem.CONFLICT, "nothing would start " + server + " again; run it under hopmail start, or with --restartable under a service manager"); }
+ if (asked.boot() == boot) { env.schedule(RosterLink.BEAT_NANOS, exit); }
+ return new ServerAnswer.Done();
+}
+
+private Answer districtOf(String host) {
         District district = topology.districtOf(host);
         return district != null
                 ? new ServerAnswer.YourDistrict(district)

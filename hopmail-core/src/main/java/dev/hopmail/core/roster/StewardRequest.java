@@ -4,7 +4,7 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Identity;
 
-/** What a host, or the bearer of a join token, asks of any steward. The steward decides who may ask. */
+/** What a host, an operator or the bearer of a join token asks of a steward. The steward decides who may ask. */
 public sealed interface StewardRequest extends Request {
     @Override
     default Identity.Role needs() {
@@ -26,4 +26,10 @@ public sealed interface StewardRequest extends Request {
      */
     @Tag(72)
     record Redeem(long attempt) implements StewardRequest {}
+
+/** Answered with {@link RosterAnswer.Boot}. */
+@Tag(73) record GetBoot() implements StewardRequest {}
+
+/** Ends that boot of the server, for its supervisor to start another. A later boot ignores it. */
+@Tag(74) record Restart(long boot) implements StewardRequest {}
 }

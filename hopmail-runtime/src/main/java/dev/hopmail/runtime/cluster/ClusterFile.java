@@ -1,0 +1,177 @@
+package dev.hopmail.runtime.cluster;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Consistency;
+import dev.hopmail.core.cluster.Names;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import dev.hopmail.core.cluster.ClusterMap.Group;
+import dev.hopmail.core.cluster.ClusterMap.Host;
+import dev.hopmail.core.cluster.ClusterMap.Kind;
+import dev.hopmail.core.cluster.ClusterMap.Server;
+import tools.jackson.core.io.JsonStringEncoder;
+
+/**
+ * What {@code cluster.toml} holds. Its map always has version 1: it founds a new cluster, and in one that exists it only
+ * leads a newcomer to the roster's map.
+ *
+ * @param connectors hosts' connector settings, by {@code NAME.KEY}
+ */
+public record ClusterFile(ClusterMap map, Map<String, String> connectors) {
+    private static final int FORMAT = 1;
+
+    public static ClusterFile read(Path file) throws IOException {
+        TomlTable root = TomlTable.read(file);
+        if (root.number("format", Integer.MAX_VALUE, FORMAT) != FORMAT) {
+            throw root.problem("format", "this release reads only format " + FORMAT);
+        }
+        root.only("format", "cluster", "agent_types", "replace_after", "connectors", "server", "group", "hosts");
+        List<Server> servers = root.tables("server").stream().map(ClusterFile::server).toList();
+        Set<String> names = servers.stream().map(Server::name).collect(Collectors.toSet());
+        ClusterMap map = new ClusterMap(
+                root.text("cluster", name -> Names.check("cluster", name)),
+                1,
+                servers,
+                root.tables("group").stream().map(table -> group(table, names)).toList(),
+                root.tables("hosts").stream().flatMap(ClusterFile::hosts).toList(),
+                root.has("agent_types") ? root.texts("agent_types", type -> type) : List.of(),
+                0,
+                List.of(),
+                List.of(),
+                replaceAfterSeconds(root));
+        Map<String, String> connectors = root.settings("connectors");
+        return root.whole(() -> {
+            Consistency.check(map);
+            return new ClusterFile(map, connectors);
+        });
+    }
+
+    static int replaceAfterSeconds(TomlTable root) {
+        return !root.has("replace_after")
+                ? ClusterMap.DEFAULT_REPLACE_AFTER_SECONDS
+                : root.text("replace_after", time -> time.equals("never") ? 0 : Math.clamp(Durations.parse(time).toSeconds(), 1, Integer.MAX_VALUE));
+    }
+
+    private static Server server(TomlTable table) {
+        table.only("name", "address", "region", "machine");
+        return new Server(
+                table.text("name", name -> Names.check("server", name)),
+                table.text("address", Names::checkAddress),
+                table.text("region", Names::checkRegion),
+                table.text("machine", name -> Names.check("machine", name)));
+    }
+
+    private static Group group(TomlTable table, Set<String> servers) {
+        table.only("id", "kind", "members", "founders", "leaving");
+        UnaryOperator<String> known = name -> {
+            if (!servers.contains(name)) {
+                throw new IllegalArgumentException("there is no server named " + name);
+            }
+            return name;
+        };
+        Kind kind = table.text("kind", text -> switch (text) {
+            case "roster" -> Kind.ROSTER;
+            case "home" -> Kind.HOME;
+            case "depot" -> Kind.DEPOT;
+            default -> throw new IllegalArgumentException("kind must be roster, home or depot, not " + text);
+        });
+        List<String> members = table.texts("members", known);
+        return new Group(
+                table.number("id", Integer.MAX_VALUE),
+                kind,
+                members,
+                table.has("founders") ? table.texts("founders", name -> name) : members,
+                table.has("leaving") ? table.texts("leaving", known) : List.of());
+    }
+
+    private static Stream<Host> hosts(TomlTable table) {
+        table.only("names", "region", "machine", "depot");
+        String region = table.text("region", Names::checkRegion);
+        String machine = table.text("machine", name -> Names.check("machine", name));
+        int depot = table.number("depot", Integer.MAX_VALUE);
+        return table.texts("names", name -> Names.check("host", name)).stream().map(name -> new Host(name, region, machine, depot, false));
+    }
+
+    /** The file's text. */
+    public String toToml() {
+        StringBuilder toml = new StringBuilder("""
+                # Once the cluster has started, the roster holds its servers, groups and hosts, and
+                # editing them here changes nothing. Use "hopmail servers" and "hopmail hosts".
+                """);
+        put(toml, "format", FORMAT);
+        put(toml, "cluster", map.cluster());
+        put(toml, "agent_types", map.agentTypes());
+        put(toml, "replace_after", map.replaceAfterSeconds() == 0 ? "never" : map.replaceAfterSeconds() + "s");
+        String lastConnector = "";
+        for (Map.Entry<String, String> setting : new TreeMap<>(connectors).entrySet()) {
+            String[] nameAndKey = setting.getKey().split("\\.", 2);
+            if (nameAndKey.length < 2) {
+                throw new IllegalArgumentException("a connector setting is NAME.KEY=VALUE, unlike " + setting.getKey());
+            }
+            if (!nameAndKey[0].equals(lastConnector)) {
+                lastConnector = nameAndKey[0];
+                toml.append("\n[connectors.").append(key(lastConnector)).append("]\n");
+            }
+            put(toml, nameAndKey[1], setting.getValue());
+        }
+        for (Server server : map.servers()) {
+            toml.append("\n[[server]]\n");
+            put(toml, "name", server.name());
+            put(toml, "address", server.address());
+            put(toml, "region", server.region());
+            put(toml, "machine", server.machine());
+        }
+        for (Group group : map.groups()) {
+            toml.append("\n[[group]]\n");
+            put(toml, "id", group.id());
+            put(toml, "kind", group.kind().name().toLowerCase(Locale.ROOT));
+            put(toml, "members", group.members());
+            if (!group.founders().equals(group.members())) {
+                put(toml, "founders", group.founders());
+            }
+            if (!group.leaving().isEmpty()) {
+                put(toml, "leaving", group.leaving());
+            }
+        }
+        Map<List<Object>, List<Host>> alike = map.hosts().stream().collect(Collectors.groupingBy(
+                host -> List.of(host.region(), host.machine(), host.depot()), LinkedHashMap::new, Collectors.toList()));
+        for (List<Host> hosts : alike.values()) {
+            toml.append("\n[[hosts]]\n");
+            put(toml, "names", hosts.stream().map(Host::name).toList());
+            put(toml, "region", hosts.getFirst().region());
+            put(toml, "machine", hosts.getFirst().machine());
+            put(toml, "depot", hosts.getFirst().depot());
+        }
+        return toml.toString();
+    }
+
+    // Jackson would write each list of tables on one line, which nobody could read at 5,000 hosts.
+    private static void put(StringBuilder toml, String key, Object value) {
+        toml.append(key(key)).append(" = ").append(literal(value)).append('\n');
+    }
+
+    private static String key(String key) {
+        return key.matches("[A-Za-z0-9_-]+") ? key : literal(key);
+    }
+
+    private static String literal(Object value) {
+        return switch (value) {
+            case List<?> list -> list.stream().map(ClusterFile::literal).collect(Collectors.joining(", ", "[", "]"));
+            case String text -> {
+                StringBuilder quoted = new StringBuilder("\"");
+                JsonStringEncoder.getInstance().quoteAsString(text, quoted);
+                yield quoted.append('"').toString();
+            }
+            default -> value.toString();
+        };
+    }
+}

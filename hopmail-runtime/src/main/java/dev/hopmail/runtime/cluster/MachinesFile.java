@@ -1,0 +1,63 @@
+package dev.hopmail.runtime.cluster;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Layout;
+import dev.hopmail.core.cluster.Machine;
+import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.Planner;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The list of machines from which {@code hopmail init} plans a cluster. */
+public final class MachinesFile {
+    public static final int DEFAULT_PORT = 7400;
+    private static final int MOST = 100_000;
+
+    private MachinesFile() {}
+
+    /** Reads the file and plans its cluster. */
+    public static ClusterFile plan(Path file, List<String> agentTypes) throws IOException {
+        TomlTable root = TomlTable.read(file).only(
+                "cluster", "port", "district_size", "group_size", "homes", "home_servers", "spares", "replace_after", "connectors", "machine");
+        String cluster = root.has("cluster") ? root.text("cluster", name -> Names.check("cluster", name)) : "hopmail";
+        int port = root.number("port", 65_534, DEFAULT_PORT);
+        int districtSize = root.number("district_size", MOST, 0);
+        int groupSize = root.number("group_size", MOST, 3);
+        if (groupSize != 3 && groupSize != 5) {
+            throw root.problem("group_size", "group_size must be 3 or 5");
+        }
+        int homes = root.number("homes", 1_000, 0);
+        int homeServers = root.number("home_servers", MOST, 0);
+        int spares = root.number("spares", MOST, 0);
+        List<Machine> machines = machines(root);
+        ClusterMap map = root.whole(() ->
+                Planner.across(cluster, machines, port, new Layout(districtSize, groupSize, homes, homeServers, spares), agentTypes));
+        return new ClusterFile(map.replacingAfter(ClusterFile.replaceAfterSeconds(root)), root.settings("connectors"));
+    }
+
+    private static List<Machine> machines(TomlTable root) {
+        Map<String, Machine> machines = new LinkedHashMap<>();
+        for (TomlTable table : root.tables("machine")) {
+            table.only("name", "address", "region", "hosts", "servers");
+            String name = table.text("name", text -> Names.check("machine", text));
+            int hosts = table.number("hosts", MOST, 0);
+            int servers = table.number("servers", 100, hosts == 0 ? 1 : 0);
+            String address = !table.has("address") ? name : table.text("address", MachinesFile::checkHost);
+            if (machines.put(name, new Machine(name, address, table.text("region", Names::checkRegion), hosts, servers)) != null) {
+                throw table.problem("name", "the machine " + name + " is listed twice");
+            }
+        }
+        return List.copyOf(machines.values());
+    }
+
+    private static String checkHost(String host) {
+        try {
+            return Names.hostOf(Names.checkAddress(Names.address(host, DEFAULT_PORT)));
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("address must be a DNS name or an IP address, without a port", e);
+        }
+    }
+}

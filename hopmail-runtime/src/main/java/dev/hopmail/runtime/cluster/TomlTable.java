@@ -1,0 +1,163 @@
+package dev.hopmail.runtime.cluster;
+
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/** One table of a TOML file, read key by key. Each complaint is an {@link IllegalArgumentException} with a line. */
+final class TomlTable {
+    private final Path file;
+    private final List<String> lines;
+    private final JsonNode node;
+    /** Where its keys begin, counting from 0. */
+    private final int start;
+
+    private TomlTable(Path file, List<String> lines, JsonNode node, int start) {
+        this.file = file;
+        this.lines = lines;
+        this.node = node;
+        this.start = start;
+    }
+
+    static TomlTable read(Path file) throws IOException {
+        String text;
+        try {
+            text = Files.readString(file).replaceFirst("^\uFEFF", "");
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException(file + " is not UTF-8 text; save it as UTF-8", e);
+        }
+        try {
+            return new TomlTable(file, text.lines().toList(), TomlMapper.shared().readTree(text), 0);
+        } catch (JacksonException e) {
+            String line = e.getLocation() == null ? "" : ":" + e.getLocation().getLineNr();
+            throw new IllegalArgumentException(file + line + ": " + e.getOriginalMessage(), e);
+        }
+    }
+
+    /** Refuses any other key, and returns this table. */
+    TomlTable only(String... known) {
+        for (String key : node.propertyNames()) {
+            if (!Arrays.asList(known).contains(key)) {
+                throw problem(key, "unknown key " + key + "; the keys here are " + String.join(", ", known));
+            }
+        }
+        return this;
+    }
+
+    boolean has(String key) {
+        return node.has(key);
+    }
+
+    /** A string, without spaces around it, passed through a check or a parser. */
+    <T> T text(String key, Function<String, T> parse) {
+        JsonNode value = required(key);
+        if (!value.isString()) {
+            throw problem(key, key + " must be text in quotes");
+        }
+        return at(key, () -> parse.apply(value.asString().strip()));
+    }
+
+    List<String> texts(String key, UnaryOperator<String> check) {
+        JsonNode value = required(key);
+        if (!value.isArray() || !value.valueStream().allMatch(JsonNode::isString)) {
+            throw problem(key, key + " must be a list of text, like [\"a\", \"b\"]");
+        }
+        return at(key, () -> value.valueStream().map(item -> check.apply(item.asString().strip())).toList());
+    }
+
+    int number(String key, int most) {
+        JsonNode value = required(key);
+        if (!value.isIntegralNumber() || !value.canConvertToInt() || value.asInt() < 0 || value.asInt() > most) {
+            throw problem(key, key + " must be a whole number from 0 to " + most);
+        }
+        return value.asInt();
+    }
+
+    int number(String key, int most, int fallback) {
+        return has(key) ? number(key, most) : fallback;
+    }
+
+    /** The tables headed {@code [[key]]}. */
+    List<TomlTable> tables(String key) {
+        JsonNode value = node.path(key);
+        if (has(key) && !(value.isArray() && value.valueStream().allMatch(JsonNode::isObject))) {
+            throw problem(key, "each " + key + " must be a table headed [[" + key + "]]");
+        }
+        Pattern heading = Pattern.compile("\\s*\\[\\[\\s*" + key + "\\s*]].*");
+        int[] headings = IntStream.range(0, lines.size()).filter(i -> heading.matcher(lines.get(i)).matches()).toArray();
+        return IntStream.range(0, value.size())
+                .mapToObj(i -> new TomlTable(file, lines, value.get(i), i < headings.length ? headings[i] : lineOf(key)))
+                .toList();
+    }
+
+    /** The tables headed {@code [key.NAME]}, flattened to {@code NAME.setting} and its value. */
+    Map<String, String> settings(String key) {
+        String shape = key + " must be tables headed [" + key + ".NAME], of single values";
+        if (has(key) && !(node.path(key).isObject() && node.path(key).valueStream().allMatch(JsonNode::isObject))) {
+            throw problem(key, shape);
+        }
+        Map<String, String> settings = new LinkedHashMap<>();
+        node.path(key).forEachEntry(settingsOf(settings, key, shape));
+        return settings;
+    }
+
+    private BiConsumer<String, JsonNode> settingsOf(Map<String, String> settings, String key, String shape) {
+        return (name, table) -> table.forEachEntry((setting, value) -> {
+            if (value.isObject()) {
+                settingsOf(settings, key, shape).accept(name + "." + setting, value);
+            } else if (value.isValueNode()) {
+                settings.put(name + "." + setting, value.asString().strip());
+            } else {
+                throw problem(key, shape);
+            }
+        });
+    }
+
+    /** Runs a check, and gives its complaint this file's name. */
+    <T> T whole(Supplier<T> check) {
+        try {
+            return check.get();
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    private <T> T at(String key, Supplier<T> check) {
+        try {
+            return check.get();
+        } catch (IllegalArgumentException e) {
+            throw problem(key, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private JsonNode required(String key) {
+        if (!has(key)) {
+            throw new IllegalArgumentException(file + ":" + (start + 1) + ": this table needs a value for " + key);
+        }
+        return node.get(key);
+    }
+
+    IllegalArgumentException problem(String key, String what) {
+        return new IllegalArgumentException(file + ":" + (lineOf(key) + 1) + ": " + what);
+    }
+
+    /** Jackson's tree keeps no positions, so this looks for the key's first mention from the table's start. */
+    private int lineOf(String key) {
+        Pattern mention = Pattern.compile("(^[\\s\\[]*|[{,]\\s*)[\"']?" + Pattern.quote(key) + "[\"']?\\s*[=.\\]]");
+        return IntStream.range(start, lines.size()).filter(i -> mention.matcher(lines.get(i)).find()).findFirst().orElse(start);
+    }
+}

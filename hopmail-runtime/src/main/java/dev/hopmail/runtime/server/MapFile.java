@@ -1,0 +1,83 @@
+package dev.hopmail.runtime.server;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.roster.MapStore;
+import dev.hopmail.runtime.cluster.PrivateFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A server's last cluster map, in its data folder.
+ *
+ * <pre>
+ * format (4 bytes) | CRC32C of the rest (4 bytes) | a {@link Saved}
+ * </pre>
+ */
+final class MapFile implements MapStore {
+    private static final Logger LOG = LoggerFactory.getLogger(MapFile.class);
+    private static final int FORMAT = 1;
+    private static final int HEADER_BYTES = 8;
+
+    private final Path file;
+    private final String server;
+    private final @Nullable ClusterMap found;
+
+    /** A map, and the server whose folder this is. */
+    public record Saved(String server, ClusterMap map) {}
+
+    /** Refuses a folder that holds another server's logs, whose votes this server would then cast a second time. */
+    MapFile(Path data, String cluster, String server) throws IOException {
+        this.file = data.resolve("map");
+        this.server = server;
+        Saved saved = Files.exists(file) ? decode(Files.readAllBytes(file)) : null;
+        if (saved != null && !(saved.server().equals(server) && saved.map().cluster().equals(cluster))) {
+            throw new IOException("the data folder " + data + " belongs to " + saved.server() + " of cluster "
+                    + saved.map().cluster() + ", not to " + server + " of cluster " + cluster);
+        }
+        found = saved == null ? null : saved.map();
+    }
+
+    private @Nullable Saved decode(byte[] bytes) throws IOException {
+        ByteBuffer header = ByteBuffer.wrap(bytes);
+        byte[] body = Arrays.copyOfRange(bytes, Math.min(HEADER_BYTES, bytes.length), bytes.length);
+        if (body.length == 0 || header.getInt(4) != checksum(header.getInt(0), body)) {
+            LOG.warn("{} is damaged, so the map will be fetched again", file);
+            return null;
+        }
+        if (header.getInt(0) != FORMAT) {
+            throw new IOException(file + " has format " + header.getInt(0) + ", and this release reads only " + FORMAT);
+        }
+        return Codec.of(Saved.class).decode(body);
+    }
+
+    private static int checksum(int format, byte[] body) {
+        CRC32C crc = new CRC32C();
+        crc.update(ByteBuffer.allocate(4).putInt(format).array());
+        crc.update(body);
+        return (int) crc.getValue();
+    }
+
+    @Override public @Nullable ClusterMap load() { return found; }
+
+    @Override
+    public void save(ClusterMap map) {
+        if (map.equals(found)) {
+            return;
+        }
+        byte[] body = Codec.of(Saved.class).encode(new Saved(server, map));
+        try {
+            PrivateFiles.replace(file, ByteBuffer.allocate(HEADER_BYTES + body.length).putInt(FORMAT).putInt(checksum(FORMAT, body)).put(body).array());
+        } catch (IOException e) {
+            // A server with a full disk must still learn that it is being replaced. Its next start has an older map.
+            LOG.warn("cannot save the cluster map in {}: {}", file, e.toString());
+        }
+    }
+}

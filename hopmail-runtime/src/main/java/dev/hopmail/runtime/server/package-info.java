@@ -1,0 +1,5 @@
+/** The server process: a steward, and the members of groups that it runs. */
+@NullMarked
+package dev.hopmail.runtime.server;
+
+import org.jspecify.annotations.NullMarked;
