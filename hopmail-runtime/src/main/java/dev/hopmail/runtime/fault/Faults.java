@@ -1,0 +1,146 @@
+package dev.hopmail.runtime.fault;
+
+import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.node.Observer;
+import dev.hopmail.runtime.disk.DiskFaults;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** The faults in force in one process. Those from {@link #none} stay off, and cost nothing on a message's path. */
+public final class Faults implements Impairable {
+    /** An impairment, with the times until which its cap is used up in each direction. */
+    record Rule(Impairment impairment, Set<String> peers, AtomicLong inboundFreeAt, AtomicLong outboundFreeAt) {}
+
+    private final boolean testing;
+    private final Runnable onReady;
+    private final Clocks clocks = new Clocks();
+    private final DiskFaults disk;
+    private final HopTrap trap = new HopTrap();
+    private final LongAdder written = new LongAdder();
+    private final LongAdder read = new LongAdder();
+    // Replaced whole, so that a link can tell by identity whether anything has changed.
+    private volatile Map<Long, Rule> rules = Map.of();
+
+    /** Live faults for a client that runs inside a test. */
+    public Faults() {
+        this(true, () -> {});
+    }
+
+    Faults(boolean testing, Runnable onReady) {
+        this.testing = testing;
+        this.onReady = onReady;
+        this.disk = new DiskFaults();
+    }
+
+    public static Faults none() {
+        return new Faults(false, () -> {});
+    }
+
+    public boolean testing() {
+        return testing;
+    }
+
+    /** Tells the parent, if there is one, that this process is serving. */
+    public void ready() {
+        onReady.run();
+    }
+
+    public Clocks clocks() {
+        return clocks;
+    }
+
+    public DiskFaults disk() {
+        return disk;
+    }
+
+    /** Adds the trap for hops to an observer. */
+    public Observer observer(Observer inner) {
+        if (!testing) {
+            return inner;
+        }
+        return new Observer() {
+            @Override
+            public void hopReached(HopStep step, Observer.Hop hop) {
+                inner.hopReached(step, hop);
+                trap.reached(step, hop);
+            }
+
+            @Override
+            public void turnCommitted(String agent, long incarnation, long turn, String host, byte[] note) {
+                inner.turnCommitted(agent, incarnation, turn, host, note);
+            }
+        };
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> impair(long id, Impairment impairment) {
+        Invariant.check(testing, "faults are for testing only");
+        long now = System.nanoTime();
+        Map<Long, Rule> next = new HashMap<>(rules);
+        next.put(id, new Rule(impairment, Set.copyOf(impairment.peers()), new AtomicLong(now), new AtomicLong(now)));
+        rules = next;
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> heal(long id) {
+        Map<Long, Rule> next = new HashMap<>(rules);
+        next.remove(id);
+        rules = next;
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** Whether not even a refused connection may be heard from that peer. */
+    public boolean isCutOffFrom(String peer) {
+        return rules.values().stream()
+                .anyMatch(rule -> rule.impairment().cut() != Impairment.Cut.NONE
+                        && rule.peers().contains(peer));
+    }
+
+    /** What a link must pass its bytes through, or null outside tests. */
+    public @Nullable Impairer impairer(Channel channel, String peer, Impairer.Receiver receiver) {
+        return testing ? new Impairer(this, channel, peer, receiver) : null;
+    }
+
+    /** Counts a channel's bytes, if testing. Call it before adding TLS. */
+    public void meter(Channel channel) {
+        if (!testing) {
+            return;
+        }
+        channel.pipeline().addLast(new ChannelDuplexHandler() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object message) {
+                read.add(((ByteBuf) message).readableBytes());
+                context.fireChannelRead(message);
+            }
+
+            @Override
+            public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+                written.add(((ByteBuf) message).readableBytes());
+                var _ = context.write(message, promise);
+            }
+        });
+    }
+
+    public SocketBytes socketBytes() {
+        return new SocketBytes(written.sum(), read.sum());
+    }
+
+    Map<Long, Rule> rules() {
+        return rules;
+    }
+
+    HopTrap trap() {
+        return trap;
+    }
+}

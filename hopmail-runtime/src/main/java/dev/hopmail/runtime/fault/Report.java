@@ -1,0 +1,16 @@
+package dev.hopmail.runtime.fault;
+
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.node.Observer;
+
+/** What a child under test tells its parent. */
+public sealed interface Report {
+    @Tag(1)
+    record Done(SocketBytes bytes) implements Report {}
+
+    @Tag(2)
+    record Ready() implements Report {}
+
+    @Tag(3)
+    record Trapped(long id, Observer.Hop hop) implements Report {}
+}

@@ -1,0 +1,195 @@
+package dev.hopmail.runtime.host;
+
+import dev.hopmail.runtime.net.Halt;
+import dev.hopmail.runtime.net.NodeLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs handlers. Quick ones all run on one worker, woken once a burst. When a job has run for a millisecond and others
+ * are waiting, more workers take them, so a handler that blocks or spins delays no other agent. The node's loop keeps
+ * watch, and only while jobs wait, so an idle pool costs nothing.
+ */
+public final class HandlerPool implements Executor, AutoCloseable {
+    private static final long STUCK_NANOS = 1_000_000;
+    private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final int MAX_WORKERS = 20_000;
+    private static final long NO_JOB = Long.MIN_VALUE;
+
+    private final NodeLoop loop;
+    // Touched on the loop's thread only.
+    private final List<Runnable> staged = new ArrayList<>();
+    private boolean watching;
+
+    // Guarded by this pool. Each worker is draining, idle, or else stuck in one job.
+    private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
+    private final List<Worker> draining = new ArrayList<>();
+    private final ArrayDeque<Worker> idle = new ArrayDeque<>();
+    private final ArrayDeque<Worker> unstarted = new ArrayDeque<>();
+    private int workers;
+    private long meanJobNanos;
+    private boolean closed;
+
+    /** Make it before the loop starts. */
+    public HandlerPool(NodeLoop loop) {
+        this.loop = loop;
+        loop.afterFlush(this::release);
+    }
+
+    @Override
+    public void execute(Runnable job) {
+        if (loop.isOwnThread()) {
+            staged.add(job);
+        } else {
+            loop.execute(() -> staged.add(job));
+        }
+    }
+
+    private void release() {
+        if (!staged.isEmpty()) {
+            synchronized (this) {
+                queue.addAll(staged);
+            }
+            staged.clear();
+            staff();
+        }
+    }
+
+    private void staff() {
+        synchronized (this) {
+            if (queue.isEmpty() || closed) {
+                return;
+            }
+            long now = System.nanoTime();
+            int before = draining.size();
+            draining.removeIf(worker -> {
+                worker.stuck = worker.jobStart != NO_JOB && now - worker.jobStart >= STUCK_NANOS;
+                return worker.stuck;
+            });
+            // Two for each that is newly stuck, so that a run of a thousand blocking jobs takes ten rounds. Or as
+            // many as would clear the queue in a millisecond, if jobs have lately been slow.
+            long wanted = Math.max(2L * (before - draining.size()), 1 + queue.size() * meanJobNanos / STUCK_NANOS);
+            for (long more = Math.min(wanted, queue.size()) - draining.size(); more > 0; more--) {
+                enlist();
+            }
+        }
+        startOne();
+        if (!watching) {
+            watching = true;
+            loop.schedule(STUCK_NANOS, () -> {
+                watching = false;
+                staff();
+            });
+        }
+    }
+
+    private void enlist() {
+        Worker worker = idle.pollLast();
+        if (worker != null) {
+            worker.wanted = true;
+            draining.add(worker);
+            LockSupport.unpark(worker.thread);
+        } else if (workers < MAX_WORKERS) {
+            workers++;
+            worker = new Worker();
+            draining.add(worker);
+            unstarted.add(worker);
+        }
+    }
+
+    /** Starting a thread is slow, so the loop starts one and each new one starts two more. */
+    private void startOne() {
+        Worker worker;
+        synchronized (this) {
+            worker = unstarted.poll();
+        }
+        if (worker != null) {
+            worker.thread.start();
+        }
+    }
+
+    /** The next job, or null if the worker has now joined the idle ones. */
+    private synchronized @Nullable Runnable next(Worker worker) {
+        long now = System.nanoTime();
+        if (worker.jobStart != NO_JOB) {
+            // Bounded, so that one long job does not call up a worker for every job after it.
+            meanJobNanos += (Math.min(now - worker.jobStart, STUCK_NANOS) - meanJobNanos) / 32;
+        }
+        Runnable job = closed ? null : queue.poll();
+        worker.jobStart = job == null ? NO_JOB : now;
+        if (job == null) {
+            worker.wanted = false;
+            draining.remove(worker);
+            idle.add(worker);
+        } else if (worker.stuck) {
+            draining.add(worker);
+        }
+        worker.stuck = false;
+        return job;
+    }
+
+    private synchronized boolean dismiss(Worker worker) {
+        if (!worker.wanted) {
+            idle.remove(worker);
+            workers--;
+        }
+        return !worker.wanted;
+    }
+
+    public synchronized int workers() {
+        return workers;
+    }
+
+    /** Drops the jobs that have not begun. */
+    @Override
+    public synchronized void close() {
+        closed = true;
+        queue.clear();
+        idle.forEach(worker -> LockSupport.unpark(worker.thread));
+    }
+
+    private synchronized boolean isClosed() {
+        return closed;
+    }
+
+    private final class Worker {
+        final Thread thread = Thread.ofPlatform().daemon().name("handler").unstarted(this::work);
+        long jobStart = NO_JOB;
+        boolean stuck;
+        volatile boolean wanted = true;
+
+        private void work() {
+            try {
+                startOne();
+                startOne();
+                do {
+                    for (Runnable job = next(this); job != null; job = next(this)) {
+                        job.run();
+                        // One handler's interrupt is not the next one's.
+                        var _ = Thread.interrupted();
+                    }
+                } while (awaitWork());
+            } catch (Throwable bug) {
+                // The host catches whatever a handler throws, so this is the host's own failure.
+                Halt.because(bug);
+            }
+        }
+
+        private boolean awaitWork() {
+            long deadline = System.nanoTime() + IDLE_NANOS;
+            for (long left = IDLE_NANOS; !wanted; left = deadline - System.nanoTime()) {
+                if (left <= 0 || isClosed()) {
+                    return !dismiss(this);
+                }
+                LockSupport.parkNanos(left);
+                var _ = Thread.interrupted();
+            }
+            return true;
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package dev.hopmail.runtime.net;
+
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
+
+/** Addresses as people write them. */
+public final class Addresses {
+    private Addresses() {}
+
+    /** Reads {@code host:port} or {@code [v6]:port}, without looking the host up. */
+    public static InetSocketAddress parse(String address) {
+        String text = address.strip();
+        int colon = text.lastIndexOf(':');
+        String port = text.substring(colon + 1);
+        if (colon <= 0 || !port.matches("[0-9]{1,5}") || Integer.parseInt(port) > 65_535) {
+            throw new IllegalArgumentException(
+                    "'" + address + "' is not an address: write HOST:PORT, as in 10.0.0.7:7400");
+        }
+        boolean bracketed = text.startsWith("[") && text.charAt(colon - 1) == ']';
+        String host = bracketed ? text.substring(1, colon - 1) : text.substring(0, colon);
+        return InetSocketAddress.createUnresolved(host, Integer.parseInt(port));
+    }
+
+    /** As {@link #parse}, then looks the host up, which may block. */
+    public static InetSocketAddress resolve(String address) {
+        InetSocketAddress parsed = parse(address);
+        InetSocketAddress resolved = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
+        if (resolved.isUnresolved()) {
+            throw new IllegalArgumentException("no machine is known by the name " + parsed.getHostString());
+        }
+        return resolved;
+    }
+
+    /** Whether a host is an IP address rather than a name. */
+    public static boolean isLiteral(String host) {
+        return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+    }
+}

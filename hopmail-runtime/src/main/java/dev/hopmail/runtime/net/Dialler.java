@@ -1,0 +1,56 @@
+package dev.hopmail.runtime.net;
+
+import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Makes the connection under a link that a node has asked for. */
+@SuppressWarnings("FutureReturnValueIgnored") // Each outcome reaches the link through a listener.
+final class Dialler {
+    // Room for one repeat of a lost SYN.
+    private static final int CONNECT_MILLIS = 2_500;
+
+    private Dialler() {}
+
+    static SocketLink dial(NodeLoop loop, String server, String address, int group) {
+        Channel channel = Sockets.open();
+        SocketLink link = SocketLink.dialled(loop, channel, server, address, group);
+        channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
+        Sockets.prepare(channel, loop.network().dialling(), loop.network().faults());
+        channel.pipeline().addLast(link);
+        loop.execute(() -> {
+            if (channel.isOpen()) {
+                loop.io().register(channel);
+                lookUp(address)
+                        .whenCompleteAsync(
+                                (remote, failure) -> {
+                                    if (failure != null) {
+                                        link.refuse(Sockets.describe(failure));
+                                    } else {
+                                        connect(channel, remote, link);
+                                    }
+                                },
+                                loop);
+            }
+        });
+        return link;
+    }
+
+    /** A name server may take seconds to answer, so a name is looked up on a thread of its own. */
+    private static CompletableFuture<InetSocketAddress> lookUp(String address) {
+        boolean literal = Addresses.isLiteral(address.substring(0, Math.max(0, address.lastIndexOf(':'))));
+        Executor where = literal
+                ? Runnable::run
+                : task -> Thread.ofPlatform().daemon().name("look-up").start(task);
+        return CompletableFuture.supplyAsync(() -> Addresses.resolve(address), where);
+    }
+
+    private static void connect(Channel channel, InetSocketAddress remote, SocketLink link) {
+        channel.connect(remote).addListener(done -> {
+            if (!done.isSuccess()) {
+                link.lost(Sockets.describe(done.cause()));
+            }
+        });
+    }
+}

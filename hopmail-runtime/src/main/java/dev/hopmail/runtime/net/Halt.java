@@ -1,0 +1,20 @@
+package dev.hopmail.runtime.net;
+
+import org.slf4j.LoggerFactory;
+
+/** The end of a process whose own code has failed. Its peers cope with a crash, but not with a wrong answer. */
+public final class Halt {
+    /** EX_SOFTWARE. */
+    public static final int STATUS = 70;
+
+    private Halt() {}
+
+    public static void because(Throwable bug) {
+        try {
+            LoggerFactory.getLogger(Halt.class)
+                    .error("stopping, because {} failed", Thread.currentThread().getName(), bug);
+        } finally {
+            Runtime.getRuntime().halt(STATUS);
+        }
+    }
+}

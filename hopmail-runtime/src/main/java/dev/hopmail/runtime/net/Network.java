@@ -1,0 +1,163 @@
+package dev.hopmail.runtime.net;
+
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.runtime.fault.Faults;
+import dev.hopmail.runtime.tls.Credentials;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One identity's place on the network: its nodes' loops, the port it listens on, and whom it no longer trusts. */
+public final class Network implements AutoCloseable {
+    /** For a link's TCP connection, handshake and greeting together. Long enough for a whole fleet to dial at once. */
+    static final int SETUP_SECONDS = 10;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Network.class);
+    private static final long WARNING_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final int WARNINGS_PER_GAP = 20;
+
+    private final Credentials credentials;
+    private final String cluster;
+    private final Faults faults;
+    private final SslContext dialling;
+    private final Set<NodeLoop> loops = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, NodeLoop> routes = new ConcurrentHashMap<>();
+    private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+    private final Set<String> recentWarnings = new HashSet<>();
+    private long warningsSince = System.nanoTime();
+    private volatile Set<Identity> revoked = Set.of();
+    private volatile BiConsumer<String, String> onDialFailure = (_, _) -> {};
+
+    public Network(Credentials credentials) {
+        this(credentials, Faults.none());
+    }
+
+    public Network(Credentials credentials, Faults faults) {
+        this.credentials = credentials;
+        this.cluster = credentials.cluster();
+        this.faults = faults;
+        // A link checks the server's name in the cluster instead of its address, which may change.
+        this.dialling = tls(SslContextBuilder.forClient()
+                .keyManager(credentials.keyManager())
+                .endpointIdentificationAlgorithm(null));
+    }
+
+    private SslContext tls(SslContextBuilder builder) {
+        try {
+            return builder.trustManager(credentials.trustManager())
+                    .protocols("TLSv1.3")
+                    .build();
+        } catch (SSLException e) {
+            throw new IllegalArgumentException("cannot use the credentials in " + credentials.folder(), e);
+        }
+    }
+
+    /** A loop for a node that only dials: a host or a client. */
+    public NodeLoop loop(String name) {
+        return add(new NodeLoop(this, name, Link.STEWARD, false, NodeLoop.SERVER_PACE));
+    }
+
+    /**
+     * A loop for a server's node. Once started, it gets the incoming links that want that group.
+     *
+     * @param paceNanos the least time between its bursts while it is busy, or 0
+     */
+    public NodeLoop loop(String name, int group, long paceNanos) {
+        return add(new NodeLoop(this, name, group, true, paceNanos));
+    }
+
+    private NodeLoop add(NodeLoop loop) {
+        loops.add(loop);
+        return loop;
+    }
+
+    /** Accepts links at {@code host:port}, and returns the port, which 0 leaves to the system. */
+    public int listen(String address) {
+        SslContext accepting =
+                tls(SslContextBuilder.forServer(credentials.keyManager()).clientAuth(ClientAuth.REQUIRE));
+        Listener listener = new Listener(this, accepting, address);
+        listeners.add(listener);
+        return listener.port();
+    }
+
+    /** Replaces the set of revoked identities, and ends their links. */
+    public void revoke(Set<Identity> identities) {
+        if (!identities.equals(revoked)) {
+            revoked = Set.copyOf(identities);
+            loops.forEach(NodeLoop::dropRevoked);
+        }
+    }
+
+    public boolean isRevoked(Identity identity) {
+        return revoked.contains(identity);
+    }
+
+    /** Sets who hears, on a node's thread, the address and the cause whenever a link cannot be made. */
+    public void onDialFailure(BiConsumer<String, String> listener) {
+        onDialFailure = listener;
+    }
+
+    public Credentials credentials() {
+        return credentials;
+    }
+
+    public Faults faults() {
+        return faults;
+    }
+
+    @Override
+    public void close() {
+        listeners.forEach(Listener::close);
+        loops.forEach(NodeLoop::close);
+    }
+
+    String cluster() {
+        return cluster;
+    }
+
+    SslContext dialling() {
+        return dialling;
+    }
+
+    void route(int group, NodeLoop loop) {
+        routes.put(group, loop);
+    }
+
+    @Nullable
+    NodeLoop routeOf(int group) {
+        return routes.get(group);
+    }
+
+    void forget(NodeLoop loop) {
+        routes.remove(loop.group(), loop);
+        loops.remove(loop);
+    }
+
+    void dialFailed(String address, String cause) {
+        onDialFailure.accept(address, cause);
+    }
+
+    /** Logs what an operator should know, without letting a peer that keeps retrying fill the log. */
+    synchronized void warn(String problem) {
+        if (System.nanoTime() - warningsSince > WARNING_GAP_NANOS) {
+            warningsSince = System.nanoTime();
+            recentWarnings.clear();
+        }
+        if (recentWarnings.size() < WARNINGS_PER_GAP && recentWarnings.add(problem)) {
+            LOG.warn("{}", problem);
+        }
+    }
+}

@@ -1,0 +1,283 @@
+package dev.hopmail.runtime.net;
+
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Node;
+import dev.hopmail.runtime.fault.Clocks;
+import io.netty.channel.Channel;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's thread, with all its links, timers and tasks. Each burst reads the sockets, runs what is due, lets the
+ * node flush, and then writes once to each link that has something to send.
+ */
+public final class NodeLoop implements Env, AutoCloseable {
+    public static final long SERVER_PACE = Long.getLong("hopmail.paceMicros", 300) * 1_000;
+
+    private static final long SECOND = 1_000_000_000;
+
+    private record Timer(long due, long order, Runnable task) implements Comparable<Timer> {
+        @Override
+        public int compareTo(Timer other) {
+            return due != other.due ? Long.compare(due, other.due) : Long.compare(order, other.order);
+        }
+    }
+
+    private final Network network;
+    private final int group;
+    private final boolean accepts;
+    private final Clocks clocks;
+    private final Pacer pacer;
+    private final Thread thread;
+    private final ManualIoEventLoop io;
+    private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    private final PriorityQueue<Timer> timers = new PriorityQueue<>();
+    private final Set<SocketLink> links = new HashSet<>();
+    private final List<SocketLink> dirty = new ArrayList<>();
+    private final Object taskLock = new Object();
+    private List<Runnable> tasks = new ArrayList<>();
+    private List<Runnable> spareTasks = new ArrayList<>();
+    private Runnable afterFlush = () -> {};
+    private long timersSet;
+    private boolean hasOwnTasks;
+    private @Nullable Node node;
+    private volatile boolean hasTasks;
+    private volatile boolean closing;
+
+    NodeLoop(Network network, String name, int group, boolean accepts, long paceNanos) {
+        this.network = network;
+        this.group = group;
+        this.accepts = accepts;
+        this.clocks = network.faults().clocks();
+        this.pacer = new Pacer(paceNanos);
+        thread = new FastThreadLocalThread(this::run, name);
+        thread.setDaemon(true);
+        io = new ManualIoEventLoop(thread, Sockets.poller()) {
+            @Override
+            protected boolean canBlock() {
+                return !hasTasks && !closing;
+            }
+        };
+    }
+
+    /** Starts the thread, which calls {@link Node#start} first. */
+    public void start(Node started) {
+        node = started;
+        thread.start();
+        if (accepts) {
+            network.route(group, this);
+        }
+    }
+
+    /** Sets what follows each {@link Node#flush}. Call it before {@link #start}. */
+    public void afterFlush(Runnable task) {
+        afterFlush = task;
+    }
+
+    public boolean isOwnThread() {
+        return Thread.currentThread().equals(thread);
+    }
+
+    @Override
+    public long nanos() {
+        return clocks.nanos();
+    }
+
+    @Override
+    public long micros() {
+        return clocks.micros();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        // Bounded, so that "never" cannot overflow into the past.
+        timers.add(new Timer(nanos() + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 4), timersSet++, task));
+    }
+
+    /** A task given after {@link #close} never runs. */
+    @Override
+    public void execute(Runnable task) {
+        if (closing) {
+            return;
+        }
+        boolean first;
+        synchronized (taskLock) {
+            first = tasks.isEmpty();
+            tasks.add(task);
+            if (first) {
+                hasTasks = true;
+            }
+        }
+        if (isOwnThread()) {
+            hasOwnTasks = true;
+        } else if (first) {
+            io.wakeup();
+        }
+    }
+
+    @Override
+    public Link connect(String server, String address, int wantedGroup) {
+        SocketLink link = Dialler.dial(this, server, address, wantedGroup);
+        links.add(link);
+        return link;
+    }
+
+    private void run() {
+        try {
+            if (node != null) {
+                serve(node);
+            }
+            List.copyOf(links).forEach(SocketLink::close);
+            var _ = io.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+            while (!io.isTerminated()) {
+                io.runNow();
+            }
+        } catch (Throwable bug) {
+            Halt.because(bug);
+        }
+    }
+
+    private void serve(Node served) {
+        served.start();
+        every(SECOND, () -> List.copyOf(links).forEach(SocketLink::everySecond));
+        for (burst(); !closing; burst()) {
+            pacer.rest(hasOwnTasks ? 0 : untilNextTimer());
+            long wait = untilNextTimer();
+            io.run(wait > 0 ? wait : -1);
+        }
+        runTasks();
+    }
+
+    private void burst() {
+        long now = nanos();
+        long newest = timersSet;
+        // A timer set by one of these waits for the next burst, however short its delay.
+        while (!timers.isEmpty() && timers.peek().due() <= now && timers.peek().order() < newest) {
+            timers.remove().task().run();
+        }
+        runTasks();
+        node().flush();
+        afterFlush.run();
+        for (int i = 0; i < dirty.size(); i++) {
+            dirty.get(i).write();
+        }
+        dirty.clear();
+    }
+
+    private void runTasks() {
+        if (!hasTasks) {
+            return;
+        }
+        List<Runnable> due;
+        synchronized (taskLock) {
+            due = tasks;
+            tasks = spareTasks;
+            hasTasks = false;
+        }
+        hasOwnTasks = false;
+        for (int i = 0; i < due.size(); i++) {
+            due.get(i).run();
+        }
+        due.clear();
+        spareTasks = due;
+    }
+
+    private long untilNextTimer() {
+        return timers.isEmpty() ? SECOND : clocks.realNanos(timers.peek().due() - nanos());
+    }
+
+    void deliver(Link link, Frame frame) {
+        try {
+            node().receive(link, frame);
+        } catch (Throwable bug) {
+            // Netty would catch it and carry on, with the node half changed.
+            Halt.because(bug);
+        }
+    }
+
+    /** Takes over an accepted channel, which no loop holds. Called on a handshake thread. */
+    void adopt(Channel channel, Identity peer, int peerGroup) {
+        var _ = io.register(channel).addListener(registered -> {
+            if (!registered.isSuccess()) {
+                return;
+            }
+            SocketLink link = SocketLink.accepted(this, channel, peer, peerGroup);
+            links.add(link);
+            channel.pipeline().replace(Reception.class, "link", link);
+            channel.config().setAutoRead(true);
+            if (closing || network.isRevoked(peer)) {
+                link.close();
+            } else {
+                link.greet();
+            }
+        });
+    }
+
+    void dropRevoked() {
+        execute(() -> List.copyOf(links).stream()
+                .filter(link -> network.isRevoked(link.peer()))
+                .forEach(link -> link.refuse("its identity has been revoked")));
+    }
+
+    void writeLater(SocketLink link) {
+        dirty.add(link);
+    }
+
+    void forget(SocketLink link) {
+        links.remove(link);
+    }
+
+    Node node() {
+        return Objects.requireNonNull(node);
+    }
+
+    Network network() {
+        return network;
+    }
+
+    ManualIoEventLoop io() {
+        return io;
+    }
+
+    int group() {
+        return group;
+    }
+
+    /** Runs the tasks already given, and closes every link. From another thread, it waits for that. */
+    @Override
+    public void close() {
+        network.forget(this);
+        closing = true;
+        if (thread.getState() == Thread.State.NEW) {
+            // Only the thread can free the poller.
+            thread.start();
+        }
+        if (!isOwnThread()) {
+            io.wakeup();
+            try {
+                thread.join();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package dev.hopmail.runtime.tls;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.runtime.net.Addresses;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.bouncycastle.asn1.DERUTF8String;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** A cluster's certificate authority. A subject reads {@code O=cluster, OU=role, CN=name}. */
+public final class Authority {
+    public static final Duration LIFETIME = Duration.ofDays(730);
+
+    private static final Duration OWN_LIFETIME = Duration.ofDays(365 * 25);
+    // A substation's clock may be behind the issuer's.
+    private static final Duration BACKDATING = Duration.ofDays(1);
+    private static final String KEY_FILE = "ca-key.pem";
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final X509Certificate certificate;
+    private final PrivateKey key;
+
+    private Authority(X509Certificate certificate, PrivateKey key) {
+        this.certificate = certificate;
+        this.key = key;
+    }
+
+    /** Makes a new authority and saves it. Refuses to replace one, which would lock every node out. */
+    public static Authority create(Path folder, String cluster) {
+        if (Files.exists(folder.resolve(KEY_FILE))) {
+            throw new IllegalArgumentException(folder + " already holds a certificate authority");
+        }
+        KeyPair pair = Credentials.newKeyPair();
+        X500Name name = subject(cluster, "authority", "Hopmail");
+        try {
+            X509v3CertificateBuilder draft = draft(name, name, pair.getPublic(), OWN_LIFETIME)
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+            X509Certificate certificate = seal(draft, pair.getPrivate());
+            Pem.write(folder.resolve(Credentials.CA_FILE), certificate);
+            Pem.write(folder.resolve(KEY_FILE), pair.getPrivate());
+            return new Authority(certificate, pair.getPrivate());
+        } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+            throw new IllegalStateException("cannot make a certificate authority", e);
+        }
+    }
+
+    public static Authority load(Path folder) {
+        return new Authority(
+                Pem.readCertificate(folder.resolve(Credentials.CA_FILE)), Pem.readKey(folder.resolve(KEY_FILE)));
+    }
+
+    public X509Certificate certificate() {
+        return certificate;
+    }
+
+    public String cluster() {
+        return Credentials.subjectPart(certificate, "O");
+    }
+
+    /**
+     * Writes a credentials folder with a fresh key. Doing so again renews it, and a process that uses the folder picks
+     * that up.
+     *
+     * @param addresses a server's hosts or {@code host:port}s, which browsers and curl check
+     */
+    public void issue(Identity identity, List<String> addresses, Path folder) {
+        KeyPair pair = Credentials.newKeyPair();
+        Credentials.save(folder, certificate, sign(identity, pair.getPublic(), addresses), pair.getPrivate());
+    }
+
+    public X509Certificate sign(Identity identity, PublicKey subjectKey, List<String> addresses) {
+        return sign(identity, subjectKey, addresses, LIFETIME);
+    }
+
+    public X509Certificate sign(Identity identity, PublicKey subjectKey, List<String> addresses, Duration lifetime) {
+        Limits.checkName("an identity's", identity.name());
+        X500Name issuer =
+                X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
+        X500Name subject = subject(cluster(), identity.role().name().toLowerCase(Locale.ROOT), identity.name());
+        KeyPurposeId[] purposes = identity.role() == Identity.Role.SERVER
+                ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth}
+                : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
+        try {
+            X509v3CertificateBuilder draft = draft(issuer, subject, subjectKey, lifetime)
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                    .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                    .addExtension(
+                            Extension.authorityKeyIdentifier,
+                            false,
+                            new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey()));
+            if (!addresses.isEmpty()) {
+                draft.addExtension(Extension.subjectAlternativeName, false, alternativeNames(addresses));
+            }
+            return seal(draft, key);
+        } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+            throw new IllegalStateException("cannot sign a certificate for " + identity.name(), e);
+        }
+    }
+
+    private static GeneralNames alternativeNames(List<String> addresses) {
+        Set<String> hosts = new LinkedHashSet<>();
+        for (String address : addresses) {
+            boolean bare = !address.contains(":") || NetUtil.isValidIpV6Address(address);
+            hosts.add(bare ? address : Addresses.parse(address).getHostString());
+        }
+        if (hosts.contains("localhost") || hosts.contains("127.0.0.1")) {
+            hosts.addAll(List.of("localhost", "127.0.0.1"));
+        }
+        return new GeneralNames(hosts.stream()
+                .map(host ->
+                        new GeneralName(Addresses.isLiteral(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+                .toArray(GeneralName[]::new));
+    }
+
+    private static X500Name subject(String cluster, String role, String name) {
+        // Typed values, since the builder would read a string that starts with # as hex.
+        return new X500NameBuilder()
+                .addRDN(BCStyle.O, new DERUTF8String(cluster))
+                .addRDN(BCStyle.OU, new DERUTF8String(role))
+                .addRDN(BCStyle.CN, new DERUTF8String(name))
+                .build();
+    }
+
+    private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, PublicKey key, Duration lifetime)
+            throws IOException, GeneralSecurityException {
+        Instant now = Instant.now();
+        return new JcaX509v3CertificateBuilder(
+                        issuer,
+                        new BigInteger(127, RANDOM),
+                        Date.from(now.minus(BACKDATING)),
+                        Date.from(now.plus(lifetime)),
+                        subject,
+                        key)
+                .addExtension(
+                        Extension.subjectKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
+    }
+
+    private static X509Certificate seal(X509v3CertificateBuilder draft, PrivateKey signer)
+            throws GeneralSecurityException, OperatorCreationException {
+        return new JcaX509CertificateConverter()
+                .getCertificate(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer)));
+    }
+}

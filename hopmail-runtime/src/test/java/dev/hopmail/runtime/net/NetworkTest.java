@@ -1,0 +1,268 @@
+package dev.hopmail.runtime.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Identity.Role;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.runtime.tls.Credentials;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+final class NetworkTest {
+    @TempDir
+    Path folder;
+
+    private final BlockingQueue<String> dialFailures = new LinkedBlockingQueue<>();
+    private Networks networks;
+    private Network server;
+    private Network hostNetwork;
+    private Probe member;
+    private Probe host;
+    private int port;
+    private String address;
+
+    @BeforeEach
+    void start() {
+        networks = new Networks(folder);
+        server = networks.open(Role.SERVER, "server-0");
+        member = new Probe(server.loop("depot-7", 7, NodeLoop.SERVER_PACE), true);
+        port = server.listen("127.0.0.1:0");
+        address = "127.0.0.1:" + port;
+        hostNetwork = networks.open(Role.HOST, "host-0");
+        hostNetwork.onDialFailure((_, cause) -> dialFailures.add(cause));
+        host = new Probe(hostNetwork.loop("host"), false);
+    }
+
+    @AfterEach
+    void stop() {
+        networks.close();
+    }
+
+    private Link openLink() throws Exception {
+        Link link = host.dial("server-0", address, 7);
+        host.send(link, 1, "");
+        host.expect(1);
+        return link;
+    }
+
+    private void assertRefused(Link link, String cause) throws Exception {
+        host.send(link, 1, "");
+        host.expectEnd(link);
+        assertThat(dialFailures.take()).contains(cause);
+    }
+
+    @Test
+    void framesOfEverySizeArriveInOrderOnTheMembersThread() throws Exception {
+        Link link = host.dial("", "localhost:" + port, 7);
+        Random random = new Random(1);
+        List<String> texts = new ArrayList<>();
+        for (int i = 0; i < 3_000; i++) {
+            texts.add("é".repeat(i == 1_500 ? 10 << 20 : random.nextInt(1 << random.nextInt(15))));
+            host.send(link, i, texts.get(i));
+        }
+        for (int i = 0; i < texts.size(); i++) {
+            assertThat(host.next().frame().equals(new CallFrame.NotLeader(i, texts.get(i), 0)))
+                    .isTrue();
+        }
+        Probe.Event first = member.next();
+        assertThat(first.thread()).isEqualTo("depot-7");
+        assertThat(first.link().peer()).isEqualTo(new Identity(Role.HOST, "host-0"));
+        assertThat(link.peer()).isEqualTo(new Identity(Role.SERVER, "server-0"));
+    }
+
+    @Test
+    void manyLinksMadeAtOnceAllReachTheirGroups() throws Exception {
+        Probe steward = new Probe(server.loop("steward", Link.STEWARD, 0), true);
+        for (int i = 0; i < 200; i++) {
+            host.send(host.dial("server-0", address, i % 2 == 0 ? 7 : Link.STEWARD), i % 2, "");
+        }
+        for (int i = 0; i < 100; i++) {
+            member.expect(0);
+            steward.expect(1);
+        }
+    }
+
+    @Test
+    void onlyAServerSpeaksForAGroup() throws Exception {
+        Probe peer = new Probe(networks.open(Role.SERVER, "server-1").loop("home-3", 3, 0), false);
+        peer.send(peer.dial("server-0", address, 7), 1, "");
+        assertThat(member.next().link().peerGroup()).isEqualTo(3);
+        Probe claimant = new Probe(hostNetwork.loop("claimant", 3, 0), false);
+        claimant.send(claimant.dial("server-0", address, 7), 1, "");
+        assertThat(member.next().link().peerGroup()).isEqualTo(Link.STEWARD);
+    }
+
+    @Test
+    void aCloseFollowsWhatWasSentAndOnlyThePeerIsTold() throws Exception {
+        Link link = openLink();
+        Link accepted = member.next().link();
+        member.send(accepted, 2, "");
+        member.loop().execute(accepted::close);
+        host.expect(2);
+        host.expectEnd(link);
+        member.expectSilence();
+    }
+
+    @Test
+    void aLinkThatCannotBeMadeEndsWithItsCause() throws Exception {
+        assertRefused(host.dial("server-9", address, 7), "the peer there is server-0");
+        assertRefused(host.dial("server-0", address, 8), "no member of group 8");
+        assertRefused(host.dial("server-0", "nonsense", 7), "is not an address");
+        server.close();
+        assertRefused(host.dial("server-0", address, 7), "refused");
+    }
+
+    @Test
+    void aLinkClosedBeforeItIsMadeIsNeverHeardOf() throws Exception {
+        host.loop().execute(() -> host.loop().connect("server-0", address, 7).close());
+        host.expectSilence();
+        openLink();
+    }
+
+    @Test
+    void anotherClustersCredentialsAreRefusedAtBothEnds() throws Exception {
+        try (Networks other = new Networks(folder.resolve("other"))) {
+            int otherPort = other.open(Role.SERVER, "server-0").listen("127.0.0.1:0");
+            assertRefused(host.dial("server-0", "127.0.0.1:" + otherPort, 7), "TLS failed");
+            Credentials stranger = Credentials.load(other.issue(Role.ADMIN, "admin"));
+            assertThatThrownBy(() -> greet(new KeyManager[] {stranger.keyManager()}, Frame.VERSION))
+                    .isInstanceOf(IOException.class);
+        }
+        assertThatThrownBy(() -> greet(new KeyManager[0], Frame.VERSION)).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void aHostCannotPoseAsAServer() throws Exception {
+        int posing = networks.open(Role.HOST, "server-1").listen("127.0.0.1:0");
+        assertRefused(host.dial("server-1", "127.0.0.1:" + posing, 7), "TLS failed");
+    }
+
+    @Test
+    void revokingEndsLiveLinksAndRefusesNewOnes() throws Exception {
+        Link link = openLink();
+        server.revoke(Set.of(new Identity(Role.HOST, "host-0")));
+        host.expectEnd(link);
+        assertRefused(host.dial("server-0", address, 7), "host-0 has been revoked");
+    }
+
+    @Test
+    void aRenewedCertificateIsServedWithoutARestart() throws Exception {
+        openLink();
+        X509Certificate before = server.credentials().certificate();
+        networks.issue(Role.SERVER, "server-0");
+        try (Raw raw = greet(hostKeys(), Frame.VERSION)) {
+            assertThat(raw.socket().getSession().getPeerCertificates()[0]).isNotEqualTo(before);
+        }
+    }
+
+    @Test
+    void aPortInUseIsNamed() {
+        assertThatThrownBy(() -> server.listen(address)).hasMessageContaining(address + ": the port is in use");
+    }
+
+    @Test
+    void anotherProtocolVersionIsNamed() throws Exception {
+        try (Raw raw = greet(hostKeys(), 99)) {
+            assertThat(raw.welcome().refusal()).contains("version " + Frame.VERSION + ", not 99");
+        }
+    }
+
+    @Test
+    void aMalformedOrOversizeFrameEndsOnlyItsOwnLink() throws Exception {
+        Link healthy = openLink();
+        for (byte[] bad : List.of(new byte[] {0x7F, 0, 0, 0}, new byte[] {0, 0, 0, 1, (byte) 255})) {
+            try (Raw raw = greet(hostKeys(), Frame.VERSION)) {
+                raw.socket().getOutputStream().write(bad);
+                assertThat(raw.socket().getInputStream().read()).isEqualTo(-1);
+            }
+        }
+        host.send(healthy, 2, "");
+        host.expect(2);
+    }
+
+    @Test
+    void aPeerThatNeverReadsIsCutOff() throws Exception {
+        try (Raw raw = greet(hostKeys(), Frame.VERSION)) {
+            write(raw.socket(), Codec.of(Frame.class).encode(new CallFrame.NotLeader(1, "", 0)));
+            Link accepted = member.next().link();
+            String text = "x".repeat(1 << 20);
+            for (int i = 0; i < 200; i++) {
+                member.send(accepted, i, text);
+                member.onLoop(accepted::backlogBytes);
+            }
+            member.expectEnd(accepted);
+        }
+    }
+
+    @Test
+    void timersRunInOrderAndNeverEarly() {
+        NodeLoop loop = host.loop();
+        List<Long> ran = new ArrayList<>();
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        loop.execute(() -> {
+            for (long delay : new long[] {0, 200_000, 200_000, 3_000_000}) {
+                long due = loop.nanos() + delay;
+                loop.schedule(delay, () -> ran.add(loop.nanos() >= due ? delay : -1));
+            }
+            loop.schedule(Long.MAX_VALUE, () -> ran.add(-1L));
+            loop.schedule(4_000_000, () -> done.complete(null));
+        });
+        done.join();
+        assertThat(ran).containsExactly(0L, 200_000L, 200_000L, 3_000_000L);
+    }
+
+    /** A connection made with the JDK's own TLS. */
+    private record Raw(SSLSocket socket, Greeting.Welcome welcome) implements AutoCloseable {
+        @Override
+        public void close() throws IOException {
+            socket.close();
+        }
+    }
+
+    private KeyManager[] hostKeys() {
+        return new KeyManager[] {hostNetwork.credentials().keyManager()};
+    }
+
+    private Raw greet(KeyManager[] keys, int version) throws Exception {
+        SSLContext context = SSLContext.getInstance("TLSv1.3");
+        context.init(keys, new TrustManager[] {server.credentials().trustManager()}, null);
+        SSLSocket socket = (SSLSocket) context.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port);
+        write(socket, Greeting.HELLO.encode(new Greeting.Hello(version, "tallow", 7, Link.STEWARD)));
+        DataInputStream in = new DataInputStream(socket.getInputStream());
+        return new Raw(socket, Greeting.WELCOME.decode(in.readNBytes(in.readInt())));
+    }
+
+    private static void write(SSLSocket socket, byte[] frame) throws IOException {
+        socket.getOutputStream()
+                .write(ByteBuffer.allocate(4 + frame.length)
+                        .putInt(frame.length)
+                        .put(frame)
+                        .array());
+    }
+}

@@ -1,0 +1,44 @@
+package dev.hopmail.runtime.net;
+
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.runtime.fault.Faults;
+import dev.hopmail.runtime.tls.Authority;
+import dev.hopmail.runtime.tls.Credentials;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A test's authority, and the networks of the identities that it has issued. */
+public final class Networks implements AutoCloseable {
+    private final Path folder;
+    private final Authority authority;
+    private final List<Network> opened = new ArrayList<>();
+
+    public Networks(Path folder) {
+        this.folder = folder;
+        this.authority = Authority.create(folder.resolve("ca"), "tallow");
+    }
+
+    public Authority authority() {
+        return authority;
+    }
+
+    public Path issue(Identity.Role role, String name) {
+        authority.issue(new Identity(role, name), List.of("127.0.0.1:1"), folder.resolve(name));
+        return folder.resolve(name);
+    }
+
+    public Network open(Identity.Role role, String name) {
+        return open(role, name, Faults.none());
+    }
+
+    public Network open(Identity.Role role, String name, Faults faults) {
+        opened.add(new Network(Credentials.load(issue(role, name)), faults));
+        return opened.getLast();
+    }
+
+    @Override
+    public void close() {
+        opened.forEach(Network::close);
+    }
+}
