@@ -1,10 +1,12 @@
 package dev.hopmail.connectors;
 
 import dev.hopmail.api.Connector;
+import java.lang.reflect.InvocationTargetException;
 import java.net.URI;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Makes a host's connectors from its configuration. */
@@ -34,6 +36,10 @@ public final class Connectors {
     }
 
     private static Connector open(Settings settings) {
+        Optional<String> ownClass = settings.text("class");
+        if (ownClass.isPresent()) {
+            return instantiate(ownClass.get(), settings);
+        }
         URI url = settings.url();
         Connector connector =
                 switch (Objects.requireNonNullElse(url.getScheme(), "").toLowerCase(Locale.ROOT)) {
@@ -43,5 +49,20 @@ public final class Connectors {
                 };
         settings.rejectUnread();
         return connector;
+    }
+
+    private static Connector instantiate(String name, Settings settings) {
+        try {
+            return Class.forName(name)
+                    .asSubclass(Connector.class)
+                    .getConstructor(Map.class)
+                    .newInstance(settings.rest());
+        } catch (ClassNotFoundException e) {
+            throw settings.wrong("class", name + " is not on the host's class path");
+        } catch (InvocationTargetException e) {
+            throw settings.wrong("class", name + " refused its settings: " + e.getCause());
+        } catch (ReflectiveOperationException | ClassCastException e) {
+            throw settings.wrong("class", name + " must be a public Connector with a constructor that takes a Map");
+        }
     }
 }

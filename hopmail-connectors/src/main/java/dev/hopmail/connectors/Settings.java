@@ -77,6 +77,10 @@ final class Settings {
         return addresses;
     }
 
+    Map<String, String> rest() {
+        return Map.copyOf(unread);
+    }
+
     void rejectUnread() {
         if (!unread.isEmpty()) {
             throw wrong(unread.keySet().iterator().next(), "is not one of its settings: " + String.join(", ", known));

@@ -1,27 +1,51 @@
 package dev.hopmail.connectors;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.hopmail.api.Connector;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ConnectorsTest {
+public class ConnectorsTest {
+    public record Own(Map<String, String> settings) implements Connector {
+        @Override
+        public boolean storesIds() {
+            return false;
+        }
+
+        @Override
+        public CompletableFuture<Result> perform(Command command) {
+            return CompletableFuture.completedFuture(new Result(true, ""));
+        }
+    }
+
+    @Test
+    void aUsersOwnConnectorGetsItsOtherSettings() {
+        assertThat(Connectors.open(Map.of("dnp3.class", Own.class.getName(), " dnp3.outstation ", " 12 ")))
+                .isEqualTo(Map.of("dnp3", new Own(Map.of("outstation", "12"))));
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             url=http://127.0.0.1                                   | NAME.SETTING
             a.stores_ids=true                                      | connector a: url is missing
             a.url=ftp://127.0.0.1                                  | http://, https:// or modbus://
             a.url=gateway/breakers                                 | needs a scheme and an address
-            a.url=http://127.0.0.1 a.store_ids=true                | store_ids is not one of its settings: stores_ids
+            a.url=http://127.0.0.1 a.store_ids=true                | store_ids is not one of its settings: class, stores_ids
             a.url=http://127.0.0.1 a.stores_ids=yes                | true or false
             a.url=http://127.0.0.1 a.timeout_ms=5s                 | timeout_ms must be a whole number
             a.url=modbus://127.0.0.1                               | at least one device
             a.url=modbus://127.0.0.1 a.coils.x=70000               | coils.x must be a whole number from 0 to 65535
             a.url=modbus://127.0.0.1 a.coils.x=1 a.coils.y=1       | each address one name
             a.url=modbus://127.0.0.1 a.coils.x=1 a.stores_ids=true | stores_ids is not one of its settings
+            a.class=com.example.Dnp3                               | not on the host's class path
+            a.class=java.lang.String                               | must be a public Connector
             """)
     void namesWhatIsWrong(String flags, String cause) {
         Map<String, String> settings = Arrays.stream(flags.split(" ", -1))
