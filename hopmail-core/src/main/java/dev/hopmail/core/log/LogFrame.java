@@ -2,10 +2,64 @@ package dev.hopmail.core.log;
 
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Frame;
+import java.util.List;
 
-/** What the members of one group say to each other. */
+/** What the members of one group say to each other. Any of it may be lost, repeated or reordered. */
 public sealed interface LogFrame extends Frame {
+    /** The sender's term. */
+    long term();
+
     /** Asks a member to stand for election at once. */
     @Tag(1)
     record TakeOver(long term) implements LogFrame {}
+
+    /** Raft's pre-vote: asks whether a member would vote for the sender, and changes nothing. */
+    @Tag(2)
+    record Poll(long term, long lastIndex, long lastTerm) implements LogFrame {}
+
+    @Tag(3)
+    record PollAnswer(long term, long boot, boolean verified, boolean granted) implements LogFrame {}
+
+    /** A request for a vote. {@code voterBoot} proves that it was made after the voter's last restart. */
+    @Tag(4)
+    record VoteRequest(long term, long candidateBoot, long voterBoot, long lastIndex, long lastTerm)
+            implements LogFrame {}
+
+    /** A vote granted. {@code named} says that the request named the voter's current boot. */
+    @Tag(5)
+    record Vote(long term, long candidateBoot, long boot, boolean verified, boolean named) implements LogFrame {}
+
+    /**
+     * Entries, or with none a heartbeat.
+     *
+     * @param attempt rises each time the leader starts over with this member, so that it can ignore older rejections
+     * @param round the newest confirmation of leadership that the leader has asked for
+     */
+    @Tag(6)
+    record Append(
+            long term, int attempt, long previousIndex, long previousTerm, List<Entry> entries, long commit, long round)
+            implements LogFrame {}
+
+    /** The sender has synced the leader's log through {@code match}. */
+    @Tag(7)
+    record Ack(long term, long boot, boolean verified, long round, int attempt, long match, long applied)
+            implements LogFrame {}
+
+    /** The sender lacks the previous entry. The logs can agree at most through the entry that it names. */
+    @Tag(8)
+    record Reject(long term, long boot, boolean verified, long round, int attempt, long hintIndex, long hintTerm)
+            implements LogFrame {}
+
+    /** Part of a snapshot. The pieces of an attempt are numbered from 0. */
+    @Tag(9)
+    record SnapshotPiece(long term, int attempt, Snapshot snapshot, int number, List<byte[]> chunks, boolean last)
+            implements LogFrame {}
+
+    /** The sender has written that many of the attempt's pieces. */
+    @Tag(10)
+    record PiecesWritten(long term, int attempt, int count) implements LogFrame {}
+
+    /** Tells a deposed leader of a later term. */
+    @Tag(11)
+    record LaterTerm(long term) implements LogFrame {}
 }

@@ -1,7 +1,7 @@
 package dev.hopmail.core.log;
 
+import dev.hopmail.core.node.Env;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -46,7 +46,7 @@ public interface Storage {
      *
      * @param damaged told what remains if a later read finds damage; no earlier callback runs after that
      */
-    Recovered open(Executor thread, Consumer<Recovered> damaged);
+    Recovered open(Env env, Consumer<Recovered> damaged);
 
     void save(Ballot ballot);
 

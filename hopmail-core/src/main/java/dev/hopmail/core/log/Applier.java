@@ -1,0 +1,123 @@
+package dev.hopmail.core.log;
+
+import dev.hopmail.core.node.Env;
+import java.util.List;
+
+/** Brings the state machine up to the commit index, a little at a time so that a replay starves nothing else. */
+final class Applier {
+    private final LocalLog log;
+    private final Env env;
+    private final Storage storage;
+    private final StateMachine machine;
+    private final int stepBytes;
+    private final Runnable onApplied;
+
+    private long applied;
+    private boolean stopped;
+
+    // A read or a later step is pending, and will carry on.
+    private boolean busy;
+
+    // The machine holds part of a snapshot.
+    private boolean restoring;
+
+    Applier(LocalLog log, Raft.Setup setup, Runnable onApplied) {
+        this.log = log;
+        this.env = setup.env();
+        this.storage = setup.storage();
+        this.machine = setup.machine();
+        this.stepBytes = setup.tuning().frameBytes();
+        this.onApplied = onApplied;
+    }
+
+    long applied() {
+        return applied;
+    }
+
+    /** Whether the machine holds exactly the entries through {@link #applied}, and is ahead of the last snapshot. */
+    boolean aheadOfSnapshot() {
+        return !restoring && applied > log.snapshot().index();
+    }
+
+    /** For good: this boot has ended. */
+    void stop() {
+        stopped = true;
+    }
+
+    void advance() {
+        if (busy || stopped || applied >= log.commit()) {
+            return;
+        }
+        if (applied < log.snapshot().index()) {
+            busy = true;
+            restoring = true;
+            machine.clear();
+            restore(log.snapshot(), 0);
+        } else if (log.cached(applied + 1)) {
+            applyCached();
+        } else {
+            busy = true;
+            // An entry that is not committed yet may be replaced while the read is under way.
+            long commit = log.commit();
+            storage.read(applied + 1, stepBytes, entries -> applyRead(entries, commit));
+        }
+    }
+
+    private void applyCached() {
+        long bytes = 0;
+        while (applied < log.commit() && bytes < stepBytes) {
+            Entry entry = log.cachedEntry(applied + 1);
+            bytes += entry.bytes();
+            apply(entry);
+        }
+        if (applied < log.commit()) {
+            busy = true;
+            env.execute(this::resume);
+        }
+        onApplied.run();
+    }
+
+    private void applyRead(List<Entry> entries, long commit) {
+        if (entries.isEmpty()) {
+            // A snapshot that is being installed covers them. Its arrival starts the next step.
+            busy = false;
+            return;
+        }
+        for (int i = 0; i < entries.size() && applied < commit; i++) {
+            apply(entries.get(i));
+        }
+        onApplied.run();
+        resume();
+    }
+
+    private void apply(Entry entry) {
+        applied++;
+        if (!entry.roll()) {
+            machine.apply(entry.data());
+        }
+    }
+
+    private void restore(Snapshot snapshot, long position) {
+        storage.readSnapshot(snapshot.index(), position, stepBytes, piece -> {
+            if (piece.next() == Storage.Piece.GONE) {
+                busy = false;
+                return;
+            }
+            if (piece.next() != Storage.Piece.END) {
+                restore(snapshot, piece.next());
+            }
+            piece.chunks().forEach(machine::restore);
+            if (piece.next() == Storage.Piece.END) {
+                applied = snapshot.index();
+                restoring = false;
+                onApplied.run();
+                resume();
+            }
+        });
+    }
+
+    private void resume() {
+        busy = false;
+        advance();
+    }
+}

@@ -1,0 +1,240 @@
+package dev.hopmail.core.log;
+
+import dev.hopmail.core.log.LogFrame.Poll;
+import dev.hopmail.core.log.LogFrame.PollAnswer;
+import dev.hopmail.core.log.LogFrame.Vote;
+import dev.hopmail.core.log.LogFrame.VoteRequest;
+import dev.hopmail.core.log.Quorum.Word;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A member that knows of no leader. It waits, polls the voters, and stands in a new term only if it would win. */
+final class Candidate implements Role {
+    private enum Phase {
+        WAITING,
+        POLLING,
+        STANDING
+    }
+
+    private record Heard(PollAnswer answer, long at) {}
+
+    private static final long LONG_AGO = Long.MIN_VALUE / 2;
+    private static final int STAGGER_MILLIS = 8;
+
+    private final Replica replica;
+    private final Map<String, Heard> answers = new HashMap<>();
+    private final Map<String, Vote> votes = new HashMap<>();
+    private Phase phase = Phase.WAITING;
+    private long nextPollAt;
+    private long pollingSince = LONG_AGO;
+    private long votedAt = LONG_AGO;
+    private boolean voteSyncing;
+    private boolean gaveWay;
+
+    private Candidate(Replica replica, long waitMillis) {
+        this.replica = replica;
+        this.nextPollAt = replica.now() + waitMillis;
+    }
+
+    static Candidate after(Replica replica, long waitMillis) {
+        return new Candidate(replica, waitMillis);
+    }
+
+    /** One that leaves time for another member to win and say so. */
+    static Candidate afterSilence(Replica replica) {
+        return new Candidate(replica, silenceMillis(replica));
+    }
+
+    /** One whose leader has probably died. It does not wait for a tick. */
+    static Candidate promptly(Replica replica) {
+        long waitMillis = (long) replica.rank(replica.self) * STAGGER_MILLIS;
+        Candidate candidate = new Candidate(replica, replica.tuning.heartbeatMillis());
+        replica.env.schedule(TimeUnit.MILLISECONDS.toNanos(waitMillis), () -> {
+            if (candidate.current() && !candidate.gaveWay && candidate.phase == Phase.WAITING) {
+                candidate.poll();
+            }
+        });
+        return candidate;
+    }
+
+    /** Differs between members, so that they seldom split a vote. */
+    static long silenceMillis(Replica replica) {
+        LogTuning tuning = replica.tuning;
+        return tuning.silenceMillis()
+                + (long) replica.rank(replica.self) * tuning.tickMillis()
+                + replica.env.random().nextInt(tuning.heartbeatMillis());
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private boolean current() {
+        return replica.role() == this;
+    }
+
+    boolean polling() {
+        return phase == Phase.POLLING;
+    }
+
+    /** Why this member may not stand, or empty. */
+    String obstacle() {
+        LocalLog log = replica.log;
+        if (!replica.storage.fault().isEmpty()) {
+            return replica.storage.fault();
+        }
+        // With an empty log and a membership that has since changed, the group exists elsewhere.
+        boolean foundedElsewhere = log.lastIndex() == 0
+                && !replica.verified
+                && !Set.copyOf(replica.aim).equals(Set.copyOf(replica.founders));
+        if (foundedElsewhere || !log.roll().voters().contains(replica.self)) {
+            return "a leader, to bring " + replica.self + " into the group";
+        }
+        if (log.roll().voters().size() == 1 && !replica.verified && !replica.damage.isEmpty()) {
+            return "an operator, since " + replica.self + " has no peer to repair it from: " + replica.damage;
+        }
+        return "";
+    }
+
+    @Override
+    public void tick() {
+        if (replica.now() >= nextPollAt && !voteSyncing) {
+            poll();
+        }
+    }
+
+    private void poll() {
+        long now = replica.now();
+        LogTuning tuning = replica.tuning;
+        if (!obstacle().isEmpty()) {
+            phase = Phase.WAITING;
+            nextPollAt = now;
+            return;
+        }
+        if (phase != Phase.POLLING) {
+            phase = Phase.POLLING;
+            pollingSince = now;
+            answers.replaceAll((_, heard) -> new Heard(withdrawn(heard.answer()), heard.at()));
+        }
+        // At first the others may only be a moment late in noticing that the leader has gone.
+        nextPollAt = now + (now - pollingSince < tuning.silenceMillis() ? 1 : tuning.heartbeatMillis());
+        Poll poll = new Poll(replica.term(), replica.log.lastIndex(), replica.log.lastTerm());
+        for (String voter : replica.log.roll().voters()) {
+            if (!voter.equals(replica.self)) {
+                replica.network.send(voter, poll);
+            }
+        }
+        standIfBacked();
+    }
+
+    private static PollAnswer withdrawn(PollAnswer answer) {
+        return new PollAnswer(answer.term(), answer.boot(), answer.verified(), false);
+    }
+
+    /**
+     * Lets a better placed member go first. Between two such waits this one polls for a while, since the other may be
+     * unable to reach a quorum.
+     */
+    void giveWay() {
+        boolean hadItsTurn = polling() && replica.now() - pollingSince > 2L * replica.tuning.heartbeatMillis();
+        if (phase != Phase.STANDING && (!gaveWay || hadItsTurn)) {
+            gaveWay = true;
+            phase = Phase.WAITING;
+            nextPollAt = replica.now() + replica.tuning.loyaltyMillis();
+        }
+    }
+
+    @Override
+    public void receive(String member, LogFrame frame) {
+        if (frame instanceof PollAnswer answer) {
+            answers.put(member, new Heard(answer, replica.now()));
+            standIfBacked();
+        } else if (frame instanceof Vote vote && phase == Phase.STANDING && vote.candidateBoot() == replica.boot) {
+            votes.put(member, vote);
+            leadIfElected();
+        }
+    }
+
+    private void standIfBacked() {
+        if (polling() && Quorum.reached(replica.log.roll().voters(), voter -> polled(voter, true))) {
+            stand();
+        }
+    }
+
+    private Word polled(String voter, boolean mustGrant) {
+        if (voter.equals(replica.self)) {
+            return Word.of(replica.verified);
+        }
+        Heard heard = answers.get(voter);
+        boolean counts = heard != null
+                && replica.now() - heard.at() < 2L * replica.tuning.silenceMillis()
+                && (heard.answer().granted() || !mustGrant);
+        return heard != null && counts ? Word.of(heard.answer().verified()) : Word.NONE;
+    }
+
+    void stand() {
+        LocalLog log = replica.log;
+        phase = Phase.STANDING;
+        votes.clear();
+        long term = replica.term() + 1;
+        Vote own = new Vote(term, replica.boot, replica.boot, replica.verified, true);
+        castVote(new Ballot(term, replica.boot), () -> {
+            if (current()) {
+                receive(replica.self, own);
+            }
+        });
+        for (String voter : log.roll().voters()) {
+            if (!voter.equals(replica.self)) {
+                Heard heard = answers.get(voter);
+                long voterBoot = heard == null ? 0 : heard.answer().boot();
+                replica.network.send(
+                        voter, new VoteRequest(term, replica.boot, voterBoot, log.lastIndex(), log.lastTerm()));
+            }
+        }
+    }
+
+    /** The wait for the outcome starts once the vote is durable, so that a slow disk cannot time an election out. */
+    void castVote(Ballot ballot, Runnable durable) {
+        voteSyncing = true;
+        replica.log.save(ballot);
+        replica.storage.sync(() -> {
+            voteSyncing = false;
+            votedAt = replica.now();
+            nextPollAt = votedAt + silenceMillis(replica);
+            durable.run();
+        });
+    }
+
+    private void leadIfElected() {
+        if (!voteSyncing && Quorum.reached(replica.log.roll().voters(), this::voted)) {
+            Leader leader = new Leader(replica, votes);
+            replica.become(leader);
+        }
+    }
+
+    private Word voted(String voter) {
+        Vote vote = votes.get(voter);
+        return vote != null && (vote.verified() || vote.named()) ? Word.of(vote.verified()) : Word.NONE;
+    }
+
+    @Override
+    public boolean opposes(String member) {
+        return voteSyncing || replica.now() - votedAt < replica.tuning.loyaltyMillis();
+    }
+
+    @Override
+    public @Nullable String leader() {
+        return null;
+    }
+
+    @Override
+    public String waitingFor() {
+        if (!obstacle().isEmpty()) {
+            return obstacle();
+        }
+        String missing = pollingSince == LONG_AGO
+                ? ""
+                : Quorum.explain(replica.log.roll().voters(), voter -> polled(voter, false));
+        return missing.isEmpty() ? "an election" : missing;
+    }
+}

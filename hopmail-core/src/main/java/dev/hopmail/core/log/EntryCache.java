@@ -1,0 +1,63 @@
+package dev.hopmail.core.log;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The log's newest entries, in a ring. */
+final class EntryCache {
+    private @Nullable Entry[] ring = new Entry[64];
+    private long first;
+    private long end;
+    private long bytes;
+
+    EntryCache(long nextIndex) {
+        first = nextIndex;
+        end = nextIndex;
+    }
+
+    long firstIndex() {
+        return first;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    Entry get(long index) {
+        return Objects.requireNonNull(ring[slot(index, ring)]);
+    }
+
+    void add(Entry entry) {
+        if (end - first == ring.length) {
+            @Nullable Entry[] larger = new Entry[ring.length * 2];
+            for (long index = first; index < end; index++) {
+                larger[slot(index, larger)] = get(index);
+            }
+            ring = larger;
+        }
+        ring[slot(end++, ring)] = entry;
+        bytes += entry.bytes();
+    }
+
+    void dropFirst() {
+        drop(first++);
+    }
+
+    /** Drops the entries from that index on, so that the next one added has it. */
+    void truncate(long index) {
+        while (end > Math.max(first, index)) {
+            drop(--end);
+        }
+        first = Math.min(first, index);
+        end = index;
+    }
+
+    private void drop(long index) {
+        bytes -= get(index).bytes();
+        ring[slot(index, ring)] = null;
+    }
+
+    private static int slot(long index, @Nullable Entry[] ring) {
+        return (int) index & (ring.length - 1);
+    }
+}

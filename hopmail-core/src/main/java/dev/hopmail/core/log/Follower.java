@@ -1,0 +1,154 @@
+package dev.hopmail.core.log;
+
+import dev.hopmail.core.log.LogFrame.Ack;
+import dev.hopmail.core.log.LogFrame.Append;
+import dev.hopmail.core.log.LogFrame.PiecesWritten;
+import dev.hopmail.core.log.LogFrame.Reject;
+import dev.hopmail.core.log.LogFrame.SnapshotPiece;
+import dev.hopmail.core.log.LogFrame.TakeOver;
+
+/** A voter or learner that hears the leader of its term. */
+final class Follower implements Role {
+    private final Replica replica;
+    private final LocalLog log;
+    private final String leader;
+    private final long term;
+    private final long silenceMillis;
+    private long heardAt;
+
+    // The log agrees with this leader's through here, though it may not all be synced.
+    private long matched;
+    private long round;
+    private int attempt = -1;
+
+    private boolean ackDue;
+    private long ackedAt;
+    private long ackedMatch;
+    private boolean ackedVerified;
+
+    Follower(Replica replica, String leader) {
+        this.replica = replica;
+        this.log = replica.log;
+        this.leader = leader;
+        this.term = replica.term();
+        this.silenceMillis = Candidate.silenceMillis(replica);
+        this.heardAt = replica.now();
+    }
+
+    @Override
+    public void receive(String member, LogFrame frame) {
+        if (frame instanceof Append append) {
+            heardAt = replica.now();
+            append(append);
+        } else if (frame instanceof SnapshotPiece piece) {
+            heardAt = replica.now();
+            install(piece);
+        } else if (frame instanceof TakeOver) {
+            Candidate candidate = Candidate.afterSilence(replica);
+            if (candidate.obstacle().isEmpty()) {
+                replica.become(candidate);
+                candidate.stand();
+            }
+        }
+    }
+
+    private void append(Append append) {
+        // Entries are answered by their sync. Anything else, or a slow sync, must not leave the leader in doubt.
+        boolean answerNow = append.entries().isEmpty()
+                || append.round() > round
+                || append.attempt() != attempt
+                || replica.now() - ackedAt >= replica.tuning.heartbeatMillis();
+        round = Math.max(round, append.round());
+        if (!log.holds(append.previousIndex(), append.previousTerm())) {
+            long hint = Math.max(log.base(), log.lastAtMost(append.previousIndex(), append.previousTerm()));
+            replica.network.send(
+                    leader,
+                    new Reject(term, replica.boot, replica.verified, round, append.attempt(), hint, log.termAt(hint)));
+            return;
+        }
+        ackDue |= answerNow;
+        attempt = Math.max(attempt, append.attempt());
+        long index = append.previousIndex();
+        for (Entry entry : append.entries()) {
+            if (!log.holds(++index, entry.term())) {
+                if (index <= log.lastIndex()) {
+                    log.truncate(index);
+                }
+                log.append(entry);
+            }
+        }
+        matched = Math.max(matched, index);
+        log.commitThrough(Math.min(append.commit(), matched));
+        if (!append.entries().isEmpty()) {
+            replica.snapshots.abandonReceived();
+        }
+        replica.applier.advance();
+    }
+
+    private void install(SnapshotPiece piece) {
+        Snapshot snapshot = piece.snapshot();
+        Runnable held = () -> {
+            matched = Math.max(matched, snapshot.index());
+            ackDue = true;
+        };
+        if (log.holds(snapshot.index(), snapshot.term())) {
+            held.run();
+        } else {
+            replica.snapshots.receive(
+                    piece,
+                    count -> replica.network.send(leader, new PiecesWritten(term, piece.attempt(), count)),
+                    held);
+        }
+    }
+
+    @Override
+    public void flush() {
+        replica.verifyIfNamed();
+        long match = Math.min(matched, log.synced());
+        if (ackDue || match > ackedMatch || replica.verified != ackedVerified) {
+            ackDue = false;
+            ackedAt = replica.now();
+            ackedMatch = match;
+            ackedVerified = replica.verified;
+            replica.network.send(
+                    leader,
+                    new Ack(term, replica.boot, replica.verified, round, attempt, match, replica.applier.applied()));
+        }
+    }
+
+    @Override
+    public void tick() {
+        if (replica.now() - heardAt >= silenceMillis) {
+            Candidate candidate = Candidate.after(replica, 0);
+            replica.become(candidate);
+            candidate.tick();
+        }
+    }
+
+    @Override
+    public void linkClosed(String member) {
+        if (member.equals(leader)) {
+            replica.become(Candidate.promptly(replica));
+        }
+    }
+
+    @Override
+    public boolean opposes(String member) {
+        return !member.equals(leader) && replica.now() - heardAt < replica.tuning.loyaltyMillis();
+    }
+
+    @Override
+    public String leader() {
+        return leader;
+    }
+
+    @Override
+    public String waitingFor() {
+        return "";
+    }
+
+    @Override
+    public void end() {
+        replica.snapshots.abandonReceived();
+    }
+}

@@ -1,0 +1,302 @@
+package dev.hopmail.core.log;
+
+import dev.hopmail.core.log.LogFrame.TakeOver;
+import dev.hopmail.core.log.LogFrame.Vote;
+import dev.hopmail.core.log.Quorum.Word;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The winner of the current term: it decides what is committed, who is in the group, and when to stop leading. */
+final class Leader implements Role {
+    private record Confirmation(long round, Runnable action) {}
+
+    private final Replica replica;
+    private final LocalLog log;
+    private final long electedAt;
+    private final long firstIndex;
+    private final Map<String, Peer> peers = new LinkedHashMap<>();
+    private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+
+    // What a member must have reached to count as caught up.
+    private final Trailing mustHaveSynced;
+    private final Trailing mustHaveApplied;
+
+    private boolean leading;
+    private long round;
+    private @Nullable String successor;
+
+    Leader(Replica replica, Map<String, Vote> votes) {
+        this.replica = replica;
+        this.log = replica.log;
+        this.electedAt = replica.now();
+        this.firstIndex = log.lastIndex() + 1;
+        this.mustHaveSynced = new Trailing(replica.tuning.silenceMillis(), firstIndex);
+        this.mustHaveApplied = new Trailing(2L * replica.tuning.heartbeatMillis(), firstIndex);
+        Roll roll = log.roll();
+        admit(roll.voters(), roll.learners());
+        peers.forEach((name, peer) -> {
+            Vote vote = votes.get(name);
+            if (vote != null) {
+                peer.heard(vote.boot(), vote.verified(), 0);
+            }
+        });
+        callRoll(roll.voters(), roll.learners());
+    }
+
+    private void admit(List<String> voters, List<String> learners) {
+        List<String> others = Stream.concat(voters.stream(), learners.stream())
+                .filter(member -> !member.equals(replica.self))
+                .toList();
+        peers.values().stream().filter(peer -> !others.contains(peer.name)).forEach(Peer::end);
+        peers.keySet().retainAll(others);
+        others.forEach(member -> peers.computeIfAbsent(member, _ -> new Peer(replica, member)));
+    }
+
+    /** Appends a roll that names every boot that this leader knows of. */
+    private void callRoll(List<String> voters, List<String> learners) {
+        admit(voters, learners);
+        Map<String, Long> boots = new LinkedHashMap<>();
+        boots.put(replica.self, replica.boot);
+        peers.forEach((name, peer) -> boots.put(name, peer.boot()));
+        log.append(new Roll(voters, learners, boots));
+    }
+
+    private Peer peer(String member) {
+        return Objects.requireNonNull(peers.get(member));
+    }
+
+    @Override
+    public void receive(String member, LogFrame frame) {
+        Peer peer = peers.get(member);
+        if (peer == null) {
+            return;
+        }
+        peer.receive(frame);
+        if (!peer.verified() && peer.boot() != 0 && !log.roll().names(member, peer.boot())) {
+            callRoll(log.roll().voters(), log.roll().learners());
+        }
+        commit();
+        runConfirmed();
+    }
+
+    @Override
+    public void synced() {
+        commit();
+    }
+
+    /** The leader's own disk is one among the others, so they can commit without it. */
+    private void commit() {
+        List<String> voters = log.roll().voters();
+        long index = Quorum.majorityValue(voters, this::verifiedMatch);
+        if (index < log.rollIndex() && log.commit() < log.rollIndex() && Quorum.reached(voters, this::ackedRoll)) {
+            index = log.rollIndex();
+        }
+        // An earlier term's entry commits only beneath one of this term (Raft, section 3.6.2).
+        if (index >= firstIndex) {
+            log.commitThrough(index);
+        }
+        replica.verifyIfNamed();
+        replica.applier.advance();
+    }
+
+    private long verifiedMatch(String voter) {
+        if (voter.equals(replica.self)) {
+            return replica.verified ? log.synced() : 0;
+        }
+        return peer(voter).verifiedMatch();
+    }
+
+    /** An unverified member's acknowledgment counts only for an entry that names its boot. */
+    private Word ackedRoll(String voter) {
+        if (verifiedMatch(voter) >= log.rollIndex()) {
+            return Word.VERIFIED;
+        }
+        boolean acked = voter.equals(replica.self)
+                ? log.synced() >= log.rollIndex()
+                : peer(voter).match() >= log.rollIndex()
+                        && log.roll().names(voter, peer(voter).boot());
+        return acked ? Word.UNVERIFIED : Word.NONE;
+    }
+
+    @Override
+    public void applied() {
+        if (!leading && replica.applier.applied() >= firstIndex) {
+            leading = true;
+            replica.machine.leadershipChanged(true);
+        }
+    }
+
+    void confirm(Runnable action) {
+        confirmations.add(new Confirmation(round + 1, action));
+        if (log.roll().voters().size() == 1 && confirmations.size() == 1) {
+            replica.env.execute(this::runConfirmed);
+        }
+    }
+
+    private void runConfirmed() {
+        if (confirmations.isEmpty() || !leading) {
+            return;
+        }
+        long confirmed = Quorum.majorityValue(log.roll().voters(), voter -> {
+            if (voter.equals(replica.self)) {
+                return replica.verified ? Long.MAX_VALUE : 0;
+            }
+            return peer(voter).verifiedRound();
+        });
+        while (!confirmations.isEmpty() && confirmations.element().round() <= confirmed) {
+            confirmations.remove().action().run();
+        }
+    }
+
+    void transferTo(String member) {
+        successor = member;
+    }
+
+    @Override
+    public void flush() {
+        if (!confirmations.isEmpty()) {
+            round = confirmations.getLast().round();
+        }
+        for (Peer peer : peers.values()) {
+            peer.replicate(round);
+        }
+        String wanted = successor;
+        successor = null;
+        if (wanted != null && canSucceed(wanted)) {
+            // All that was proposed is on its way ahead of this, so the successor wins and commits it.
+            replica.network.send(wanted, new TakeOver(replica.term()));
+            replica.become(Candidate.after(replica, replica.tuning.loyaltyMillis()));
+        }
+    }
+
+    private boolean canSucceed(String member) {
+        return peers.containsKey(member)
+                && log.roll().voters().contains(member)
+                && log.commit() >= log.rollIndex()
+                && caughtUp(member)
+                && peer(member).sentThrough() == log.lastIndex()
+                && Quorum.reached(log.roll().voters(), voter -> responsive(voter) ? Word.VERIFIED : Word.NONE);
+    }
+
+    private boolean responsive(String member) {
+        return heard(member, replica.tuning.loyaltyMillis()) == Word.VERIFIED;
+    }
+
+    private boolean caughtUp(String member) {
+        return responsive(member)
+                && (member.equals(replica.self)
+                        || (peer(member).match() >= mustHaveSynced.value()
+                                && peer(member).applied() >= mustHaveApplied.value()));
+    }
+
+    private Word heard(String member, long withinMillis) {
+        if (member.equals(replica.self)) {
+            return Word.of(replica.verified);
+        }
+        Peer peer = peer(member);
+        return peer.heardWithin(withinMillis) ? Word.of(peer.verified()) : Word.NONE;
+    }
+
+    @Override
+    public void tick() {
+        long now = replica.now();
+        mustHaveSynced.sample(now, log.lastIndex());
+        mustHaveApplied.sample(now, Math.max(firstIndex, replica.applier.applied()));
+        long patienceMillis = 2L * replica.tuning.silenceMillis();
+        boolean cutOff = now - electedAt > patienceMillis
+                && !Quorum.reached(log.roll().voters(), voter -> heard(voter, patienceMillis));
+        if (cutOff || !replica.storage.fault().isEmpty()) {
+            resign();
+            return;
+        }
+        runConfirmed();
+        if (log.synced() < mustHaveSynced.value() && now - electedAt > patienceMillis) {
+            chooseSuccessor();
+        } else if (leading && log.commit() >= log.rollIndex()) {
+            changeMembership();
+        }
+    }
+
+    private void changeMembership() {
+        Membership next = Membership.of(log.roll()).stepToward(replica.aim, replica.self, this::caughtUp);
+        if (!next.equals(Membership.of(log.roll()))) {
+            callRoll(next.voters(), next.learners());
+        } else if (!replica.aim.contains(replica.self)) {
+            chooseSuccessor();
+        }
+    }
+
+    private void chooseSuccessor() {
+        replica.aim.stream()
+                .filter(member ->
+                        peers.containsKey(member) && log.roll().voters().contains(member) && caughtUp(member))
+                .findFirst()
+                .ifPresent(this::transferTo);
+    }
+
+    /** Names whoever has most of the log, which saves the others their wait for silence if they can still hear. */
+    private void resign() {
+        List<Peer> heirs = new ArrayList<>(peers.values());
+        heirs.removeIf(peer -> !log.roll().voters().contains(peer.name) || !responsive(peer.name));
+        if (heirs.size() > log.roll().voters().size() / 2) {
+            heirs.stream()
+                    .max(Comparator.comparingLong(Peer::sentThrough))
+                    .ifPresent(heir -> replica.network.send(heir.name, new TakeOver(replica.term())));
+        }
+        replica.become(Candidate.after(replica, replica.tuning.heartbeatMillis()));
+    }
+
+    @Override
+    public void linkClosed(String member) {
+        Peer peer = peers.get(member);
+        if (peer != null) {
+            peer.linkClosed();
+        }
+    }
+
+    @Override
+    public long sentThrough() {
+        long sent = Long.MAX_VALUE;
+        for (Peer peer : peers.values()) {
+            sent = peer.streaming() ? Math.min(sent, peer.sentThrough()) : sent;
+        }
+        return sent;
+    }
+
+    @Override
+    public boolean transferringSnapshot() {
+        return peers.values().stream().anyMatch(Peer::receivingSnapshot);
+    }
+
+    @Override
+    public boolean opposes(String member) {
+        return true;
+    }
+
+    @Override
+    public String leader() {
+        return replica.self;
+    }
+
+    @Override
+    public String waitingFor() {
+        return Quorum.explain(log.roll().voters(), voter -> heard(voter, replica.tuning.silenceMillis()));
+    }
+
+    @Override
+    public void end() {
+        peers.values().forEach(Peer::end);
+        confirmations.clear();
+        if (leading) {
+            leading = false;
+            replica.machine.leadershipChanged(false);
+        }
+    }
+}

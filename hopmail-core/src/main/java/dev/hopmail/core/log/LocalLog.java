@@ -1,0 +1,245 @@
+package dev.hopmail.core.log;
+
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.node.Invariant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** A member's ballot and log: every entry's term, the rolls, the newest entries' data, and how much is durable. */
+final class LocalLog {
+    private static final Codec<Roll> ROLLS = Codec.of(Roll.class);
+
+    /** A sync that was asked for. Truncation lowers what it will vouch for. */
+    private static final class PendingSync {
+        long through;
+
+        PendingSync(long through) {
+            this.through = through;
+        }
+    }
+
+    private final Storage storage;
+    private final Runnable onSynced;
+
+    // Both are keyed by the index at which a value starts, and know every index from base to last.
+    private final TreeMap<Long, Long> terms = new TreeMap<>();
+    private final TreeMap<Long, Roll> rolls = new TreeMap<>();
+    private final ArrayDeque<PendingSync> pendingSyncs = new ArrayDeque<>();
+
+    private EntryCache cache;
+    private Ballot ballot;
+    private Snapshot snapshot;
+    private Roll roll;
+    private boolean unflushed;
+
+    // base <= snapshot.index() <= commit <= last. Whatever is not in the cache is synced.
+    private long base;
+    private long commit;
+    private long last;
+    private long lastTerm;
+    private long synced;
+
+    LocalLog(Storage storage, Storage.Recovered disk, List<String> founders, Runnable onSynced) {
+        this.storage = storage;
+        this.onSynced = onSynced;
+        snapshot = disk.snapshot().index() > 0
+                ? disk.snapshot()
+                : new Snapshot(0, 0, new Roll(founders, List.of(), Map.of()));
+        roll = snapshot.roll();
+        startAtSnapshot();
+        disk.entries().forEach(this::note);
+        synced = last;
+        cache = new EntryCache(last + 1);
+        // A snapshot can reach the disk before the ballot of its term does.
+        ballot = disk.ballot().term() >= lastTerm ? disk.ballot() : new Ballot(lastTerm, 0);
+    }
+
+    private void startAtSnapshot() {
+        base = snapshot.index();
+        commit = base;
+        last = base;
+        lastTerm = snapshot.term();
+        roll = snapshot.roll();
+        terms.clear();
+        terms.put(base, lastTerm);
+        rolls.clear();
+        rolls.put(base, roll);
+    }
+
+    Ballot ballot() {
+        return ballot;
+    }
+
+    Snapshot snapshot() {
+        return snapshot;
+    }
+
+    /** The oldest index whose term is known. */
+    long base() {
+        return base;
+    }
+
+    long commit() {
+        return commit;
+    }
+
+    long lastIndex() {
+        return last;
+    }
+
+    long lastTerm() {
+        return lastTerm;
+    }
+
+    long synced() {
+        return synced;
+    }
+
+    /** The roll in force. */
+    Roll roll() {
+        return roll;
+    }
+
+    long rollIndex() {
+        return rolls.lastKey();
+    }
+
+    Roll rollAt(long index) {
+        return Objects.requireNonNull(rolls.floorEntry(Math.max(index, base))).getValue();
+    }
+
+    long termAt(long index) {
+        return index == last
+                ? lastTerm
+                : Objects.requireNonNull(terms.floorEntry(index)).getValue();
+    }
+
+    /** Whether this log agrees through that index with a current leader's, whose entry there has that term. */
+    boolean holds(long index, long term) {
+        return index < base || (index <= last && termAt(index) == term);
+    }
+
+    /** The highest index, up to the one given, whose term is at most the one given. Below the base if none is known. */
+    long lastAtMost(long index, long term) {
+        long found = Math.min(index, last);
+        while (found >= base && termAt(found) > term) {
+            found = Objects.requireNonNull(terms.floorKey(found)) - 1;
+        }
+        return found;
+    }
+
+    /** Positive if this log is more up to date than one that ends as given, and 0 if they are level. */
+    int compareTo(long otherLastIndex, long otherLastTerm) {
+        return lastTerm != otherLastTerm ? Long.compare(lastTerm, otherLastTerm) : Long.compare(last, otherLastIndex);
+    }
+
+    void save(Ballot next) {
+        ballot = next;
+        storage.save(next);
+    }
+
+    void commitThrough(long index) {
+        Invariant.atMost("commit <= last", index, last);
+        commit = Math.max(commit, index);
+    }
+
+    void append(Roll next) {
+        append(new Entry(ballot.term(), true, ROLLS.encode(next)));
+    }
+
+    void append(Entry entry) {
+        long previousTerm = lastTerm;
+        note(entry);
+        storage.append(last, previousTerm, entry);
+        cache.add(entry);
+        unflushed = true;
+    }
+
+    private void note(Entry entry) {
+        if (entry.roll()) {
+            roll = ROLLS.decode(entry.data());
+            rolls.put(last + 1, roll);
+        }
+        last++;
+        if (entry.term() != lastTerm) {
+            lastTerm = entry.term();
+            terms.put(last, lastTerm);
+        }
+    }
+
+    /** Drops the entries from that index on. The next append does the same on disk. */
+    void truncate(long index) {
+        Invariant.atMost("a committed entry is never replaced", commit + 1, index);
+        terms.tailMap(index).clear();
+        rolls.tailMap(index).clear();
+        last = index - 1;
+        lastTerm = Objects.requireNonNull(terms.lastEntry()).getValue();
+        roll = rollAt(last);
+        cache.truncate(index);
+        synced = Math.min(synced, last);
+        pendingSyncs.forEach(sync -> sync.through = Math.min(sync.through, last));
+    }
+
+    /** Takes note of a snapshot that is now durable. Entries after it stay only if they follow from it. */
+    void adopt(Snapshot durable) {
+        Invariant.atMost("snapshots only advance", snapshot.index(), durable.index());
+        long previous = snapshot.index();
+        snapshot = durable;
+        if (holds(durable.index(), durable.term())) {
+            commitThrough(durable.index());
+            // The disk may still hold entries since the previous snapshot, which can spare a laggard this one.
+            base = previous;
+            terms.headMap(Objects.requireNonNull(terms.floorKey(base))).clear();
+            rolls.headMap(Objects.requireNonNull(rolls.floorKey(base))).clear();
+        } else {
+            Invariant.atMost("a snapshot agrees with what is committed", commit + 1, durable.index());
+            startAtSnapshot();
+            cache = new EntryCache(last + 1);
+            synced = last;
+            pendingSyncs.forEach(sync -> sync.through = 0);
+        }
+    }
+
+    /** Asks for a sync of what was appended since the last call. */
+    void flush() {
+        if (unflushed) {
+            unflushed = false;
+            pendingSyncs.add(new PendingSync(last));
+            storage.sync(() -> {
+                synced = Math.max(synced, pendingSyncs.remove().through);
+                onSynced.run();
+            });
+        }
+    }
+
+    boolean cached(long index) {
+        return index >= cache.firstIndex();
+    }
+
+    Entry cachedEntry(long index) {
+        return cache.get(index);
+    }
+
+    /** About {@code maxBytes} of entries, from a cached one on. */
+    List<Entry> cachedEntries(long from, int maxBytes) {
+        List<Entry> entries = new ArrayList<>();
+        long bytes = 0;
+        for (long index = from; index <= last && bytes < maxBytes; index++) {
+            Entry entry = cache.get(index);
+            entries.add(entry);
+            bytes += entry.bytes();
+        }
+        return entries;
+    }
+
+    /** Lets go of synced entries that are no longer needed, and of needed ones past the limit. */
+    void evict(long unneededThrough, int limitBytes) {
+        while (cache.firstIndex() <= synced && (cache.firstIndex() <= unneededThrough || cache.bytes() > limitBytes)) {
+            cache.dropFirst();
+        }
+    }
+}

@@ -1,0 +1,273 @@
+package dev.hopmail.core.log;
+
+import dev.hopmail.core.node.Env;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A disk in memory, with seeded delays and faults, for the simulator and the test kit. It outlives its member's boots. */
+public final class MemoryStorage implements Storage {
+    private record Stored(long previousTerm, Entry entry) {}
+
+    private final SplittableRandom random;
+    private long minSyncNanos = 200_000;
+    private long maxSyncNanos = 1_000_000;
+    private long snapshotEveryBytes = 1 << 20;
+
+    // What is durable.
+    private final TreeMap<Long, Stored> entries = new TreeMap<>();
+    private Ballot ballot = Ballot.NONE;
+    private Snapshot snapshot = Snapshot.NONE;
+    private List<byte[]> chunks = List.of();
+    private String damage = "";
+
+    // What a crash takes.
+    private final ArrayDeque<Runnable> unsynced = new ArrayDeque<>();
+    private final List<Runnable> waiting = new ArrayList<>();
+    private @Nullable Env env;
+    private Consumer<Recovered> onDamage = _ -> {};
+    private int boots;
+    private boolean syncing;
+
+    private long bytesSinceSnapshot;
+    private String fault = "";
+
+    public MemoryStorage(long seed) {
+        random = new SplittableRandom(seed);
+    }
+
+    /** Each sync takes a random time between these. */
+    public void syncDelay(long minNanos, long maxNanos) {
+        minSyncNanos = minNanos;
+        maxSyncNanos = maxNanos;
+    }
+
+    /** Asks for a snapshot after that much log. */
+    public void snapshotEvery(long bytes) {
+        snapshotEveryBytes = bytes;
+    }
+
+    /** Stops all syncs for that cause, or with an empty one lets them go on. */
+    public void fail(String cause) {
+        fault = cause;
+        startSync();
+    }
+
+    /** Ends the member's boot. A random number of its last unsynced writes are lost. */
+    public void crash() {
+        for (int kept = random.nextInt(unsynced.size() + 1); kept > 0; kept--) {
+            unsynced.remove().run();
+        }
+        unsynced.clear();
+        waiting.clear();
+        syncing = false;
+        env = null;
+        boots++;
+    }
+
+    /** Another disk with the same settings and what is durable now: to restart on later, as an old disk. */
+    public MemoryStorage copy() {
+        MemoryStorage copy = new MemoryStorage(random.nextLong());
+        copy.syncDelay(minSyncNanos, maxSyncNanos);
+        copy.snapshotEvery(snapshotEveryBytes);
+        copy.entries.putAll(entries);
+        copy.ballot = ballot;
+        copy.snapshot = snapshot;
+        copy.chunks = chunks;
+        copy.damage = damage;
+        return copy;
+    }
+
+    /** Destroys the snapshot, or the synced log from a random entry on. A running member finds out at once. */
+    public void damage() {
+        Env running = env;
+        crash();
+        damage = "simulated damage";
+        if (entries.isEmpty() || random.nextInt(3) == 0) {
+            snapshot = Snapshot.NONE;
+            chunks = List.of();
+        } else {
+            entries.tailMap(random.nextLong(entries.firstKey(), entries.lastKey() + 1))
+                    .clear();
+        }
+        if (running != null) {
+            Consumer<Recovered> member = onDamage;
+            int boot = boots;
+            running.execute(() -> {
+                if (boot == boots) {
+                    member.accept(open(running, member));
+                }
+            });
+        }
+    }
+
+    @Override
+    public Recovered open(Env thread, Consumer<Recovered> damaged) {
+        crash();
+        env = thread;
+        onDamage = damaged;
+        entries.headMap(snapshot.index(), true).clear();
+        Stored first = entries.get(snapshot.index() + 1);
+        if (first == null || first.previousTerm() != snapshot.term()) {
+            entries.clear();
+        }
+        return new Recovered(
+                ballot, snapshot, entries.values().stream().map(Stored::entry).toList(), damage);
+    }
+
+    @Override
+    public void save(Ballot next) {
+        if (env != null) {
+            unsynced.add(() -> ballot = next);
+        }
+    }
+
+    @Override
+    public void append(long index, long previousTerm, Entry entry) {
+        if (env != null) {
+            bytesSinceSnapshot += entry.bytes();
+            unsynced.add(() -> {
+                entries.tailMap(index).clear();
+                if (!entries.containsKey(index - 1)) {
+                    entries.clear();
+                }
+                entries.put(index, new Stored(previousTerm, entry));
+            });
+        }
+    }
+
+    @Override
+    public void sync(Runnable durable) {
+        waiting.add(durable);
+        startSync();
+    }
+
+    private void startSync() {
+        if (syncing || waiting.isEmpty() || !fault.isEmpty()) {
+            return;
+        }
+        syncing = true;
+        int writes = unsynced.size();
+        int callbacks = waiting.size();
+        later(syncNanos(), () -> {
+            syncing = false;
+            if (fault.isEmpty()) {
+                for (int i = 0; i < writes; i++) {
+                    unsynced.remove().run();
+                }
+                List<Runnable> done = List.copyOf(waiting.subList(0, callbacks));
+                waiting.subList(0, callbacks).clear();
+                startSync();
+                done.forEach(Runnable::run);
+            }
+        });
+    }
+
+    private long syncNanos() {
+        return random.nextLong(minSyncNanos, maxSyncNanos + 1);
+    }
+
+    private void later(long nanos, Runnable task) {
+        int boot = boots;
+        if (env != null) {
+            env.schedule(nanos, () -> {
+                if (boot == boots) {
+                    task.run();
+                }
+            });
+        }
+    }
+
+    private long readNanos() {
+        return random.nextLong(10_000, 300_000);
+    }
+
+    @Override
+    public void read(long index, int maxBytes, Consumer<List<Entry>> found) {
+        List<Entry> read = new ArrayList<>();
+        long bytes = 0;
+        for (Stored stored; bytes < maxBytes && (stored = entries.get(index + read.size())) != null; ) {
+            read.add(stored.entry());
+            bytes += stored.entry().bytes();
+        }
+        later(readNanos(), () -> found.accept(read));
+    }
+
+    @Override
+    public boolean wantsSnapshot() {
+        return bytesSinceSnapshot >= snapshotEveryBytes && fault.isEmpty();
+    }
+
+    @Override
+    public SnapshotWriter writeSnapshot(Snapshot next, boolean urgent, Runnable failed) {
+        return new Draft(next, failed);
+    }
+
+    private final class Draft implements SnapshotWriter {
+        private final Snapshot described;
+        private final Runnable failed;
+        private final List<byte[]> written = new ArrayList<>();
+        private boolean over;
+
+        Draft(Snapshot described, Runnable failed) {
+            this.described = described;
+            this.failed = failed;
+        }
+
+        @Override
+        public void write(List<byte[]> more, Runnable done) {
+            written.addAll(more);
+            step(readNanos(), done);
+        }
+
+        @Override
+        public void finish(Runnable durable) {
+            step(syncNanos(), () -> {
+                over = true;
+                snapshot = described;
+                chunks = written;
+                bytesSinceSnapshot = 0;
+                // Like a real log's segments, some covered entries linger.
+                entries.headMap(described.index() - random.nextInt(8), true).clear();
+                later(readNanos(), durable);
+            });
+        }
+
+        private void step(long nanos, Runnable then) {
+            later(nanos, () -> {
+                if (!over) {
+                    over = !fault.isEmpty();
+                    (over ? failed : then).run();
+                }
+            });
+        }
+
+        @Override
+        public void abandon() {
+            over = true;
+        }
+    }
+
+    @Override
+    public void readSnapshot(long index, long position, int maxBytes, Consumer<Piece> found) {
+        Piece piece = index == snapshot.index() ? piece((int) position, maxBytes) : new Piece(List.of(), Piece.GONE);
+        later(readNanos(), () -> found.accept(piece));
+    }
+
+    private Piece piece(int from, int maxBytes) {
+        int end = from;
+        for (long bytes = 0; end < chunks.size() && bytes < maxBytes; end++) {
+            bytes += chunks.get(end).length;
+        }
+        return new Piece(List.copyOf(chunks.subList(from, end)), end == chunks.size() ? Piece.END : end);
+    }
+
+    @Override
+    public String fault() {
+        return fault;
+    }
+}

@@ -1,0 +1,253 @@
+package dev.hopmail.core.log;
+
+import dev.hopmail.core.log.LogFrame.Ack;
+import dev.hopmail.core.log.LogFrame.Append;
+import dev.hopmail.core.log.LogFrame.PiecesWritten;
+import dev.hopmail.core.log.LogFrame.Reject;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's dealings with one other member. It streams entries within a window, probes with heartbeats while it does
+ * not know where the member's log ends, and sends a snapshot when that end is too far back.
+ */
+final class Peer {
+    private record InFlight(long lastIndex, long bytes) {}
+
+    private static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+    final String name;
+    private final Replica replica;
+    private final LocalLog log;
+    private final long term;
+    private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
+
+    // What its latest boot has said. The verified values come only from frames that it sent while verified.
+    private long boot;
+    private boolean verified;
+    private long match;
+    private long verifiedMatch;
+    private long verifiedRound;
+    private long applied;
+    private long heardAt = LONG_AGO;
+
+    private int attempt;
+    private boolean probing;
+    private boolean reading;
+    private @Nullable SnapshotTransfer transfer;
+    private long next;
+    private long inFlightBytes;
+    private long round;
+    private long sentAt = LONG_AGO;
+    private long sentRound;
+    private long sentCommit;
+
+    Peer(Replica replica, String name) {
+        this.name = name;
+        this.replica = replica;
+        this.log = replica.log;
+        this.term = replica.term();
+        this.next = log.lastIndex() + 1;
+    }
+
+    long boot() {
+        return boot;
+    }
+
+    boolean verified() {
+        return verified;
+    }
+
+    long match() {
+        return match;
+    }
+
+    long verifiedMatch() {
+        return verifiedMatch;
+    }
+
+    long verifiedRound() {
+        return verifiedRound;
+    }
+
+    long applied() {
+        return applied;
+    }
+
+    boolean heardWithin(long millis) {
+        return replica.now() - heardAt <= millis;
+    }
+
+    boolean streaming() {
+        return !probing && transfer == null;
+    }
+
+    long sentThrough() {
+        return streaming() ? next - 1 : match;
+    }
+
+    boolean receivingSnapshot() {
+        return transfer != null && transfer.progressing();
+    }
+
+    void heard(long itsBoot, boolean itIsVerified, long itsRound) {
+        heardAt = replica.now();
+        if (itsBoot != boot) {
+            // It may have come back with less than it acknowledged.
+            boot = itsBoot;
+            verified = false;
+            match = 0;
+            verifiedMatch = 0;
+            applied = 0;
+        }
+        if (itIsVerified) {
+            verified = true;
+            verifiedRound = Math.max(verifiedRound, itsRound);
+        }
+    }
+
+    void receive(LogFrame frame) {
+        if (frame instanceof Ack ack) {
+            heard(ack.boot(), ack.verified(), ack.round());
+            acknowledged(ack);
+        } else if (frame instanceof Reject reject) {
+            heard(reject.boot(), reject.verified(), reject.round());
+            if (reject.attempt() == attempt && transfer == null) {
+                rewind(Math.max(match, log.lastAtMost(reject.hintIndex(), reject.hintTerm())));
+            }
+        } else if (frame instanceof PiecesWritten written && written.attempt() == attempt && transfer != null) {
+            transfer.written(written.count());
+        }
+    }
+
+    private void acknowledged(Ack ack) {
+        match = Math.max(match, ack.match());
+        applied = Math.max(applied, ack.applied());
+        if (ack.verified()) {
+            verifiedMatch = Math.max(verifiedMatch, ack.match());
+        }
+        while (!inFlight.isEmpty() && inFlight.element().lastIndex() <= match) {
+            inFlightBytes -= inFlight.remove().bytes();
+        }
+        if (match >= next || (transfer != null && match >= next - 1)) {
+            startOver(match + 1);
+            probing = false;
+        } else if (ack.attempt() == attempt) {
+            probing = false;
+        }
+    }
+
+    private void rewind(long agreed) {
+        if (agreed < log.base()) {
+            sendSnapshot();
+        } else {
+            startOver(agreed + 1);
+            sentAt = LONG_AGO;
+        }
+    }
+
+    private void startOver(long from) {
+        attempt++;
+        probing = true;
+        reading = false;
+        next = from;
+        inFlight.clear();
+        inFlightBytes = 0;
+        if (transfer != null) {
+            transfer.end();
+            transfer = null;
+        }
+    }
+
+    private void sendSnapshot() {
+        Snapshot snapshot = log.snapshot();
+        startOver(snapshot.index() + 1);
+        if (snapshot.index() > 0) {
+            transfer = new SnapshotTransfer(replica, name, attempt, snapshot, () -> startOver(next));
+        }
+    }
+
+    /** What was in flight is lost. The next heartbeat finds out how much; one at once would redial in a loop. */
+    void linkClosed() {
+        if (transfer == null && !probing) {
+            startOver(next);
+        }
+    }
+
+    void end() {
+        startOver(next);
+    }
+
+    /** Sends whatever is due. */
+    void replicate(long leadersRound) {
+        round = leadersRound;
+        if (transfer != null) {
+            transfer.advance();
+        } else if (!probing) {
+            stream();
+        }
+        boolean awaitsVerdict = !verified && sentCommit < log.rollIndex() && commit() >= log.rollIndex();
+        boolean worthAsking = round > sentRound && (streaming() || heardWithin(replica.tuning.silenceMillis()));
+        if (awaitsVerdict || worthAsking || replica.now() - sentAt >= replica.tuning.heartbeatMillis()) {
+            send(Math.max(next - 1, log.base()), List.of());
+        }
+    }
+
+    private void stream() {
+        LogTuning tuning = replica.tuning;
+        while (streaming()
+                && !reading
+                && next <= log.lastIndex()
+                && inFlightBytes < tuning.windowBytes()
+                && replica.network.backlogBytes(name) < tuning.windowBytes() / 4) {
+            if (next <= log.base()) {
+                sendSnapshot();
+            } else if (log.cached(next)) {
+                sendEntries(log.cachedEntries(next, tuning.frameBytes()));
+            } else {
+                read();
+            }
+        }
+    }
+
+    private void read() {
+        reading = true;
+        int asked = attempt;
+        replica.storage.read(next, replica.tuning.frameBytes(), entries -> {
+            if (asked != attempt) {
+                return;
+            }
+            reading = false;
+            if (entries.isEmpty() || next <= log.base()) {
+                sendSnapshot();
+            } else {
+                sendEntries(entries);
+            }
+        });
+    }
+
+    private void sendEntries(List<Entry> entries) {
+        send(next - 1, entries);
+        long bytes = 0;
+        for (Entry entry : entries) {
+            bytes += entry.bytes();
+        }
+        next += entries.size();
+        inFlight.add(new InFlight(next - 1, bytes));
+        inFlightBytes += bytes;
+    }
+
+    private void send(long previous, List<Entry> entries) {
+        sentAt = replica.now();
+        sentRound = round;
+        sentCommit = commit();
+        replica.network.send(
+                name, new Append(term, attempt, previous, log.termAt(previous), entries, sentCommit, round));
+    }
+
+    /** Nobody hears of a commit before the leader has applied it, so a confirmed leader's state is never behind. */
+    private long commit() {
+        return replica.applier.applied();
+    }
+}

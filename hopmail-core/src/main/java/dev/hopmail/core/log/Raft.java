@@ -1,0 +1,144 @@
+package dev.hopmail.core.log;
+
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Invariant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Raft (Ongaro's dissertation) with the restart rule, which keeps committed entries safe when a minority of the members
+ * come back with old or empty disks. {@link Quorum} states the rule.
+ *
+ * <p>A {@link Replica} is one boot of the member, and is always a {@link Follower}, {@link Candidate} or {@link Leader}.
+ */
+public final class Raft implements ReplicatedLog {
+    /** What stays the same through a member's boots. */
+    record Setup(
+            Env env,
+            Network network,
+            StateMachine machine,
+            Storage storage,
+            String self,
+            List<String> founders,
+            LogTuning tuning) {}
+
+    private final Setup setup;
+    private List<String> aim;
+    private @Nullable Replica replica;
+
+    private Raft(Setup setup) {
+        this.setup = setup;
+        this.aim = setup.founders();
+    }
+
+    /**
+     * Makes a member's log.
+     *
+     * @param founders the members with which the group was created: the same list for ever, and for every member. One
+     *     that is not in it can only be brought in by a leader, so it never founds a second group.
+     */
+    public static Factory factory(Storage storage, String self, List<String> founders) {
+        return factory(storage, self, founders, LogTuning.DEFAULT);
+    }
+
+    public static Factory factory(Storage storage, String self, List<String> founders, LogTuning tuning) {
+        return (env, network, machine) ->
+                new Raft(new Setup(env, network, machine, storage, self, List.copyOf(founders), tuning));
+    }
+
+    @Override
+    public void start() {
+        boot(setup.storage().open(setup.env(), this::bootAfterDamage));
+        setup.env()
+                .every(
+                        TimeUnit.MILLISECONDS.toNanos(setup.tuning().tickMillis()),
+                        () -> replica().tick());
+    }
+
+    private void boot(Storage.Recovered disk) {
+        replica = new Replica(setup, disk, aim);
+        replica.applier.advance();
+    }
+
+    /** A member that has lost part of its disk must not go on counting as verified, so it takes a new boot id. */
+    private void bootAfterDamage(Storage.Recovered disk) {
+        replica().end();
+        setup.machine().clear();
+        boot(disk);
+    }
+
+    private Replica replica() {
+        return Objects.requireNonNull(replica, "the log has not been started");
+    }
+
+    @Override
+    public void receive(String member, LogFrame frame) {
+        replica().receive(member, frame);
+    }
+
+    @Override
+    public void linkClosed(String member) {
+        replica().role().linkClosed(member);
+    }
+
+    @Override
+    public void flush() {
+        replica().flush();
+    }
+
+    @Override
+    public void propose(byte[] entry) {
+        Invariant.check(replica().role() instanceof Leader, "only a leader proposes");
+        replica().log.append(new Entry(term(), false, entry));
+    }
+
+    @Override
+    public void confirm(Runnable action) {
+        if (replica().role() instanceof Leader leader) {
+            leader.confirm(action);
+        }
+    }
+
+    @Override
+    public void transferTo(String member) {
+        if (replica().role() instanceof Leader leader) {
+            leader.transferTo(member);
+        }
+    }
+
+    @Override
+    public void aimFor(List<String> members) {
+        Invariant.check(!members.isEmpty(), "a group needs a member");
+        aim = List.copyOf(members);
+        if (replica != null) {
+            replica.aim = aim;
+        }
+    }
+
+    @Override
+    public void trustDisk() {
+        replica().verified = true;
+    }
+
+    @Override
+    public boolean elected() {
+        return replica != null && replica.role() instanceof Leader;
+    }
+
+    @Override
+    public long term() {
+        return replica == null ? 0 : replica.term();
+    }
+
+    @Override
+    public @Nullable String leader() {
+        return replica == null ? null : replica.role().leader();
+    }
+
+    @Override
+    public LogStatus status() {
+        return replica().status();
+    }
+}

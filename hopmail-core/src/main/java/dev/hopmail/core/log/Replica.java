@@ -1,0 +1,155 @@
+package dev.hopmail.core.log;
+
+import dev.hopmail.core.log.LogFrame.Append;
+import dev.hopmail.core.log.LogFrame.LaterTerm;
+import dev.hopmail.core.log.LogFrame.Poll;
+import dev.hopmail.core.log.LogFrame.SnapshotPiece;
+import dev.hopmail.core.log.LogFrame.VoteRequest;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Invariant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/** One boot of a member: what its roles share, and the rules for terms that apply to them all. */
+final class Replica {
+    final Env env;
+    final ReplicatedLog.Network network;
+    final StateMachine machine;
+    final Storage storage;
+    final LogTuning tuning;
+    final String self;
+    final List<String> founders;
+    final long boot;
+    final String damage;
+    final LocalLog log;
+    final Applier applier;
+    final Snapshots snapshots;
+
+    List<String> aim;
+
+    // False until it is certain that this disk lacks nothing that an earlier boot promised.
+    boolean verified;
+
+    private final Voter voter = new Voter(this);
+    private Role role;
+    private long now;
+    private long lastTickNanos;
+
+    Replica(Raft.Setup setup, Storage.Recovered disk, List<String> aim) {
+        env = setup.env();
+        network = setup.network();
+        machine = setup.machine();
+        storage = setup.storage();
+        tuning = setup.tuning();
+        self = setup.self();
+        founders = setup.founders();
+        this.aim = aim;
+        boot = env.random().nextLong() | 1;
+        damage = disk.damage();
+        lastTickNanos = env.nanos();
+        log = new LocalLog(storage, disk, founders, () -> role().synced());
+        applier = new Applier(log, setup, () -> role().applied());
+        snapshots = new Snapshots(log, applier, setup);
+        role = Candidate.after(this, rank(self) == 0 ? 0 : tuning.heartbeatMillis());
+    }
+
+    /** Milliseconds that this boot has run. A pause of its own hardly counts, or it would blame its peers for it. */
+    long now() {
+        return now;
+    }
+
+    long term() {
+        return log.ballot().term();
+    }
+
+    Role role() {
+        return role;
+    }
+
+    /** A member's place in the order of preference for leading, from 0. */
+    int rank(String member) {
+        int rank = aim.indexOf(member);
+        return rank < 0 ? aim.size() : rank;
+    }
+
+    void become(Role next) {
+        Role previous = role;
+        role = next;
+        previous.end();
+    }
+
+    void end() {
+        applier.stop();
+        become(Candidate.afterSilence(this));
+    }
+
+    void tick() {
+        long passed = TimeUnit.NANOSECONDS.toMillis(env.nanos() - lastTickNanos);
+        lastTickNanos += TimeUnit.MILLISECONDS.toNanos(passed);
+        now += Math.min(passed, tuning.heartbeatMillis());
+        role.tick();
+        applier.advance();
+        if (!role.transferringSnapshot()) {
+            snapshots.takeIfWanted();
+        }
+    }
+
+    void flush() {
+        role.flush();
+        log.flush();
+        log.evict(Math.min(applier.applied(), role.sentThrough()), tuning.cacheBytes());
+    }
+
+    void receive(String member, LogFrame frame) {
+        if (!storage.fault().isEmpty() || member.equals(self)) {
+            return;
+        }
+        if (frame instanceof Poll poll) {
+            voter.answer(member, poll);
+            return;
+        }
+        boolean fromLeader = frame instanceof Append || frame instanceof SnapshotPiece;
+        if (frame.term() > term()) {
+            log.save(new Ballot(frame.term(), 0));
+            if (!(role instanceof Candidate candidate && candidate.polling())) {
+                become(Candidate.afterSilence(this));
+            }
+        }
+        if (frame instanceof LogFrame.PollAnswer) {
+            role.receive(member, frame);
+        } else if (frame.term() < term()) {
+            if (fromLeader) {
+                network.send(member, new LaterTerm(term()));
+            }
+        } else if (frame instanceof VoteRequest request) {
+            voter.vote(member, request);
+        } else {
+            if (fromLeader && !member.equals(role.leader())) {
+                Invariant.check(!(role instanceof Leader), "a term has one leader");
+                become(new Follower(this, member));
+            }
+            role.receive(member, frame);
+        }
+    }
+
+    /** The restart rule: a boot is verified once it holds a committed entry that names it. */
+    void verifyIfNamed() {
+        if (!verified) {
+            verified = log.rollAt(Math.min(log.commit(), log.synced())).names(self, boot);
+        }
+    }
+
+    LogStatus status() {
+        String fault = storage.fault();
+        return new LogStatus(
+                term(),
+                Objects.requireNonNullElse(role.leader(), ""),
+                verified,
+                log.roll().voters(),
+                log.roll().learners(),
+                log.lastIndex(),
+                applier.applied(),
+                fault.isEmpty() ? role.waitingFor() : self + " has stopped until its disk works again: " + fault);
+    }
+}

@@ -1,0 +1,43 @@
+package dev.hopmail.core.log;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a member is doing in its term. Each role holds only what is valid while it lasts. */
+sealed interface Role permits Follower, Candidate, Leader {
+    /** A frame of the current term that the role may care for. */
+    void receive(String member, LogFrame frame);
+
+    void tick();
+
+    /** Whether it stands by a leader or a candidate, and so turns down that member's poll. */
+    boolean opposes(String member);
+
+    @Nullable
+    String leader();
+
+    /** As {@link LogStatus#waitingFor}. */
+    String waitingFor();
+
+    default void flush() {}
+
+    /** More of the local log is durable. */
+    default void synced() {}
+
+    /** More of the log has been applied. */
+    default void applied() {}
+
+    default void linkClosed(String member) {}
+
+    /** The last index that it does not expect to send to anyone. */
+    default long sentThrough() {
+        return Long.MAX_VALUE;
+    }
+
+    /** Whether it is sending or receiving a snapshot, which a new local one would spoil. */
+    default boolean transferringSnapshot() {
+        return false;
+    }
+
+    /** Another role has taken its place. */
+    default void end() {}
+}

@@ -1,0 +1,117 @@
+package dev.hopmail.core.log;
+
+import dev.hopmail.core.log.LogFrame.SnapshotPiece;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a member's snapshots, one at a time: its own, pulled from its state machine, and those that a leader sends. */
+final class Snapshots {
+    /** A snapshot being written. {@code attempt} is the leader's, or {@link #OWN}. */
+    private static final class Draft {
+        final Snapshot snapshot;
+        final int attempt;
+        final Storage.SnapshotWriter writer;
+        int received;
+        int written;
+        boolean finishing;
+
+        Draft(Snapshot snapshot, int attempt, Storage.SnapshotWriter writer) {
+            this.snapshot = snapshot;
+            this.attempt = attempt;
+            this.writer = writer;
+        }
+    }
+
+    private static final int OWN = -1;
+
+    private final LocalLog log;
+    private final Applier applier;
+    private final Storage storage;
+    private final StateMachine machine;
+    private final int stepBytes;
+    private @Nullable Draft draft;
+
+    Snapshots(LocalLog log, Applier applier, Raft.Setup setup) {
+        this.log = log;
+        this.applier = applier;
+        this.storage = setup.storage();
+        this.machine = setup.machine();
+        // Mail waits while the machine produces chunks, so these steps are shorter than a replay's.
+        this.stepBytes = Math.max(1, setup.tuning().frameBytes() / 4);
+    }
+
+    void takeIfWanted() {
+        if (draft == null && applier.aheadOfSnapshot() && storage.wantsSnapshot()) {
+            long index = applier.applied();
+            pull(begin(new Snapshot(index, log.termAt(index), log.rollAt(index)), OWN), machine.snapshot());
+        }
+    }
+
+    private Draft begin(Snapshot snapshot, int attempt) {
+        draft = new Draft(snapshot, attempt, storage.writeSnapshot(snapshot, attempt != OWN, () -> draft = null));
+        return draft;
+    }
+
+    private void pull(Draft own, Iterator<byte[]> source) {
+        List<byte[]> chunks = new ArrayList<>();
+        for (long bytes = 0; bytes < stepBytes && source.hasNext(); bytes += chunks.getLast().length + 1) {
+            chunks.add(source.next());
+        }
+        if (chunks.isEmpty()) {
+            finish(own, () -> {});
+        } else {
+            own.writer.write(chunks, () -> pull(own, source));
+        }
+    }
+
+    private void finish(Draft done, Runnable then) {
+        done.finishing = true;
+        done.writer.finish(() -> {
+            draft = null;
+            log.adopt(done.snapshot);
+            applier.advance();
+            then.run();
+        });
+    }
+
+    /**
+     * Takes a piece from the current leader, for a snapshot that is ahead of this log.
+     *
+     * @param written told how many of the attempt's pieces are written
+     * @param installed runs once the log starts from the snapshot
+     */
+    void receive(SnapshotPiece piece, IntConsumer written, Runnable installed) {
+        if (draft != null && draft.attempt < piece.attempt()) {
+            abandon();
+        }
+        Draft current = draft == null && piece.number() == 0 ? begin(piece.snapshot(), piece.attempt()) : draft;
+        if (current == null || current.attempt != piece.attempt() || !current.snapshot.equals(piece.snapshot())) {
+            written.accept(0);
+        } else if (piece.number() != current.received) {
+            written.accept(current.written);
+        } else {
+            current.received++;
+            current.writer.write(piece.chunks(), () -> written.accept(++current.written));
+            if (piece.last()) {
+                finish(current, installed);
+            }
+        }
+    }
+
+    /** Its leader is gone, or the log has caught up without it. */
+    void abandonReceived() {
+        if (draft != null && draft.attempt != OWN) {
+            abandon();
+        }
+    }
+
+    private void abandon() {
+        if (draft != null && !draft.finishing) {
+            draft.writer.abandon();
+            draft = null;
+        }
+    }
+}
