@@ -1,0 +1,148 @@
+package dev.hopmail.runtime.bundle;
+
+import dev.hopmail.api.Agent;
+import dev.hopmail.core.host.Code;
+import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.StewardCaller;
+import dev.hopmail.core.roster.StewardRequest;
+import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.net.NodeLoop;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A host's code: the built-in types, and those of the active bundle. The current bundle runs until the next is here. */
+public final class BundleCode implements Code {
+    private static final Logger LOG = LoggerFactory.getLogger(BundleCode.class);
+    private static final Duration PIECE_TIMEOUT = Duration.ofMinutes(2);
+    private static final long MOST_BACKOFF_MILLIS = 10_000;
+
+    private record Loaded(long version, Map<String, Class<? extends Agent>> types) {
+        static final Loaded NONE = new Loaded(0, Map.of());
+    }
+
+    private final Code builtIn;
+    private final Download.Source source;
+    private final List<Runnable> waiting = new ArrayList<>();
+    private volatile Loaded current = Loaded.NONE;
+
+    // Kept so that a rollback needs no download.
+    private Loaded previous = Loaded.NONE;
+    private long wanted;
+    private boolean fetching;
+
+    BundleCode(Code builtIn, Download.Source source) {
+        this.builtIn = builtIn;
+        this.source = source;
+    }
+
+    /** Fetches bundles from whichever of those servers answers. */
+    public static BundleCode over(Code builtIn, Network network, List<String> seeds) {
+        return new BundleCode(builtIn, new Download.Source() {
+            // Started on first use, so that a host without a bundle pays nothing.
+            private @Nullable StewardCaller stewards;
+
+            @Override
+            public synchronized RosterAnswer.Piece fetch(long version, int index) {
+                if (stewards == null) {
+                    NodeLoop loop = network.loop("bundles");
+                    stewards = new StewardCaller(loop, seeds);
+                    loop.start(stewards);
+                }
+                return (RosterAnswer.Piece) stewards.call(new StewardRequest.FetchPiece(version, index), PIECE_TIMEOUT)
+                        .join();
+            }
+        });
+    }
+
+    /** A later call supersedes this one, and then {@code ready} waits for the later bundle. */
+    @Override
+    public void require(long bundle, Runnable ready) {
+        synchronized (this) {
+            wanted = bundle;
+            waiting.add(ready);
+        }
+        advance(null);
+    }
+
+    @Override
+    public long bundle() {
+        return current.version();
+    }
+
+    @Override
+    public Agent instantiate(String type) {
+        Class<? extends Agent> found = current.types().get(type);
+        if (found == null) {
+            return builtIn.instantiate(type);
+        }
+        try {
+            return found.getConstructor().newInstance();
+        } catch (ReflectiveOperationException e) {
+            Throwable cause = e instanceof InvocationTargetException ? e.getCause() : e;
+            throw new IllegalStateException("cannot make a " + type + ": " + cause, cause);
+        }
+    }
+
+    /** Switches to the wanted bundle if it is at hand, and otherwise sees that it is being fetched. */
+    private void advance(@Nullable Loaded fetched) {
+        List<Runnable> ready;
+        synchronized (this) {
+            Loaded next = atHand(fetched);
+            if (next == null) {
+                if (!fetching) {
+                    fetching = true;
+                    Thread.ofPlatform().name("bundle-fetch").daemon().start(this::fetchWanted);
+                }
+                return;
+            }
+            if (next.version() != current.version()) {
+                previous = current;
+                current = next;
+                LOG.info("running bundle {}: {}", next.version(), next.types().keySet());
+            }
+            ready = List.copyOf(waiting);
+            waiting.clear();
+        }
+        ready.forEach(Runnable::run);
+    }
+
+    private synchronized @Nullable Loaded atHand(@Nullable Loaded fetched) {
+        for (Loaded candidate : List.of(current, previous, fetched == null ? current : fetched, Loaded.NONE)) {
+            if (candidate.version() == wanted) {
+                return candidate;
+            }
+        }
+        return null;
+    }
+
+    private synchronized long wanted() {
+        return wanted;
+    }
+
+    private void fetchWanted() {
+        long version = wanted();
+        Loaded fetched = null;
+        for (long backoffMillis = 200;
+                fetched == null && version == wanted() && atHand(null) == null;
+                backoffMillis = Math.min(2 * backoffMillis, MOST_BACKOFF_MILLIS)) {
+            try {
+                fetched = new Loaded(version, Download.load(source, version, () -> version == wanted()));
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("cannot load bundle {} yet, so bundle {} stays: {}", version, bundle(), e.toString());
+                Download.pause(backoffMillis + ThreadLocalRandom.current().nextLong(backoffMillis));
+            }
+        }
+        synchronized (this) {
+            fetching = false;
+        }
+        advance(fetched);
+    }
+}

@@ -1,0 +1,148 @@
+package dev.hopmail.runtime.bundle;
+
+import dev.hopmail.api.Agent;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Modifier;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.net.URLConnection;
+import java.net.URLStreamHandler;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Enumeration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+import org.jspecify.annotations.Nullable;
+
+/** Loads one bundle's classes. They see the JDK, the agent API and each other, and none of Hopmail's insides. */
+final class BundleLoader extends ClassLoader implements AutoCloseable {
+    static {
+        registerAsParallelCapable();
+    }
+
+    // The host's own copies win, or its JSON mapper would not recognise the bundle's annotations.
+    private static final List<String> SHARED =
+            List.of("dev.hopmail.api.", "tools.jackson.", "com.fasterxml.jackson.annotation.", "org.slf4j.");
+
+    private final JarFile jar;
+
+    BundleLoader(Path file) throws IOException {
+        super("bundle", getPlatformClassLoader());
+        jar = new JarFile(file.toFile(), false, JarFile.OPEN_READ, Runtime.version());
+    }
+
+    /**
+     * Finds the public, concrete agent classes with the wanted simple names, without running any of their code.
+     *
+     * @throws IllegalArgumentException if one of them could not be run
+     */
+    SortedMap<String, Class<? extends Agent>> agents(Predicate<String> wanted) {
+        SortedMap<String, Class<? extends Agent>> agents = new TreeMap<>();
+        for (String name : classNames()) {
+            String type = name.substring(Math.max(name.lastIndexOf('.'), name.lastIndexOf('$')) + 1);
+            Class<? extends Agent> found = wanted.test(type) ? agentClass(name) : null;
+            Class<?> clash = found == null ? null : agents.put(type, found);
+            if (clash != null) {
+                throw new IllegalArgumentException(
+                        clash.getName() + " and " + name + " would both be the type " + type + "; rename one");
+            }
+        }
+        return agents;
+    }
+
+    private List<String> classNames() {
+        return jar.versionedStream()
+                .map(JarEntry::getName)
+                .filter(name -> name.endsWith(".class") && !name.contains("-"))
+                .map(name ->
+                        name.substring(0, name.length() - ".class".length()).replace('/', '.'))
+                .toList();
+    }
+
+    private @Nullable Class<? extends Agent> agentClass(String name) {
+        Class<?> type;
+        try {
+            type = loadClass(name);
+        } catch (ClassFormatError e) {
+            throw new IllegalArgumentException(name + " cannot be loaded: " + e.getMessage(), e);
+        } catch (ClassNotFoundException | LinkageError | SecurityException e) {
+            // Libraries hold classes for optional dependencies that are absent.
+            return null;
+        }
+        if (!Agent.class.isAssignableFrom(type)
+                || Modifier.isAbstract(type.getModifiers())
+                || !Modifier.isPublic(type.getModifiers())) {
+            return null;
+        }
+        try {
+            var _ = type.getConstructor();
+        } catch (NoSuchMethodException e) {
+            throw new IllegalArgumentException(name + " needs a public constructor without arguments", e);
+        } catch (LinkageError e) {
+            throw new IllegalArgumentException(name + " needs a class that is not in the jar: " + e.getMessage(), e);
+        }
+        return type.asSubclass(Agent.class);
+    }
+
+    @Override
+    protected Class<?> findClass(String name) throws ClassNotFoundException {
+        if (SHARED.stream().anyMatch(name::startsWith)) {
+            return Class.forName(name, false, Agent.class.getClassLoader());
+        }
+        JarEntry entry = jar.getJarEntry(name.replace('.', '/') + ".class");
+        if (entry == null) {
+            throw new ClassNotFoundException(name);
+        }
+        try (InputStream in = jar.getInputStream(entry)) {
+            byte[] bytes = in.readAllBytes();
+            return defineClass(name, bytes, 0, bytes.length);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    // A jar: URL would open the file again by its name, and a host's copy has none.
+    @Override
+    protected @Nullable URL findResource(String name) {
+        JarEntry entry = jar.getJarEntry(name);
+        if (entry == null) {
+            return null;
+        }
+        try {
+            return URL.of(new URI("bundle", null, "/" + name, null), new URLStreamHandler() {
+                @Override
+                protected URLConnection openConnection(URL url) {
+                    return new URLConnection(url) {
+                        @Override
+                        public void connect() {}
+
+                        @Override
+                        public InputStream getInputStream() throws IOException {
+                            return jar.getInputStream(entry);
+                        }
+                    };
+                }
+            });
+        } catch (IOException | URISyntaxException e) {
+            throw new IllegalStateException("no URL for the resource " + name, e);
+        }
+    }
+
+    @Override
+    protected Enumeration<URL> findResources(String name) {
+        URL url = findResource(name);
+        return url == null ? Collections.emptyEnumeration() : Collections.enumeration(List.of(url));
+    }
+
+    @Override
+    public void close() throws IOException {
+        jar.close();
+    }
+}

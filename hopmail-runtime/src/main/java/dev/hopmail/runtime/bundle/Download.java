@@ -1,0 +1,59 @@
+package dev.hopmail.runtime.bundle;
+
+import dev.hopmail.api.Agent;
+import dev.hopmail.core.roster.Bundle;
+import dev.hopmail.core.roster.RosterAnswer;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** Brings one bundle to a host, a piece at a time, and loads it only if it is the jar that was deployed. */
+final class Download {
+    // Every host hears of a deploy at once. Each waits a random time of up to this before each further piece, which
+    // holds it to about 2 MiB/s and keeps hosts out of step. A jar of one piece is not delayed.
+    private static final int MOST_PAUSE_MILLIS = 250;
+
+    /** Blocks until it has a piece, or throws. */
+    interface Source {
+        RosterAnswer.Piece fetch(long version, int index);
+    }
+
+    private Download() {}
+
+    static Map<String, Class<? extends Agent>> load(Source source, long version, BooleanSupplier stillWanted)
+            throws IOException {
+        RosterAnswer.Piece first = source.fetch(version, 0);
+        Bundle bundle = first.bundle();
+        Path file = Files.createTempFile("hopmail-bundle-", ".jar");
+        try {
+            try (OutputStream out = Files.newOutputStream(file)) {
+                out.write(first.bytes());
+                for (int index = 1; index < bundle.pieces(); index++) {
+                    if (!stillWanted.getAsBoolean()) {
+                        throw new IOException("another version is wanted now");
+                    }
+                    pause(ThreadLocalRandom.current().nextInt(MOST_PAUSE_MILLIS));
+                    out.write(source.fetch(version, index).bytes());
+                }
+            }
+            String sha256 = Jars.sha256(file);
+            if (!sha256.equals(bundle.sha256())) {
+                throw new IOException("its SHA-256 is " + sha256 + ", not " + bundle.sha256());
+            }
+            // The open jar needs no name, so a killed host leaves nothing behind. It closes with its last class.
+            return new BundleLoader(file).agents(bundle.agentTypes()::contains);
+        } finally {
+            Files.deleteIfExists(file);
+        }
+    }
+
+    static void pause(long millis) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
+    }
+}

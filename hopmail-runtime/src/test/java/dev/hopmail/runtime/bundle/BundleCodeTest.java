@@ -1,0 +1,121 @@
+package dev.hopmail.runtime.bundle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.Agent;
+import dev.hopmail.core.host.Code;
+import dev.hopmail.core.roster.Bundle;
+import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.runtime.host.BuiltInCode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class BundleCodeTest {
+    private final List<Long> fetches = new CopyOnWriteArrayList<>();
+    private byte[] bytes;
+    private Path jar;
+    private String sha256;
+
+    @BeforeEach
+    void makeJar(@TempDir Path folder) throws IOException {
+        bytes = Jars.ofClasses(Sample.class);
+        jar = Files.write(folder.resolve("app.jar"), bytes);
+        sha256 = Jars.sha256(jar);
+    }
+
+    @Test
+    void findsOnlyPublicConcreteAgents() throws IOException {
+        assertThat(Jars.typesIn(jar, "app.jar")).containsExactly("Meter", "Relay");
+    }
+
+    @Test
+    void saysWhyAFileCannotBeDeployed() throws IOException {
+        Files.write(jar, Jars.ofClasses(Jars.class));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Jars.typesIn(jar, "app.jar"))
+                .withMessageContaining("no public class that implements");
+
+        Files.writeString(jar, "<project/>");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Jars.typesIn(jar, "app.jar"))
+                .withMessageContaining("app.jar is not a jar");
+    }
+
+    @Test
+    void eachVersionHasItsOwnClassesAndARollbackFetchesNothing() {
+        BundleCode code = new BundleCode(new BuiltInCode(), (version, _) -> piece(version, bytes));
+
+        require(code, 1).join();
+        Class<?> first = code.instantiate("Relay").getClass();
+        require(code, 2).join();
+        assertThat(code.instantiate("Relay").getClass()).isNotIn(first, Sample.Relay.class);
+        require(code, 1).join();
+
+        assertThat(code.instantiate("Relay")).isExactlyInstanceOf(first);
+        assertThat(fetches).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aBundleSeesTheApiAndItsOwnResourcesButNotTheHost() throws Exception {
+        BundleCode code = new BundleCode(new BuiltInCode(), (version, _) -> piece(version, bytes));
+        require(code, 1).join();
+        Class<?> relay = code.instantiate("Relay").getClass();
+
+        assertThat(relay.getClassLoader().loadClass(Agent.class.getName())).isEqualTo(Agent.class);
+        assertThatThrownBy(() -> relay.getClassLoader().loadClass(Code.class.getName()))
+                .isInstanceOf(ClassNotFoundException.class);
+        try (InputStream resource = relay.getResourceAsStream("Sample.class")) {
+            assertThat(resource.readAllBytes()).startsWith(0xCA, 0xFE);
+        }
+    }
+
+    @Test
+    void aJarWithAnotherDigestIsFetchedAgainAndNotLoaded() {
+        byte[] altered = bytes.clone();
+        // The time of the first entry, so that the jar still opens.
+        altered[10] ^= 1;
+        BundleCode code =
+                new BundleCode(new BuiltInCode(), (version, _) -> piece(version, fetches.isEmpty() ? altered : bytes));
+
+        require(code, 1).join();
+
+        assertThat(fetches).containsExactly(1L, 1L);
+    }
+
+    @Test
+    void aVersionThatCannotBeHadDoesNotHoldUpTheNext() {
+        BundleCode code =
+                new BundleCode(new BuiltInCode(), (version, _) -> piece(version, version == 1 ? new byte[1] : bytes));
+
+        CompletableFuture<Void> stuck = require(code, 1);
+        assertThat(code.bundle()).isZero();
+        require(code, 2).join();
+        stuck.join();
+
+        assertThat(code.bundle()).isEqualTo(2);
+    }
+
+    private RosterAnswer.Piece piece(long version, byte[] content) {
+        fetches.add(version);
+        Bundle bundle = new Bundle(version, "app.jar", sha256, bytes.length, List.of("Meter", "Relay"), 0, "admin");
+        return new RosterAnswer.Piece(bundle, 0, content);
+    }
+
+    private static CompletableFuture<Void> require(Code code, long version) {
+        CompletableFuture<Void> ready = new CompletableFuture<>();
+        code.require(version, () -> ready.complete(null));
+        return ready;
+    }
+}
