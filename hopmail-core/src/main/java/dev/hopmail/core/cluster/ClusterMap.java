@@ -1,11 +1,11 @@
 package dev.hopmail.core.cluster;
 
-import java.util.Arrays;
-import java.util.Set;
-import java.util.stream.Collectors;
 import dev.hopmail.core.node.Identity;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -64,14 +64,16 @@ public record ClusterMap(
     }
 
     /** Every identity that {@link #revoked} bars. */
-public Set<Identity> revokedIdentities() {
- Set<String> entries = Set.copyOf(revoked);
- return revoked.stream().map(entry -> entry.substring(entry.indexOf(':') + 1))
-   .flatMap(name -> Arrays.stream(Identity.Role.values()).map(role -> new Identity(role, name)))
-   .filter(identity -> entries.contains(revocationOf(identity))).collect(Collectors.toSet());
-}
+    public Set<Identity> revokedIdentities() {
+        Set<String> entries = Set.copyOf(revoked);
+        return revoked.stream()
+                .map(entry -> entry.substring(entry.indexOf(':') + 1))
+                .flatMap(name -> Arrays.stream(Identity.Role.values()).map(role -> new Identity(role, name)))
+                .filter(identity -> entries.contains(revocationOf(identity)))
+                .collect(Collectors.toSet());
+    }
 
-/** Whether everything is on one machine, so that no placement can survive its loss. */
+    /** Whether everything is on one machine, so that no placement can survive its loss. */
     public boolean trial() {
         String machine = servers.getFirst().machine();
         return servers.stream().allMatch(server -> server.machine().equals(machine))
@@ -79,9 +81,11 @@ public Set<Identity> revokedIdentities() {
     }
 
     /** This map with another {@link #replaceAfterSeconds}. */
-public ClusterMap replacingAfter(int seconds) { return new ClusterMap(cluster, version, servers, groups, hosts, agentTypes, bundle, retiring, revoked, seconds); }
+    public ClusterMap replacingAfter(int seconds) {
+        return new ClusterMap(cluster, version, servers, groups, hosts, agentTypes, bundle, retiring, revoked, seconds);
+    }
 
-/** Where a newcomer can ask for the map. */
+    /** Where a newcomer can ask for the map. */
     public List<String> seeds() {
         return servers.stream().map(Server::address).toList();
     }

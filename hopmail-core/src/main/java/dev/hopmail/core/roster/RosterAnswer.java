@@ -21,6 +21,7 @@ public sealed interface RosterAnswer extends Answer {
     @Tag(52)
     record Joined(byte[] sealed) implements RosterAnswer {}
 
-/** A number that differs with each start of the server's process. */
-@Tag(53) record Boot(long boot) implements RosterAnswer {}
+    /** A number that differs with each start of the server's process. */
+    @Tag(53)
+    record Boot(long boot) implements RosterAnswer {}
 }

@@ -23,7 +23,7 @@ final class RosterLink {
     private boolean awaitingPulse;
     private long heardNanos;
     private long leaderVersion;
-private int attempt;
+    private int attempt;
 
     RosterLink(Env env, String server) {
         this.env = env;
@@ -69,7 +69,9 @@ private int attempt;
         }
         heardNanos = env.nanos();
         awaitingPulse = false;
-        leads = pulse.leading(); leaderVersion = pulse.version(); if (!leads) {
+        leads = pulse.leading();
+        leaderVersion = pulse.version();
+        if (!leads) {
             drop(from);
             // A whole round of the roster's members needs no pause.
             if (attempt % (topology.members(ClusterMap.ROSTER).size() + 1) != 0) {
@@ -79,9 +81,11 @@ private int attempt;
     }
 
     /** Whether the roster's leader had that very map when it was last heard. */
-boolean confirms(Topology topology) { return leads && leaderVersion == topology.map().version(); }
+    boolean confirms(Topology topology) {
+        return leads && leaderVersion == topology.map().version();
+    }
 
-void closed(Link ended) {
+    void closed(Link ended) {
         if (ended.equals(link)) {
             link = null;
             leads = false;

@@ -1,6 +1,5 @@
 package dev.hopmail.core.roster;
 
-import org.jspecify.annotations.Nullable;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
@@ -17,6 +16,7 @@ import dev.hopmail.core.node.Node;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,11 +35,11 @@ public final class Steward implements Node {
     private final RosterLink roster;
     private final Settling settling;
     private final Relays relays;
-private final long boot;
+    private final long boot;
     private Topology topology;
     private Set<String> revoked;
     private boolean tidied;
-private @Nullable Runnable exit;
+    private @Nullable Runnable exit;
 
     /**
      * Makes a server's steward.
@@ -57,10 +57,14 @@ private @Nullable Runnable exit;
         revoked = Set.copyOf(topology.map().revoked());
         roster = new RosterLink(env, server);
         settling = new Settling(env, server, members);
-        relays = new Relays(env, roster); boot = env.random().nextLong(); }
+        relays = new Relays(env, roster);
+        boot = env.random().nextLong();
+    }
 
-/** Lets operators restart this server, by an action that ends the process. Only before it starts. */
-public void allowRestart(Runnable exit) { this.exit = exit; }
+    /** Lets operators restart this server, by an action that ends the process. Only before it starts. */
+    public void allowRestart(Runnable exit) {
+        this.exit = exit;
+    }
 
     /** The newest map that this server has. */
     public Topology topology() {
@@ -157,8 +161,9 @@ public void allowRestart(Runnable exit) { this.exit = exit; }
             }
             case StewardRequest.Redeem redeem when isHost -> relays.pass(caller, redeem, reply);
             case StewardRequest.GetBoot _ when !isHost -> reply.accept(new RosterAnswer.Boot(boot));
-case StewardRequest.Restart asked when caller.may(Identity.Role.ADMIN) -> reply.accept(restart(asked));
-default -> reply.accept(new ServerAnswer.Refused(
+            case StewardRequest.Restart asked when caller.may(Identity.Role.ADMIN) -> reply.accept(restart(asked));
+            default ->
+                reply.accept(new ServerAnswer.Refused(
                         Problem.DENIED,
                         caller.name() + " may not ask a steward for "
                                 + call.request().getClass().getSimpleName()));
@@ -166,12 +171,19 @@ default -> reply.accept(new ServerAnswer.Refused(
     }
 
     private Answer restart(StewardRequest.Restart asked) {
- if (exit == null) { return new ServerAnswer.Refused(Problem.CONFLICT, "nothing would start " + server + " again; run it under hopmail start, or with --restartable under a service manager"); }
- if (asked.boot() == boot) { env.schedule(RosterLink.BEAT_NANOS, exit); }
- return new ServerAnswer.Done();
-}
+        if (exit == null) {
+            return new ServerAnswer.Refused(
+                    Problem.CONFLICT,
+                    "nothing would start " + server
+                            + " again; run it under hopmail start, or with --restartable under a service manager");
+        }
+        if (asked.boot() == boot) {
+            env.schedule(RosterLink.BEAT_NANOS, exit);
+        }
+        return new ServerAnswer.Done();
+    }
 
-private Answer districtOf(String host) {
+    private Answer districtOf(String host) {
         District district = topology.districtOf(host);
         return district != null
                 ? new ServerAnswer.YourDistrict(district)

@@ -27,9 +27,11 @@ public sealed interface StewardRequest extends Request {
     @Tag(72)
     record Redeem(long attempt) implements StewardRequest {}
 
-/** Answered with {@link RosterAnswer.Boot}. */
-@Tag(73) record GetBoot() implements StewardRequest {}
+    /** Answered with {@link RosterAnswer.Boot}. */
+    @Tag(73)
+    record GetBoot() implements StewardRequest {}
 
-/** Ends that boot of the server, for its supervisor to start another. A later boot ignores it. */
-@Tag(74) record Restart(long boot) implements StewardRequest {}
+    /** Ends that boot of the server, for its supervisor to start another. A later boot ignores it. */
+    @Tag(74)
+    record Restart(long boot) implements StewardRequest {}
 }

@@ -1,6 +1,10 @@
 package dev.hopmail.runtime.cluster;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.ClusterMap.Group;
+import dev.hopmail.core.cluster.ClusterMap.Host;
+import dev.hopmail.core.cluster.ClusterMap.Kind;
+import dev.hopmail.core.cluster.ClusterMap.Server;
 import dev.hopmail.core.cluster.Consistency;
 import dev.hopmail.core.cluster.Names;
 import java.io.IOException;
@@ -14,10 +18,6 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import dev.hopmail.core.cluster.ClusterMap.Group;
-import dev.hopmail.core.cluster.ClusterMap.Host;
-import dev.hopmail.core.cluster.ClusterMap.Kind;
-import dev.hopmail.core.cluster.ClusterMap.Server;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /**
@@ -35,7 +35,8 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors) {
             throw root.problem("format", "this release reads only format " + FORMAT);
         }
         root.only("format", "cluster", "agent_types", "replace_after", "connectors", "server", "group", "hosts");
-        List<Server> servers = root.tables("server").stream().map(ClusterFile::server).toList();
+        List<Server> servers =
+                root.tables("server").stream().map(ClusterFile::server).toList();
         Set<String> names = servers.stream().map(Server::name).collect(Collectors.toSet());
         ClusterMap map = new ClusterMap(
                 root.text("cluster", name -> Names.check("cluster", name)),
@@ -58,7 +59,11 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors) {
     static int replaceAfterSeconds(TomlTable root) {
         return !root.has("replace_after")
                 ? ClusterMap.DEFAULT_REPLACE_AFTER_SECONDS
-                : root.text("replace_after", time -> time.equals("never") ? 0 : Math.clamp(Durations.parse(time).toSeconds(), 1, Integer.MAX_VALUE));
+                : root.text(
+                        "replace_after",
+                        time -> time.equals("never")
+                                ? 0
+                                : Math.clamp(Durations.parse(time).toSeconds(), 1, Integer.MAX_VALUE));
     }
 
     private static Server server(TomlTable table) {
@@ -98,7 +103,8 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors) {
         String region = table.text("region", Names::checkRegion);
         String machine = table.text("machine", name -> Names.check("machine", name));
         int depot = table.number("depot", Integer.MAX_VALUE);
-        return table.texts("names", name -> Names.check("host", name)).stream().map(name -> new Host(name, region, machine, depot, false));
+        return table.texts("names", name -> Names.check("host", name)).stream()
+                .map(name -> new Host(name, region, machine, depot, false));
     }
 
     /** The file's text. */
@@ -142,8 +148,11 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors) {
                 put(toml, "leaving", group.leaving());
             }
         }
-        Map<List<Object>, List<Host>> alike = map.hosts().stream().collect(Collectors.groupingBy(
-                host -> List.of(host.region(), host.machine(), host.depot()), LinkedHashMap::new, Collectors.toList()));
+        Map<List<Object>, List<Host>> alike = map.hosts().stream()
+                .collect(Collectors.groupingBy(
+                        host -> List.of(host.region(), host.machine(), host.depot()),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
         for (List<Host> hosts : alike.values()) {
             toml.append("\n[[hosts]]\n");
             put(toml, "names", hosts.stream().map(Host::name).toList());

@@ -20,8 +20,18 @@ public final class MachinesFile {
 
     /** Reads the file and plans its cluster. */
     public static ClusterFile plan(Path file, List<String> agentTypes) throws IOException {
-        TomlTable root = TomlTable.read(file).only(
-                "cluster", "port", "district_size", "group_size", "homes", "home_servers", "spares", "replace_after", "connectors", "machine");
+        TomlTable root = TomlTable.read(file)
+                .only(
+                        "cluster",
+                        "port",
+                        "district_size",
+                        "group_size",
+                        "homes",
+                        "home_servers",
+                        "spares",
+                        "replace_after",
+                        "connectors",
+                        "machine");
         String cluster = root.has("cluster") ? root.text("cluster", name -> Names.check("cluster", name)) : "hopmail";
         int port = root.number("port", 65_534, DEFAULT_PORT);
         int districtSize = root.number("district_size", MOST, 0);
@@ -33,8 +43,8 @@ public final class MachinesFile {
         int homeServers = root.number("home_servers", MOST, 0);
         int spares = root.number("spares", MOST, 0);
         List<Machine> machines = machines(root);
-        ClusterMap map = root.whole(() ->
-                Planner.across(cluster, machines, port, new Layout(districtSize, groupSize, homes, homeServers, spares), agentTypes));
+        ClusterMap map = root.whole(() -> Planner.across(
+                cluster, machines, port, new Layout(districtSize, groupSize, homes, homeServers, spares), agentTypes));
         return new ClusterFile(map.replacingAfter(ClusterFile.replaceAfterSeconds(root)), root.settings("connectors"));
     }
 
@@ -46,7 +56,8 @@ public final class MachinesFile {
             int hosts = table.number("hosts", MOST, 0);
             int servers = table.number("servers", 100, hosts == 0 ? 1 : 0);
             String address = !table.has("address") ? name : table.text("address", MachinesFile::checkHost);
-            if (machines.put(name, new Machine(name, address, table.text("region", Names::checkRegion), hosts, servers)) != null) {
+            if (machines.put(name, new Machine(name, address, table.text("region", Names::checkRegion), hosts, servers))
+                    != null) {
                 throw table.problem("name", "the machine " + name + " is listed twice");
             }
         }

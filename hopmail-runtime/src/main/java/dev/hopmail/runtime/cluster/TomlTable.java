@@ -41,7 +41,8 @@ final class TomlTable {
             throw new IllegalArgumentException(file + " is not UTF-8 text; save it as UTF-8", e);
         }
         try {
-            return new TomlTable(file, text.lines().toList(), TomlMapper.shared().readTree(text), 0);
+            return new TomlTable(
+                    file, text.lines().toList(), TomlMapper.shared().readTree(text), 0);
         } catch (JacksonException e) {
             String line = e.getLocation() == null ? "" : ":" + e.getLocation().getLineNr();
             throw new IllegalArgumentException(file + line + ": " + e.getOriginalMessage(), e);
@@ -76,7 +77,11 @@ final class TomlTable {
         if (!value.isArray() || !value.valueStream().allMatch(JsonNode::isString)) {
             throw problem(key, key + " must be a list of text, like [\"a\", \"b\"]");
         }
-        return at(key, () -> value.valueStream().map(item -> check.apply(item.asString().strip())).toList());
+        return at(
+                key,
+                () -> value.valueStream()
+                        .map(item -> check.apply(item.asString().strip()))
+                        .toList());
     }
 
     int number(String key, int most) {
@@ -98,16 +103,20 @@ final class TomlTable {
             throw problem(key, "each " + key + " must be a table headed [[" + key + "]]");
         }
         Pattern heading = Pattern.compile("\\s*\\[\\[\\s*" + key + "\\s*]].*");
-        int[] headings = IntStream.range(0, lines.size()).filter(i -> heading.matcher(lines.get(i)).matches()).toArray();
+        int[] headings = IntStream.range(0, lines.size())
+                .filter(i -> heading.matcher(lines.get(i)).matches())
+                .toArray();
         return IntStream.range(0, value.size())
-                .mapToObj(i -> new TomlTable(file, lines, value.get(i), i < headings.length ? headings[i] : lineOf(key)))
+                .mapToObj(
+                        i -> new TomlTable(file, lines, value.get(i), i < headings.length ? headings[i] : lineOf(key)))
                 .toList();
     }
 
     /** The tables headed {@code [key.NAME]}, flattened to {@code NAME.setting} and its value. */
     Map<String, String> settings(String key) {
         String shape = key + " must be tables headed [" + key + ".NAME], of single values";
-        if (has(key) && !(node.path(key).isObject() && node.path(key).valueStream().allMatch(JsonNode::isObject))) {
+        if (has(key)
+                && !(node.path(key).isObject() && node.path(key).valueStream().allMatch(JsonNode::isObject))) {
             throw problem(key, shape);
         }
         Map<String, String> settings = new LinkedHashMap<>();
@@ -158,6 +167,9 @@ final class TomlTable {
     /** Jackson's tree keeps no positions, so this looks for the key's first mention from the table's start. */
     private int lineOf(String key) {
         Pattern mention = Pattern.compile("(^[\\s\\[]*|[{,]\\s*)[\"']?" + Pattern.quote(key) + "[\"']?\\s*[=.\\]]");
-        return IntStream.range(start, lines.size()).filter(i -> mention.matcher(lines.get(i)).find()).findFirst().orElse(start);
+        return IntStream.range(start, lines.size())
+                .filter(i -> mention.matcher(lines.get(i)).find())
+                .findFirst()
+                .orElse(start);
     }
 }

@@ -11,8 +11,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs handlers. Quick ones all run on one worker, woken once a burst. When a job has run for a millisecond and others
- * are waiting, more workers take them, so a handler that blocks or spins delays no other agent. The node's loop keeps
+ * Runs handlers. Quick ones all run on one worker, woken once a burst. When a job sleeps, or has run for a millisecond,
+ * and others are waiting, more workers take them, so a handler that blocks or spins delays no other agent. The node's loop keeps
  * watch, and only while jobs wait, so an idle pool costs nothing.
  */
 public final class HandlerPool implements Executor, AutoCloseable {
@@ -32,7 +32,6 @@ public final class HandlerPool implements Executor, AutoCloseable {
     private final ArrayDeque<Worker> idle = new ArrayDeque<>();
     private final ArrayDeque<Worker> unstarted = new ArrayDeque<>();
     private int workers;
-    private long meanJobNanos;
     private boolean closed;
 
     /** Make it before the loop starts. */
@@ -66,15 +65,20 @@ public final class HandlerPool implements Executor, AutoCloseable {
                 return;
             }
             long now = System.nanoTime();
-            int before = draining.size();
-            draining.removeIf(worker -> {
-                worker.stuck = worker.jobStart != NO_JOB && now - worker.jobStart >= STUCK_NANOS;
-                return worker.stuck;
-            });
-            // Two for each that is newly stuck, so that a run of a thousand blocking jobs takes ten rounds. Or as
-            // many as would clear the queue in a millisecond, if jobs have lately been slow.
-            long wanted = Math.max(2L * (before - draining.size()), 1 + queue.size() * meanJobNanos / STUCK_NANOS);
-            for (long more = Math.min(wanted, queue.size()) - draining.size(); more > 0; more--) {
+            int replacements = 0;
+            for (int i = draining.size() - 1; i >= 0; i--) {
+                Worker worker = draining.get(i);
+                boolean asleep = worker.isAsleepInJob();
+                if (asleep || (worker.jobStart != NO_JOB && now - worker.jobStart >= STUCK_NANOS)) {
+                    worker.stuck = true;
+                    draining.remove(i);
+                    // Doubling gets past a thousand sleeping jobs in ten rounds. A running worker may only be short
+                    // of a core, and more threads would make that worse.
+                    replacements += asleep ? 2 : 1;
+                }
+            }
+            int wanted = Math.max(1, replacements);
+            for (int more = Math.min(wanted, queue.size()) - draining.size(); more > 0; more--) {
                 enlist();
             }
         }
@@ -115,13 +119,8 @@ public final class HandlerPool implements Executor, AutoCloseable {
 
     /** The next job, or null if the worker has now joined the idle ones. */
     private synchronized @Nullable Runnable next(Worker worker) {
-        long now = System.nanoTime();
-        if (worker.jobStart != NO_JOB) {
-            // Bounded, so that one long job does not call up a worker for every job after it.
-            meanJobNanos += (Math.min(now - worker.jobStart, STUCK_NANOS) - meanJobNanos) / 32;
-        }
         Runnable job = closed ? null : queue.poll();
-        worker.jobStart = job == null ? NO_JOB : now;
+        worker.jobStart = job == null ? NO_JOB : System.nanoTime();
         if (job == null) {
             worker.wanted = false;
             draining.remove(worker);
@@ -141,10 +140,6 @@ public final class HandlerPool implements Executor, AutoCloseable {
         return !worker.wanted;
     }
 
-    public synchronized int workers() {
-        return workers;
-    }
-
     /** Drops the jobs that have not begun. */
     @Override
     public synchronized void close() {
@@ -162,6 +157,11 @@ public final class HandlerPool implements Executor, AutoCloseable {
         long jobStart = NO_JOB;
         boolean stuck;
         volatile boolean wanted = true;
+
+        boolean isAsleepInJob() {
+            Thread.State state = thread.getState();
+            return jobStart != NO_JOB && (state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING);
+        }
 
         private void work() {
             try {

@@ -2,6 +2,7 @@ package dev.hopmail.runtime.net;
 
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.util.List;
 
 /** Addresses as people write them. */
 public final class Addresses {
@@ -29,6 +30,14 @@ public final class Addresses {
             throw new IllegalArgumentException("no machine is known by the name " + parsed.getHostString());
         }
         return resolved;
+    }
+
+    /** Checks the servers' addresses that a host or a client starts from. */
+    public static void checkSeeds(List<String> seeds) {
+        if (seeds.isEmpty()) {
+            throw new IllegalArgumentException("no seed was given: name at least one server's HOST:PORT");
+        }
+        seeds.forEach(Addresses::parse);
     }
 
     /** Whether a host is an IP address rather than a name. */

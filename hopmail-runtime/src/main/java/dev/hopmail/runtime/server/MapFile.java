@@ -38,7 +38,8 @@ final class MapFile implements MapStore {
         this.file = data.resolve("map");
         this.server = server;
         Saved saved = Files.exists(file) ? decode(Files.readAllBytes(file)) : null;
-        if (saved != null && !(saved.server().equals(server) && saved.map().cluster().equals(cluster))) {
+        if (saved != null
+                && !(saved.server().equals(server) && saved.map().cluster().equals(cluster))) {
             throw new IOException("the data folder " + data + " belongs to " + saved.server() + " of cluster "
                     + saved.map().cluster() + ", not to " + server + " of cluster " + cluster);
         }
@@ -65,7 +66,10 @@ final class MapFile implements MapStore {
         return (int) crc.getValue();
     }
 
-    @Override public @Nullable ClusterMap load() { return found; }
+    @Override
+    public @Nullable ClusterMap load() {
+        return found;
+    }
 
     @Override
     public void save(ClusterMap map) {
@@ -74,7 +78,13 @@ final class MapFile implements MapStore {
         }
         byte[] body = Codec.of(Saved.class).encode(new Saved(server, map));
         try {
-            PrivateFiles.replace(file, ByteBuffer.allocate(HEADER_BYTES + body.length).putInt(FORMAT).putInt(checksum(FORMAT, body)).put(body).array());
+            PrivateFiles.replace(
+                    file,
+                    ByteBuffer.allocate(HEADER_BYTES + body.length)
+                            .putInt(FORMAT)
+                            .putInt(checksum(FORMAT, body))
+                            .put(body)
+                            .array());
         } catch (IOException e) {
             // A server with a full disk must still learn that it is being replaced. Its next start has an older map.
             LOG.warn("cannot save the cluster map in {}: {}", file, e.toString());

@@ -25,28 +25,36 @@ final class Pem {
     private Pem() {}
 
     static X509Certificate readCertificate(Path file) {
+        String text = read(file);
         try {
             return (X509Certificate)
-                    CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(read(file)));
-        } catch (CertificateException e) {
+                    CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(body(text)));
+        } catch (CertificateException | IllegalArgumentException e) {
             throw new IllegalArgumentException(file + " is not a PEM certificate: " + e.getMessage(), e);
         }
     }
 
     static PrivateKey readKey(Path file) {
-        String body = new String(read(file), StandardCharsets.US_ASCII).replaceAll("-----[A-Z ]+-----", "");
+        String text = read(file);
         try {
-            return KeyFactory.getInstance("EC")
-                    .generatePrivate(
-                            new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(body)));
+            return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(body(text)));
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IllegalArgumentException(file + " is not a P-256 key in PKCS#8 PEM: " + e.getMessage(), e);
         }
     }
 
-    private static byte[] read(Path file) {
+    /** JDK 25 has no final PEM API, and loading Bouncy Castle for it would slow every host's start. */
+    private static byte[] body(String text) {
+        String[] parts = text.split("-----", -1);
+        if (parts.length < 5) {
+            throw new IllegalArgumentException("it has no BEGIN and END lines");
+        }
+        return Base64.getMimeDecoder().decode(parts[2]);
+    }
+
+    private static String read(Path file) {
         try {
-            return Files.readAllBytes(file);
+            return Files.readString(file);
         } catch (NoSuchFileException e) {
             throw new IllegalArgumentException(
                     file + " is missing: name a credentials folder that this cluster issued", e);

@@ -1,0 +1,155 @@
+package dev.hopmail.runtime.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.In;
+import dev.hopmail.core.codec.MalformedException;
+import dev.hopmail.core.codec.Union;
+import dev.hopmail.core.node.Frame;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Seeded fuzzing of the frame parser and the codec, starting from random values of every frame that exists. */
+final class FrameFuzzTest {
+    private static final Codec<Frame> FRAMES = Codec.of(Frame.class);
+
+    @Test
+    void anySplitOfAStreamGivesBackItsFrames() throws Exception {
+        for (int seed = 0; seed < 300; seed++) {
+            Random random = new Random(seed);
+            List<Frame> sent = frames(random);
+            assertThat(parse(stream(sent, random), random).stream().map(FRAMES::encode))
+                    .as("seed %d", seed)
+                    .containsExactlyElementsOf(sent.stream().map(FRAMES::encode).toList());
+        }
+    }
+
+    @Test
+    void aDamagedStreamGivesFramesOrIsCalledMalformed() throws Exception {
+        int malformed = 0;
+        for (int seed = 0; seed < 400; seed++) {
+            Random random = new Random(seed);
+            byte[] whole = stream(frames(random), random);
+            for (int round = 0; round < 100; round++) {
+                byte[] damaged = whole.clone();
+                for (int flips = 1 + random.nextInt(4); flips > 0; flips--) {
+                    int at = random.nextInt(damaged.length);
+                    damaged[at] =
+                            (byte) (random.nextBoolean() ? random.nextInt() : damaged[at] ^ (1 << random.nextInt(8)));
+                }
+                try {
+                    parse(damaged, random).forEach(FRAMES::encode);
+                } catch (MalformedException expected) {
+                    malformed++;
+                } catch (RuntimeException e) {
+                    throw new AssertionError("seed " + seed + ", round " + round, e);
+                }
+            }
+        }
+        assertThat(malformed).isBetween(1, 400 * 100 - 1);
+    }
+
+    private static List<Frame> frames(Random random) throws Exception {
+        List<Frame> frames = new ArrayList<>();
+        while (frames.size() < 8) {
+            try {
+                frames.add((Frame) draw(Frame.class, random));
+            } catch (InvocationTargetException refusedByItsConstructor) {
+                assertThat(refusedByItsConstructor).hasCauseInstanceOf(IllegalArgumentException.class);
+            }
+        }
+        return frames;
+    }
+
+    private static byte[] stream(List<Frame> frames, Random random) {
+        FrameWriter writer = new FrameWriter();
+        for (Frame frame : frames) {
+            writer.add(FRAMES, frame);
+            if (random.nextInt(4) == 0) {
+                writer.addHeartbeat();
+            }
+        }
+        ByteBuf bytes = writer.take(ByteBufAllocator.DEFAULT);
+        byte[] stream = ByteBufUtil.getBytes(bytes);
+        bytes.release();
+        return stream;
+    }
+
+    private static List<Frame> parse(byte[] stream, Random random) {
+        FrameReader reader = new FrameReader();
+        List<Frame> frames = new ArrayList<>();
+        for (int at = 0; at < stream.length; ) {
+            int length = Math.min(stream.length - at, 1 + random.nextInt(1 << random.nextInt(14)));
+            reader.append(Unpooled.wrappedBuffer(stream, at, length));
+            at += length;
+            for (In in = reader.next(Frame.MAX_BYTES); in != null; in = reader.next(Frame.MAX_BYTES)) {
+                frames.add(FrameReader.decode(FRAMES, in));
+            }
+            if (random.nextBoolean()) {
+                reader.trim();
+            }
+        }
+        return frames;
+    }
+
+    private static Object draw(AnnotatedType type, Random random) throws Exception {
+        if (type.isAnnotationPresent(Nullable.class) && random.nextBoolean()) {
+            return null;
+        }
+        if (!(type instanceof AnnotatedParameterizedType generic)) {
+            return draw((Class<?>) type.getType(), random);
+        }
+        AnnotatedType[] parts = generic.getAnnotatedActualTypeArguments();
+        Map<Object, Object> pairs = new LinkedHashMap<>();
+        for (int left = random.nextInt(3); left > 0; left--) {
+            pairs.put(parts.length == 1 ? left : draw(parts[0], random), draw(parts[parts.length - 1], random));
+        }
+        return parts.length == 1 ? new ArrayList<>(pairs.values()) : pairs;
+    }
+
+    private static Object draw(Class<?> type, Random random) throws Exception {
+        if (type == long.class || type == Long.class) {
+            return random.nextLong() >> random.nextInt(64);
+        } else if (type == int.class || type == Integer.class) {
+            return random.nextInt() >> random.nextInt(32);
+        } else if (type == boolean.class) {
+            return random.nextBoolean();
+        } else if (type == String.class) {
+            return "né-" + random.nextInt(1000);
+        } else if (type == byte[].class) {
+            byte[] bytes = new byte[random.nextInt(20) == 0 ? 5_000 : random.nextInt(8)];
+            random.nextBytes(bytes);
+            return bytes;
+        } else if (type.isEnum()) {
+            return type.getEnumConstants()[random.nextInt(type.getEnumConstants().length)];
+        } else if (type.isRecord()) {
+            RecordComponent[] components = type.getRecordComponents();
+            Object[] values = new Object[components.length];
+            for (int i = 0; i < values.length; i++) {
+                values[i] = draw(components[i].getAnnotatedType(), random);
+            }
+            return type.getConstructor(Arrays.stream(components)
+                            .map(RecordComponent::getType)
+                            .toArray(Class<?>[]::new))
+                    .newInstance(values);
+        }
+        Union union = type.getAnnotation(Union.class);
+        Class<?>[] alternatives = union != null ? union.value() : type.getPermittedSubclasses();
+        return draw(alternatives[random.nextInt(alternatives.length)], random);
+    }
+}
