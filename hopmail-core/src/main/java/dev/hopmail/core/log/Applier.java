@@ -83,7 +83,7 @@ final class Applier {
             busy = false;
             return;
         }
-        for (int i = 0; i < entries.size() && applied < commit; i++) {
+        for (int i = 0; i < entries.size() && applied < Math.min(commit, log.commit()); i++) {
             apply(entries.get(i));
         }
         onApplied.run();

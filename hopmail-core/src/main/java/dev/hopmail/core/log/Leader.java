@@ -294,6 +294,8 @@ final class Leader implements Role {
     public void end() {
         peers.values().forEach(Peer::end);
         confirmations.clear();
+        // An entry is first applied by a leader, which is what lets observers see every turn.
+        log.forgetCommitPast(replica.applier.applied());
         if (leading) {
             leading = false;
             replica.machine.leadershipChanged(false);

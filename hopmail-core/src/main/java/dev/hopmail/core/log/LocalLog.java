@@ -147,6 +147,11 @@ final class LocalLog {
         commit = Math.max(commit, index);
     }
 
+    /** Forgets that entries past that index are committed. A leader will say so again. */
+    void forgetCommitPast(long index) {
+        commit = Math.clamp(index, snapshot.index(), commit);
+    }
+
     void append(Roll next) {
         append(new Entry(ballot.term(), true, ROLLS.encode(next)));
     }

@@ -1,0 +1,111 @@
+package dev.hopmail.runtime.disk;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A data folder that this process holds, and whose format it can read. */
+final class DataFolder implements AutoCloseable {
+    static final int VERSION = 1;
+
+    private static final String FORMAT = "hopmail-data " + VERSION;
+
+    // Closing any descriptor of a file drops the process's lock on it, so a second try must not even open it.
+    private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();
+
+    private final Path root;
+    private final FileChannel lock;
+
+    private DataFolder(Path root, FileChannel lock) {
+        this.root = root;
+        this.lock = lock;
+    }
+
+    static DataFolder open(Path path) throws IOException {
+        try {
+            DataFolder folder = lock(Files.createDirectories(path).toRealPath());
+            try {
+                folder.checkFormat();
+                return folder;
+            } catch (IOException e) {
+                folder.close();
+                throw e;
+            }
+        } catch (FileSystemException e) {
+            throw new IOException("cannot use " + path + " as a data folder; it must be a writable folder: " + e, e);
+        }
+    }
+
+    private static DataFolder lock(Path root) throws IOException {
+        if (!HELD.add(root)) {
+            throw inUse(root);
+        }
+        try {
+            FileChannel lock =
+                    FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            if (lock.tryLock() == null) {
+                lock.close();
+                throw inUse(root);
+            }
+            return new DataFolder(root, lock);
+        } catch (IOException e) {
+            HELD.remove(root);
+            throw e;
+        }
+    }
+
+    private static IOException inUse(Path root) {
+        return new IOException("the data folder " + root
+                + " is in use by another server; stop that one, or give this one a folder of its own");
+    }
+
+    private void checkFormat() throws IOException {
+        if (!Files.exists(formatFile())) {
+            Path draft = Files.writeString(root.resolve("format.draft"), FORMAT + "\n");
+            sync(draft);
+            Files.move(draft, formatFile(), StandardCopyOption.ATOMIC_MOVE);
+        }
+        String found = new String(Files.readAllBytes(formatFile()), StandardCharsets.UTF_8).strip();
+        if (!found.equals(FORMAT)) {
+            throw new IOException(formatFile() + " says \"" + found + "\", and this release reads \"" + FORMAT
+                    + "\"; run the release that wrote it, or empty the folder so that peers refill it");
+        }
+        Files.createDirectories(wal());
+        // A killed process may have renamed a snapshot without syncing its name.
+        sync(Files.createDirectories(snapshots()));
+        for (Path folder = root; folder != null && Files.isWritable(folder); folder = folder.getParent()) {
+            sync(folder);
+        }
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+
+    Path formatFile() {
+        return root.resolve("format");
+    }
+
+    Path wal() {
+        return root.resolve("wal");
+    }
+
+    Path snapshots() {
+        return root.resolve("snapshots");
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+        HELD.remove(root);
+    }
+}

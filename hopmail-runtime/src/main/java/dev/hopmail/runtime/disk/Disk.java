@@ -1,0 +1,136 @@
+package dev.hopmail.runtime.disk;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The file operations of a data folder. Every change passes through {@link DiskFaults}. */
+final class Disk {
+    /** Every write is of whole blocks, so one that is torn cannot harm an earlier one. */
+    static final int BLOCK_BYTES = 4096;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
+    private static final byte[] ZEROS = new byte[BLOCK_BYTES];
+
+    private final DiskFaults faults;
+    private final Set<OpenOption> direct;
+
+    Disk(Path existingFile, DiskFaults faults) {
+        this.faults = faults;
+        this.direct = directOption(existingFile);
+    }
+
+    /** The option for direct I/O, if this file system has it. Its module, jdk.unsupported, is not in every runtime. */
+    private static Set<OpenOption> directOption(Path file) {
+        try {
+            OpenOption option = (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+            FileChannel.open(file, StandardOpenOption.READ, option).close();
+            return BLOCK_BYTES % Files.getFileStore(file).getBlockSize() == 0 ? Set.of(option) : Set.of();
+        } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
+            LOG.info("{} has no direct I/O, so synced writes will pass through the page cache", file.getParent());
+            return Set.of();
+        }
+    }
+
+    static long wholeBlocks(long bytes) {
+        return (bytes + BLOCK_BYTES - 1) & -BLOCK_BYTES;
+    }
+
+    static ByteBuffer alignedBuffer(int bytes) {
+        return ByteBuffer.allocateDirect((int) wholeBlocks(bytes) + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
+    }
+
+    /** Fills the buffer's last block with zeros. */
+    static void pad(ByteBuffer buffer) {
+        buffer.put(ZEROS, 0, (int) wholeBlocks(buffer.position()) - buffer.position());
+    }
+
+    static List<Path> list(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.sorted().toList();
+        }
+    }
+
+    /** Opens a file for whole, aligned blocks, past the page cache where the file system allows it. */
+    FileChannel open(Path file, OpenOption... options) throws IOException {
+        Set<OpenOption> all = new HashSet<>(List.of(options));
+        all.addAll(direct);
+        return FileChannel.open(file, all);
+    }
+
+    FileChannel create(Path file) throws IOException {
+        faults.beforeWrite();
+        return open(file, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE);
+    }
+
+    void write(FileChannel channel, ByteBuffer blocks, long position) throws IOException {
+        faults.beforeWrite();
+        while (blocks.hasRemaining()) {
+            position += channel.write(blocks, position);
+        }
+    }
+
+    /** For a channel that was opened with {@code DSYNC}, where the write is also the sync. */
+    void writeSynced(FileChannel channel, ByteBuffer blocks, long position) throws IOException {
+        faults.beforeSync();
+        write(channel, blocks, position);
+    }
+
+    void sync(FileChannel channel) throws IOException {
+        faults.beforeSync();
+        channel.force(true);
+    }
+
+    /** Syncs a file, or a folder's names. */
+    void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            sync(channel);
+        }
+    }
+
+    void rename(Path from, Path to) throws IOException {
+        faults.beforeChange();
+        Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    void delete(Path file) throws IOException {
+        faults.beforeChange();
+        Files.deleteIfExists(file);
+    }
+
+    static ByteBuffer read(FileChannel channel, long position, int bytes) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(bytes);
+        while (buffer.hasRemaining()) {
+            if (channel.read(buffer, position + buffer.position()) < 0) {
+                throw new EOFException("the file ends early");
+            }
+        }
+        return buffer.flip();
+    }
+
+    /** Reads what is on the device, whatever the page cache holds. */
+    ByteBuffer readUncached(Path file, long position, int bytes) throws IOException {
+        int skipped = (int) (position % BLOCK_BYTES);
+        ByteBuffer blocks = alignedBuffer(skipped + bytes).limit((int) wholeBlocks((long) skipped + bytes));
+        try (FileChannel channel = open(file, StandardOpenOption.READ)) {
+            if (channel.read(blocks, position - skipped) < skipped + bytes) {
+                throw new EOFException("the file ends early");
+            }
+        }
+        return blocks.slice(skipped, bytes);
+    }
+}

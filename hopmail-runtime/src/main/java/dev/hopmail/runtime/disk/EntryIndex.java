@@ -1,0 +1,72 @@
+package dev.hopmail.runtime.disk;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Where one member's synced entries are in the shared log. Arrays of numbers, which the collector need not trace. */
+final class EntryIndex {
+    private static final int LENGTH_BITS = 28;
+
+    private long[] segments = new long[64];
+    private long[] spans = new long[64];
+    private long first = 1;
+    private int size;
+
+    // Entries through here are covered by a durable snapshot, and keep no segment alive.
+    private long covered;
+
+    synchronized void add(long index, Place place) {
+        if (index < first || index > first + size) {
+            first = index;
+        }
+        size = (int) (index - first);
+        if (size == segments.length) {
+            segments = Arrays.copyOf(segments, size * 2);
+            spans = Arrays.copyOf(spans, size * 2);
+        }
+        segments[size] = place.segment();
+        spans[size++] = place.offset() << LENGTH_BITS | place.bytes();
+    }
+
+    /** Notes a new snapshot, and forgets the entries that the previous one covered. */
+    synchronized void cover(long index) {
+        int dropped = firstNeeded();
+        size -= dropped;
+        first += dropped;
+        System.arraycopy(segments, dropped, segments, 0, size);
+        System.arraycopy(spans, dropped, spans, 0, size);
+        covered = index;
+    }
+
+    synchronized void clear(long coveredIndex) {
+        size = 0;
+        covered = coveredIndex;
+    }
+
+    private int firstNeeded() {
+        return Math.clamp(covered + 1 - first, 0, size);
+    }
+
+    synchronized boolean needs(long segment) {
+        return Arrays.binarySearch(segments, firstNeeded(), size, segment) >= 0;
+    }
+
+    /** The oldest segment that it needs, or {@code Long.MAX_VALUE}. */
+    synchronized long oldestNeeded() {
+        int position = firstNeeded();
+        return position < size ? segments[position] : Long.MAX_VALUE;
+    }
+
+    /** The places of about {@code maxBytes} of entries from that index on. */
+    synchronized List<Place> find(long index, int maxBytes) {
+        List<Place> places = new ArrayList<>();
+        long bytes = 0;
+        for (long at = index - first; at >= 0 && at < size && bytes < maxBytes; at++) {
+            long span = spans[(int) at];
+            places.add(new Place(segments[(int) at], span >>> LENGTH_BITS, (int) span & ((1 << LENGTH_BITS) - 1)));
+            bytes += places.getLast().bytes();
+        }
+        return places;
+    }
+}

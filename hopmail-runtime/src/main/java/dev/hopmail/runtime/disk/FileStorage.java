@@ -1,0 +1,158 @@
+package dev.hopmail.runtime.disk;
+
+import dev.hopmail.core.log.Storage;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A server's data folder, which gives each of its members a {@link Storage}. Thread-safe. */
+public final class FileStorage implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(FileStorage.class);
+    private static final int READERS = 4;
+
+    final DiskTuning tuning;
+    final SnapshotFiles snapshots;
+    final WalWriter writer;
+    final WalReader reader;
+    final ExecutorService readers = threads("disk-reader", READERS);
+
+    // One thread, so that all changes to snapshot files happen in the order asked for.
+    final ExecutorService snapshotThread = threads("snapshot-writer", 1);
+
+    // Members take their own snapshots in turn, which spreads out their cost.
+    final Semaphore snapshotTurn = new Semaphore(1);
+
+    private final ExecutorService housekeeper = threads("wal-housekeeper", 1);
+    private final Map<Integer, MemberStorage> members = new ConcurrentHashMap<>();
+    private final DataFolder folder;
+    private final Segments segments;
+    private final String damage;
+    private boolean closed;
+
+    private FileStorage(DataFolder folder, DiskFaults faults, DiskTuning tuning) throws IOException {
+        this.folder = folder;
+        this.tuning = tuning;
+        Disk disk = new Disk(folder.formatFile(), faults);
+        snapshots = new SnapshotFiles(folder.snapshots(), disk);
+        Recovery recovery = new Recovery(folder.wal(), snapshots);
+        damage = recovery.damage();
+        segments = new Segments(folder.wal(), disk, tuning.segmentBytes(), recovery);
+        reader = new WalReader(disk, segments);
+        writer = new WalWriter(disk, segments, housekeeper, tuning.segmentBytes(), recovery);
+        recovery.holdings().forEach((group, holding) -> members.put(group, new MemberStorage(this, group, holding)));
+        writer.start();
+    }
+
+    /** Locks the folder, creating it if need be, and recovers what it holds. The exception says what to do. */
+    public static FileStorage open(Path folder, DiskFaults faults) throws IOException {
+        return open(folder, faults, DiskTuning.DEFAULT);
+    }
+
+    static FileStorage open(Path path, DiskFaults faults, DiskTuning tuning) throws IOException {
+        DataFolder folder = DataFolder.open(path);
+        try {
+            return new FileStorage(folder, faults, tuning);
+        } catch (IOException | RuntimeException e) {
+            folder.close();
+            throw e;
+        }
+    }
+
+    /** Work that is asked for after closing is dropped, as by a crash. */
+    private static ExecutorService threads(String name, int count) {
+        return new ThreadPoolExecutor(
+                count,
+                count,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(name).daemon().factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    /** The storage of this server's member of a group. It can be opened once, or once more after {@link #delete}. */
+    public Storage group(int group) {
+        return members.computeIfAbsent(group, _ -> {
+            Recovery.Holding nothing = new Recovery.Holding();
+            nothing.damage = damage;
+            return new MemberStorage(this, group, nothing);
+        });
+    }
+
+    /** The groups that have something here. */
+    public Set<Integer> groups() {
+        return new TreeSet<>(members.keySet());
+    }
+
+    /** Frees all that a group has here, once its member has stopped. */
+    public void delete(int group) {
+        MemberStorage member = members.remove(group);
+        if (member != null) {
+            member.end();
+            writer.write(WalRecord.drop(group), null);
+            writer.sync(this::reclaim);
+            snapshotThread.execute(() -> attempt("delete a snapshot", () -> snapshots.delete(group)));
+        }
+    }
+
+    /** Whether an entry in that segment has fallen so far behind that it holds too much of the log in place. */
+    boolean tooOld(long segment) {
+        long snapshotBytes = 0;
+        for (MemberStorage member : members.values()) {
+            snapshotBytes += member.snapshotBytes();
+        }
+        long limitBytes = Math.max(tuning.sharedLogBytes(), DiskTuning.LOG_TO_SNAPSHOT * snapshotBytes);
+        return segments.newest() - segment > limitBytes / tuning.segmentBytes();
+    }
+
+    void reclaim() {
+        housekeeper.execute(() -> attempt(
+                "free old log files",
+                () -> segments.reclaim(
+                        number -> members.values().stream().anyMatch(member -> member.index.needs(number)))));
+    }
+
+    interface Chore {
+        void run() throws IOException;
+    }
+
+    /** For work whose failure costs only space. */
+    static void attempt(String what, Chore chore) {
+        try {
+            chore.run();
+        } catch (IOException e) {
+            LOG.warn("Cannot {}: {}", what, e.toString());
+        }
+    }
+
+    /** Syncs what was written and releases the folder. No callback is started after this. */
+    @Override
+    public synchronized void close() throws IOException {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        members.values().forEach(MemberStorage::end);
+        try (folder) {
+            writer.stop();
+            List.of(readers, snapshotThread, housekeeper).forEach(ExecutorService::close);
+            writer.closeFiles();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while closing the data folder");
+        }
+    }
+}

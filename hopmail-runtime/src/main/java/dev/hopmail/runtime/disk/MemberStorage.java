@@ -1,0 +1,211 @@
+package dev.hopmail.runtime.disk;
+
+import dev.hopmail.core.log.Ballot;
+import dev.hopmail.core.log.Entry;
+import dev.hopmail.core.log.Snapshot;
+import dev.hopmail.core.log.Storage;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Invariant;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One member's share of a {@link FileStorage}. */
+final class MemberStorage implements Storage {
+    private interface Read<T> {
+        T run() throws IOException;
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(MemberStorage.class);
+    private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    final EntryIndex index = new EntryIndex();
+    private final FileStorage files;
+    private final int group;
+
+    // So that a group's members do not all take their snapshots at the same entry.
+    private final double stagger = ThreadLocalRandom.current().nextDouble(0.8, 1.2);
+
+    private volatile @Nullable Callbacks callbacks;
+    private volatile @Nullable SnapshotJob job;
+    private volatile long snapshotBytes;
+
+    // The rest is for the member's thread.
+    private @Nullable Recovered recovered;
+    private Consumer<Recovered> onDamage = _ -> {};
+    private Ballot ballot;
+    private Snapshot snapshot;
+    private long logBytes;
+    private long nextTryNanos = System.nanoTime();
+
+    MemberStorage(FileStorage files, int group, Recovery.Holding holding) {
+        this.files = files;
+        this.group = group;
+        recovered = holding.recovered();
+        ballot = holding.ballot;
+        snapshot = holding.snapshot;
+        snapshotBytes = holding.snapshotBytes;
+        index.clear(snapshot.index());
+        for (SegmentScan.Found found : holding.entries) {
+            index.add(found.record().index(), found.place());
+            logBytes += found.place().bytes();
+        }
+    }
+
+    @Override
+    public Recovered open(Env env, Consumer<Recovered> damaged) {
+        Invariant.check(recovered != null, "group " + group + "'s storage is opened once");
+        Recovered found = Objects.requireNonNull(recovered);
+        recovered = null;
+        onDamage = damaged;
+        callbacks = new Callbacks(env);
+        if (!found.damage().isEmpty()) {
+            LOG.warn(
+                    "Group {} may have lost data here, which its other members will restore: {}",
+                    group,
+                    found.damage());
+        }
+        return found;
+    }
+
+    private Callbacks callbacks() {
+        return Objects.requireNonNull(callbacks, "the storage has not been opened");
+    }
+
+    @Override
+    public void save(Ballot next) {
+        ballot = next;
+        write(WalRecord.of(group, next), null);
+    }
+
+    @Override
+    public void append(long at, long previousTerm, Entry entry) {
+        logBytes += entry.bytes();
+        write(WalRecord.of(group, at, previousTerm, entry), index);
+    }
+
+    private void write(WalRecord record, @Nullable EntryIndex into) {
+        if (!callbacks().cancelled()) {
+            files.writer.write(record, into);
+        }
+    }
+
+    @Override
+    public void sync(Runnable durable) {
+        Callbacks asked = callbacks();
+        files.writer.sync(() -> asked.post(durable));
+    }
+
+    @Override
+    public void read(long from, int maxBytes, Consumer<List<Entry>> found) {
+        read(() -> files.reader.read(index.find(from, maxBytes)), found, false);
+    }
+
+    @Override
+    public void readSnapshot(long at, long position, int maxBytes, Consumer<Piece> found) {
+        read(() -> files.snapshots.read(group, at, position, maxBytes), found, true);
+    }
+
+    private <T> void read(Read<T> read, Consumer<T> found, boolean ofSnapshot) {
+        Callbacks asked = callbacks();
+        files.readers.execute(() -> {
+            try {
+                T result = read.run();
+                asked.post(() -> found.accept(result));
+            } catch (IOException e) {
+                if (isDamage(e)) {
+                    asked.post(() -> dropDamaged(e.toString(), ofSnapshot));
+                } else {
+                    LOG.warn("Group {} cannot open its files, and will try again: {}", group, e.toString());
+                    asked.postAfter(RETRY_NANOS, () -> read(read, found, ofSnapshot));
+                }
+            }
+        });
+    }
+
+    /** A file that exists and cannot be opened, say for want of descriptors, has lost nothing. */
+    private static boolean isDamage(IOException e) {
+        return e instanceof NoSuchFileException || !(e instanceof FileSystemException);
+    }
+
+    /** Forgets the log, and the snapshot too if it is damaged or about to be replaced. */
+    private void dropDamaged(String cause, boolean ofSnapshot) {
+        LOG.error("Group {} drops what is damaged here, which its other members will restore: {}", group, cause);
+        Env env = callbacks().env();
+        SnapshotJob running = job;
+        end();
+        if (ofSnapshot || (running != null && running.finishing())) {
+            snapshot = Snapshot.NONE;
+            snapshotBytes = 0;
+            files.snapshotThread.execute(
+                    () -> FileStorage.attempt("set a snapshot aside", () -> files.snapshots.setAside(group)));
+        }
+        index.clear(snapshot.index());
+        logBytes = 0;
+        callbacks = new Callbacks(env);
+        onDamage.accept(new Recovered(ballot, snapshot, List.of(), cause));
+    }
+
+    /** Cancels all callbacks and any draft. From any thread. */
+    void end() {
+        Callbacks current = callbacks;
+        if (current != null) {
+            current.cancel();
+        }
+        SnapshotJob running = job;
+        if (running != null) {
+            running.abandon();
+        }
+    }
+
+    long snapshotBytes() {
+        return snapshotBytes;
+    }
+
+    @Override
+    public boolean wantsSnapshot() {
+        if (files.snapshotTurn.availablePermits() == 0 || System.nanoTime() - nextTryNanos < 0 || !fault().isEmpty()) {
+            return false;
+        }
+        long limitBytes = Math.max(files.tuning.memberLogBytes(), DiskTuning.LOG_TO_SNAPSHOT * snapshotBytes);
+        return logBytes > limitBytes * stagger || files.tooOld(index.oldestNeeded());
+    }
+
+    @Override
+    public SnapshotWriter writeSnapshot(Snapshot next, boolean urgent, Runnable failed) {
+        long coveredBytes = logBytes;
+        SnapshotJob started = new SnapshotJob(
+                files,
+                group,
+                callbacks(),
+                urgent,
+                bytes -> {
+                    job = null;
+                    snapshot = next;
+                    snapshotBytes = bytes;
+                    logBytes -= coveredBytes;
+                    index.cover(next.index());
+                    files.reclaim();
+                },
+                () -> {
+                    nextTryNanos = System.nanoTime() + RETRY_NANOS;
+                    failed.run();
+                });
+        job = started;
+        started.begin(next);
+        return started;
+    }
+
+    @Override
+    public String fault() {
+        return files.writer.fault();
+    }
+}

@@ -1,0 +1,160 @@
+package dev.hopmail.runtime.disk;
+
+import dev.hopmail.core.log.Ballot;
+import dev.hopmail.core.log.Snapshot;
+import dev.hopmail.core.log.Storage;
+import dev.hopmail.runtime.disk.SegmentScan.Found;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Works out from a data folder what each member holds. Whatever is damaged is skipped. An entry counts only if it
+ * follows from the snapshot through its predecessors' terms, so what is left is always a prefix of some leader's log:
+ * an old disk, which the restart rule allows for.
+ */
+final class Recovery {
+    /** One group's share. */
+    static final class Holding {
+        Ballot ballot = Ballot.NONE;
+        Snapshot snapshot = Snapshot.NONE;
+        long snapshotBytes;
+        String damage = "";
+        final List<Found> entries = new ArrayList<>();
+
+        private void add(Found found) {
+            long position = found.record().index() - snapshot.index() - 1;
+            if (position < 0) {
+                entries.clear();
+            } else if (position <= entries.size() && found.record().other() == termBefore((int) position)) {
+                entries.subList((int) position, entries.size()).clear();
+                entries.add(found);
+            }
+        }
+
+        private long termBefore(int position) {
+            return position == 0
+                    ? snapshot.term()
+                    : entries.get(position - 1).record().term();
+        }
+
+        Storage.Recovered recovered() {
+            return new Storage.Recovered(
+                    ballot,
+                    snapshot,
+                    entries.stream().map(found -> found.record().entry()).toList(),
+                    damage);
+        }
+    }
+
+    private final Map<Integer, Holding> holdings = new TreeMap<>();
+    private final List<Segment> used = new ArrayList<>();
+    private final List<Segment> unused = new ArrayList<>();
+    private final Set<Integer> withSnapshots;
+    private long end;
+    private String damage = "";
+
+    Recovery(Path walFolder, SnapshotFiles snapshots) throws IOException {
+        withSnapshots = snapshots.groups();
+        for (int group : withSnapshots) {
+            snapshots.describe(group, holding(group));
+        }
+        for (SegmentScan scan : scan(walFolder)) {
+            if (scan.records().isEmpty()) {
+                unused.add(scan.segment());
+            } else {
+                replay(scan);
+            }
+        }
+        if (!damage.isEmpty()) {
+            holdings.values().forEach(holding -> holding.damage = damage);
+        }
+    }
+
+    private static List<SegmentScan> scan(Path walFolder) throws IOException {
+        try {
+            return Disk.list(walFolder).parallelStream()
+                    .map(Segment::of)
+                    .filter(Objects::nonNull)
+                    .map(segment -> {
+                        try {
+                            return SegmentScan.of(segment);
+                        } catch (IOException e) {
+                            throw new UncheckedIOException(e);
+                        }
+                    })
+                    .toList();
+        } catch (UncheckedIOException e) {
+            throw new IOException("cannot read the log in " + walFolder + ": " + e.getMessage(), e);
+        }
+    }
+
+    private void replay(SegmentScan scan) {
+        Segment segment = scan.segment();
+        if (scan.holed()) {
+            damage = segment.file() + " is damaged";
+        } else if (!used.isEmpty() && used.getLast().number() == segment.number() - 1 && scan.previousEnd() != end) {
+            damage = used.getLast().file() + " has lost its end";
+        } else if (!unused.isEmpty() && unused.getLast().number() == segment.number() - 1) {
+            damage = unused.getLast().file() + " has lost its contents";
+        }
+        used.add(segment);
+        end = scan.end();
+        for (Found found : scan.records()) {
+            WalRecord record = found.record();
+            switch (record.kind()) {
+                case OPENING -> {
+                    Set<Integer> existing = record.groups();
+                    List.copyOf(holdings.keySet()).stream()
+                            .filter(group -> !existing.contains(group))
+                            .forEach(this::forget);
+                }
+                case BALLOT -> holding(record.group()).ballot = record.ballot();
+                case ENTRY, ROLL -> holding(record.group()).add(found);
+                case DROP -> forget(record.group());
+            }
+        }
+    }
+
+    private Holding holding(int group) {
+        return holdings.computeIfAbsent(group, _ -> new Holding());
+    }
+
+    /** A snapshot may be from after the group came back, so it stays. */
+    private void forget(int group) {
+        if (withSnapshots.contains(group)) {
+            holding(group).entries.clear();
+        } else {
+            holdings.remove(group);
+        }
+    }
+
+    Map<Integer, Holding> holdings() {
+        return holdings;
+    }
+
+    /** The segments that hold something, oldest first. */
+    List<Segment> used() {
+        return used;
+    }
+
+    List<Segment> unused() {
+        return unused;
+    }
+
+    /** Where the newest used segment ends. */
+    long end() {
+        return end;
+    }
+
+    /** Damage to the shared log, which may have hit any group, or empty. */
+    String damage() {
+        return damage;
+    }
+}

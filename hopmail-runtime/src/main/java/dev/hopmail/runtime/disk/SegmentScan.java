@@ -1,0 +1,69 @@
+package dev.hopmail.runtime.disk;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The sound batches of one segment.
+ *
+ * @param records in order, without ordinary entries' data
+ * @param end where the last sound batch ends
+ * @param holed whether something unsound lies before a sound batch. One write is under way at a time, so that is damage
+ *     and not a torn tail.
+ */
+record SegmentScan(Segment segment, List<Found> records, long end, boolean holed) {
+    record Found(WalRecord record, Place place) {}
+
+    static SegmentScan of(Segment segment) throws IOException {
+        try (FileChannel channel = FileChannel.open(segment.file());
+                Arena arena = Arena.ofConfined()) {
+            return scan(segment, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
+        }
+    }
+
+    private static SegmentScan scan(Segment segment, MemorySegment file) {
+        List<Found> records = new ArrayList<>();
+        long end = 0;
+        boolean holed = false;
+        for (long offset = 0; offset + WalBatch.HEADER_BYTES <= file.byteSize(); ) {
+            ByteBuffer header = file.asSlice(offset, WalBatch.HEADER_BYTES).asByteBuffer();
+            int length = WalBatch.length(header, segment.salt(), offset);
+            if (length > 0
+                    && offset + length <= file.byteSize()
+                    && readBatch(segment, file.asSlice(offset, length).asByteBuffer(), offset, records)) {
+                holed |= offset != end;
+                end = Disk.wholeBlocks(offset + length);
+                offset = end;
+            } else {
+                offset += Disk.BLOCK_BYTES;
+            }
+        }
+        return new SegmentScan(segment, records, end, holed);
+    }
+
+    private static boolean readBatch(Segment segment, ByteBuffer batch, long offset, List<Found> records) {
+        int before = records.size();
+        try {
+            for (batch.position(WalBatch.HEADER_BYTES); batch.hasRemaining(); ) {
+                int start = batch.position();
+                WalRecord record = WalRecord.read(batch, segment.salt(), true);
+                records.add(new Found(record, new Place(segment.number(), offset + start, batch.position() - start)));
+            }
+            return true;
+        } catch (DamageException e) {
+            records.subList(before, records.size()).clear();
+            return false;
+        }
+    }
+
+    /** Where this segment says that the one before it ends, or -1 if its opening is lost. */
+    long previousEnd() {
+        WalRecord first = records.getFirst().record();
+        return first.kind() == WalRecord.Kind.OPENING ? first.other() : -1;
+    }
+}

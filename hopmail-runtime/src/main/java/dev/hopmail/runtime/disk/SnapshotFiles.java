@@ -1,0 +1,109 @@
+package dev.hopmail.runtime.disk;
+
+import dev.hopmail.core.log.Storage.Piece;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The folder of snapshots: for each group a finished one, perhaps a draft, and perhaps one set aside as damaged. */
+final class SnapshotFiles {
+    private static final Pattern NAME = Pattern.compile("([0-9]{1,9})\\.(snapshot|draft|damaged)");
+
+    private final Path folder;
+    private final Disk disk;
+
+    // Direct memory is freed only by a collection, which a quiet server may not have for hours.
+    private final Queue<ByteBuffer> idleBuffers = new ArrayDeque<>();
+
+    SnapshotFiles(Path folder, Disk disk) {
+        this.folder = folder;
+        this.disk = disk;
+    }
+
+    private Path finished(int group) {
+        return folder.resolve(group + ".snapshot");
+    }
+
+    private Path draft(int group) {
+        return folder.resolve(group + ".draft");
+    }
+
+    private Path damaged(int group) {
+        return folder.resolve(group + ".damaged");
+    }
+
+    Set<Integer> groups() throws IOException {
+        Set<Integer> groups = new TreeSet<>();
+        for (Path file : Disk.list(folder)) {
+            Matcher name = NAME.matcher(file.getFileName().toString());
+            if (name.matches()) {
+                groups.add(Integer.parseInt(name.group(1)));
+            }
+        }
+        return groups;
+    }
+
+    /** Fills in what the group's snapshot covers. Its chunks are checked as they are read. */
+    void describe(int group, Recovery.Holding holding) throws IOException {
+        discardDraft(group);
+        if (Files.exists(finished(group))) {
+            try (SnapshotFile file = new SnapshotFile(finished(group))) {
+                holding.snapshot = file.description();
+                holding.snapshotBytes = file.size();
+            } catch (DamageException e) {
+                setAside(group);
+            }
+        }
+        if (Files.exists(damaged(group))) {
+            holding.damage = "a damaged snapshot was set aside as " + damaged(group);
+        }
+    }
+
+    Piece read(int group, long index, long position, int maxBytes) throws IOException {
+        try (SnapshotFile file = new SnapshotFile(finished(group))) {
+            return file.description().index() == index
+                    ? file.piece(position, maxBytes)
+                    : new Piece(List.of(), Piece.GONE);
+        }
+    }
+
+    SnapshotDraft startDraft(int group) throws IOException {
+        return new SnapshotDraft(disk, draft(group), idleBuffers);
+    }
+
+    /** Puts a synced draft in the snapshot's place. That is durable only after {@link #settle}. */
+    void promoteDraft(int group) throws IOException {
+        disk.rename(draft(group), finished(group));
+    }
+
+    void settle(int group) throws IOException {
+        disk.sync(folder);
+        if (Files.exists(damaged(group))) {
+            disk.delete(damaged(group));
+        }
+    }
+
+    void discardDraft(int group) throws IOException {
+        disk.delete(draft(group));
+    }
+
+    void setAside(int group) throws IOException {
+        if (Files.exists(finished(group))) {
+            disk.rename(finished(group), damaged(group));
+        }
+    }
+
+    void delete(int group) throws IOException {
+        for (Path file : List.of(draft(group), damaged(group), finished(group))) {
+            disk.delete(file);
+        }
+    }
+}

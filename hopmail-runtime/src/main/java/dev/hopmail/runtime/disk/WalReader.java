@@ -1,0 +1,55 @@
+package dev.hopmail.runtime.disk;
+
+import dev.hopmail.core.log.Entry;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads entries back from the write-ahead log, on any thread. */
+final class WalReader {
+    private final Disk disk;
+    private final Segments segments;
+
+    WalReader(Disk disk, Segments segments) {
+        this.disk = disk;
+        this.segments = segments;
+    }
+
+    /** The entries at the first of those places that share a segment, or none if it has been reclaimed. */
+    List<Entry> read(List<Place> places) throws IOException {
+        Segment segment =
+                places.isEmpty() ? null : segments.find(places.getFirst().segment());
+        if (segment == null) {
+            return List.of();
+        }
+        List<Entry> entries = new ArrayList<>();
+        try (FileChannel channel = FileChannel.open(segment.file())) {
+            for (Place place : places) {
+                if (place.segment() == segment.number()) {
+                    entries.add(read(segment, channel, place).entry());
+                }
+            }
+            return entries;
+        } catch (IOException e) {
+            if (segments.find(segment.number()) == null) {
+                return List.of();
+            }
+            throw e;
+        }
+    }
+
+    private WalRecord read(Segment segment, FileChannel channel, Place place) throws IOException {
+        try {
+            return WalRecord.read(Disk.read(channel, place.offset(), place.bytes()), segment.salt(), false);
+        } catch (DamageException cached) {
+            // Read-ahead that raced with a direct write can leave older bytes in the page cache.
+            try {
+                return WalRecord.read(
+                        disk.readUncached(segment.file(), place.offset(), place.bytes()), segment.salt(), false);
+            } catch (DamageException e) {
+                throw new DamageException(segment.file() + " is damaged at byte " + place.offset());
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package dev.hopmail.runtime.disk;
+
+import dev.hopmail.core.log.Ballot;
+import dev.hopmail.core.log.Entry;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.zip.CRC32C;
+
+/**
+ * One record of the write-ahead log. All numbers are big-endian.
+ *
+ * <pre>
+ * checksum:4  length:4  kind:1  group:4  index:8  term:8  other:8  data
+ * </pre>
+ *
+ * The length is the whole record's. The checksum is the CRC-32C of all that follows it, XOR the segment's salt, so that
+ * what a recycled file held before is never taken for a record.
+ */
+record WalRecord(Kind kind, int group, long index, long term, long other, byte[] data) {
+    /** The ordinals are part of the format. */
+    enum Kind {
+        /** Starts a segment. {@code other} is where the previous one ends; the data lists the groups that exist. */
+        OPENING,
+        /** {@code other} is the boot voted for. */
+        BALLOT,
+        /** {@code other} is the previous entry's term. */
+        ENTRY,
+        /** As {@link #ENTRY}. */
+        ROLL,
+        /** The group has left this server. */
+        DROP
+    }
+
+    static final int HEADER_BYTES = 37;
+    private static final int CHECKSUM_BYTES = 4;
+    private static final byte[] NO_DATA = {};
+    private static final Kind[] KINDS = Kind.values();
+
+    static WalRecord of(int group, Ballot ballot) {
+        return new WalRecord(Kind.BALLOT, group, 0, ballot.term(), ballot.votedForBoot(), NO_DATA);
+    }
+
+    static WalRecord of(int group, long index, long previousTerm, Entry entry) {
+        return new WalRecord(
+                entry.roll() ? Kind.ROLL : Kind.ENTRY, group, index, entry.term(), previousTerm, entry.data());
+    }
+
+    static WalRecord drop(int group) {
+        return new WalRecord(Kind.DROP, group, 0, 0, 0, NO_DATA);
+    }
+
+    static WalRecord opening(long previousEnd, Set<Integer> groups) {
+        ByteBuffer data = ByteBuffer.allocate(groups.size() * Integer.BYTES);
+        groups.forEach(data::putInt);
+        return new WalRecord(Kind.OPENING, 0, 0, 0, previousEnd, data.array());
+    }
+
+    Set<Integer> groups() {
+        Set<Integer> groups = new HashSet<>();
+        for (ByteBuffer in = ByteBuffer.wrap(data); in.remaining() >= Integer.BYTES; ) {
+            groups.add(in.getInt());
+        }
+        return groups;
+    }
+
+    Ballot ballot() {
+        return new Ballot(term, other);
+    }
+
+    Entry entry() {
+        return new Entry(term, kind == Kind.ROLL, data);
+    }
+
+    int bytes() {
+        return HEADER_BYTES + data.length;
+    }
+
+    void write(ByteBuffer out, int salt) {
+        int start = out.position();
+        out.putInt(0).putInt(bytes()).put((byte) kind.ordinal()).putInt(group);
+        out.putLong(index).putLong(term).putLong(other).put(data);
+        out.putInt(start, checksum(out, start + CHECKSUM_BYTES, bytes() - CHECKSUM_BYTES) ^ salt);
+    }
+
+    /** Reads the record at the buffer's position and moves past it, leaving out an ordinary entry's data if asked. */
+    static WalRecord read(ByteBuffer in, int salt, boolean outline) throws DamageException {
+        int start = in.position();
+        int length = in.remaining() < HEADER_BYTES ? 0 : in.getInt(start + CHECKSUM_BYTES);
+        if (length < HEADER_BYTES
+                || length > in.remaining()
+                || (checksum(in, start + CHECKSUM_BYTES, length - CHECKSUM_BYTES) ^ salt) != in.getInt(start)) {
+            throw new DamageException("a record fails its checksum");
+        }
+        int ordinal = in.position(start + CHECKSUM_BYTES + Integer.BYTES).get() & 0xFF;
+        if (ordinal >= KINDS.length) {
+            throw new DamageException("a record is of unknown kind " + ordinal);
+        }
+        Kind kind = KINDS[ordinal];
+        byte[] data = outline && kind == Kind.ENTRY ? NO_DATA : new byte[length - HEADER_BYTES];
+        WalRecord record = new WalRecord(kind, in.getInt(), in.getLong(), in.getLong(), in.getLong(), data);
+        in.get(data).position(start + length);
+        return record;
+    }
+
+    static int checksum(ByteBuffer buffer, int offset, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(buffer.slice(offset, length));
+        return (int) crc.getValue();
+    }
+}

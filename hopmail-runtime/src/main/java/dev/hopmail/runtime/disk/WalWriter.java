@@ -1,0 +1,275 @@
+package dev.hopmail.runtime.disk;
+
+import dev.hopmail.core.log.Ballot;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The thread that gathers what all of a server's members have written, and makes it durable with one synced write. */
+final class WalWriter {
+    private sealed interface Task {}
+
+    private record Write(WalRecord record, @Nullable EntryIndex index) implements Task {}
+
+    private record Sync(Runnable durable) implements Task {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(WalWriter.class);
+    private static final int BATCH_BYTES = 2 << 20;
+    private static final Duration RETRY = Duration.ofMillis(100);
+
+    // A segment that fills faster than this belongs to a disk with no bandwidth to spare for zeros.
+    private static final Duration LEISURELY = Duration.ofMillis(500);
+
+    private final Disk disk;
+    private final Segments segments;
+    private final Executor housekeeper;
+    private final long segmentBytes;
+    private final Thread thread;
+
+    // Bounded by the members: each has a window, and stops writing during a fault.
+    private final ConcurrentLinkedQueue<Task> queue = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean preparing = new AtomicBoolean();
+    private volatile Segments.@Nullable Writable prepared;
+    private volatile String prepareFailure = "";
+    private volatile String fault = "";
+    private final AtomicLong bytesWritten = new AtomicLong();
+    private volatile boolean closing;
+
+    // The rest is the thread's own.
+    private final Map<Integer, Ballot> ballots = new TreeMap<>();
+    private final List<Task> tasks = new ArrayList<>();
+    private final List<WalRecord> records = new ArrayList<>();
+    private final ByteBuffer buffer = Disk.alignedBuffer(2 * BATCH_BYTES);
+    private Segments.@Nullable Writable active;
+    private long end;
+    private long openedAtNanos;
+
+    WalWriter(Disk disk, Segments segments, Executor housekeeper, long segmentBytes, Recovery recovery) {
+        this.disk = disk;
+        this.segments = segments;
+        this.housekeeper = housekeeper;
+        this.segmentBytes = segmentBytes;
+        recovery.holdings().forEach((group, holding) -> ballots.put(group, holding.ballot));
+        end = recovery.end();
+        thread = Thread.ofPlatform().name("wal-writer").daemon().unstarted(this::run);
+    }
+
+    void start() {
+        prepareNext(false);
+        thread.start();
+    }
+
+    /** Queues a record. If it is an entry, the index learns its place once it is durable. */
+    void write(WalRecord record, @Nullable EntryIndex index) {
+        queue.add(new Write(record, index));
+    }
+
+    /** Runs the callback on the writer's thread once all that was queued before it is durable. */
+    void sync(Runnable durable) {
+        queue.add(new Sync(durable));
+        LockSupport.unpark(thread);
+    }
+
+    String fault() {
+        return fault;
+    }
+
+    long bytesWritten() {
+        return bytesWritten.get();
+    }
+
+    private void run() {
+        try {
+            while (!closing || !queue.isEmpty()) {
+                int bytes = gather();
+                if (tasks.isEmpty()) {
+                    LockSupport.park();
+                } else if (!commit(bytes)) {
+                    return;
+                }
+            }
+        } catch (RuntimeException | Error e) {
+            fault = "the log's writer failed, so this server must be restarted: " + e;
+            throw e;
+        }
+    }
+
+    private int gather() {
+        tasks.clear();
+        int bytes = 0;
+        for (Task task; bytes < BATCH_BYTES && (task = queue.poll()) != null; ) {
+            tasks.add(task);
+            bytes += task instanceof Write write ? write.record().bytes() : 0;
+        }
+        return bytes;
+    }
+
+    /**
+     * A failed sync may have dropped the data, and syncing again could then succeed falsely. So each try writes the whole
+     * batch again from memory.
+     *
+     * @return false if it was closed first
+     */
+    private boolean commit(int bytes) {
+        while (bytes > 0) {
+            try {
+                writeBatch(bytes);
+                break;
+            } catch (IOException e) {
+                if (fault.isEmpty()) {
+                    LOG.error("Cannot write the log; this server's members wait until it can: {}", e.getMessage());
+                }
+                fault = "cannot write the log: " + e.getMessage();
+                if (closing) {
+                    return false;
+                }
+                pause();
+            }
+        }
+        if (!fault.isEmpty()) {
+            LOG.info("The log can be written again");
+            fault = "";
+        }
+        for (Task task : tasks) {
+            if (task instanceof Sync sync) {
+                sync.durable().run();
+            }
+        }
+        return true;
+    }
+
+    private static void pause() {
+        long start = System.nanoTime();
+        while (System.nanoTime() - start < RETRY.toNanos()) {
+            LockSupport.parkNanos(RETRY.toNanos());
+        }
+    }
+
+    private void writeBatch(int bytes) throws IOException {
+        Segments.Writable target = target(bytes);
+        boolean opening = !target.equals(active);
+        long offset = opening ? 0 : end;
+        records.clear();
+        if (opening) {
+            // Each segment repeats the ballots, so that none is kept for their sake.
+            records.add(WalRecord.opening(end, ballots.keySet()));
+            ballots.forEach((group, ballot) -> records.add(WalRecord.of(group, ballot)));
+        }
+        int preamble = WalBatch.HEADER_BYTES;
+        for (WalRecord record : records) {
+            preamble += record.bytes();
+        }
+        for (Task task : tasks) {
+            if (task instanceof Write write) {
+                records.add(write.record());
+            }
+        }
+        ByteBuffer out = preamble + bytes <= buffer.capacity() ? buffer : Disk.alignedBuffer(preamble + bytes);
+        WalBatch.write(out, records, target.segment().salt(), offset);
+        disk.writeSynced(target.channel(), out, offset);
+        end = offset + out.limit();
+        bytesWritten.addAndGet(out.limit());
+        noteWritten(target.segment(), offset + preamble);
+        if (opening) {
+            activate(target);
+        }
+        if (end > segmentBytes / 4) {
+            prepareNext(System.nanoTime() - openedAtNanos > LEISURELY.toNanos() / 4);
+        }
+    }
+
+    /** A full segment grows rather than make anyone wait for the next. */
+    private Segments.Writable target(int bytes) throws IOException {
+        Segments.Writable next = prepared;
+        if (active != null) {
+            return next != null && end + bytes + Disk.BLOCK_BYTES > segmentBytes ? next : active;
+        }
+        prepareNext(false);
+        while (preparing.get() && prepared == null) {
+            LockSupport.parkNanos(100_000);
+        }
+        next = prepared;
+        if (next == null) {
+            throw new IOException(prepareFailure);
+        }
+        return next;
+    }
+
+    private void noteWritten(Segment segment, long offset) {
+        for (Task task : tasks) {
+            if (task instanceof Write(WalRecord record, EntryIndex index)) {
+                switch (record.kind()) {
+                    case BALLOT -> ballots.put(record.group(), record.ballot());
+                    case DROP -> ballots.remove(record.group());
+                    case ENTRY, ROLL, OPENING -> ballots.putIfAbsent(record.group(), Ballot.NONE);
+                }
+                if (index != null) {
+                    index.add(record.index(), new Place(segment.number(), offset, record.bytes()));
+                }
+                offset += record.bytes();
+            }
+        }
+    }
+
+    private void activate(Segments.Writable next) {
+        close(active);
+        active = next;
+        openedAtNanos = System.nanoTime();
+        segments.add(next.segment());
+        prepared = null;
+        preparing.set(false);
+    }
+
+    private void prepareNext(boolean fill) {
+        if (preparing.compareAndSet(false, true)) {
+            housekeeper.execute(() -> {
+                try {
+                    prepared = segments.prepare(fill);
+                } catch (IOException e) {
+                    prepareFailure = Objects.requireNonNullElse(e.getMessage(), e.toString());
+                    pause();
+                    preparing.set(false);
+                }
+            });
+        }
+    }
+
+    /** Writes what is queued, if the disk allows, and ends the thread. */
+    void stop() throws InterruptedException {
+        closing = true;
+        LockSupport.unpark(thread);
+        thread.join();
+    }
+
+    /** After {@link #stop}, and once the housekeeper has ended. */
+    void closeFiles() {
+        close(active);
+        close(prepared);
+    }
+
+    private static void close(Segments.@Nullable Writable writable) {
+        if (writable != null) {
+            try {
+                writable.channel().close();
+            } catch (IOException e) {
+                LOG.warn(
+                        "Cannot close {}, whose writes were all synced",
+                        writable.segment().file(),
+                        e);
+            }
+        }
+    }
+}
