@@ -59,7 +59,7 @@ final class Applier {
             busy = true;
             // An entry that is not committed yet may be replaced while the read is under way.
             long commit = log.commit();
-            storage.read(applied + 1, stepBytes, entries -> applyRead(entries, commit));
+            log.read(applied + 1, stepBytes, entries -> applyRead(entries, commit));
         }
     }
 

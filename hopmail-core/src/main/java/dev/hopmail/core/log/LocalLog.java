@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** A member's ballot and log: every entry's term, the rolls, the newest entries' data, and how much is durable. */
 final class LocalLog {
@@ -219,6 +220,14 @@ final class LocalLog {
                 onSynced.run();
             });
         }
+    }
+
+    /** As {@link Storage#read}, for an entry that is not cached. */
+    void read(long from, int maxBytes, Consumer<List<Entry>> found) {
+        // Past here the disk may still hold entries that have been replaced in memory.
+        long count = synced - from + 1;
+        storage.read(
+                from, maxBytes, entries -> found.accept(entries.subList(0, (int) Math.min(count, entries.size()))));
     }
 
     boolean cached(long index) {

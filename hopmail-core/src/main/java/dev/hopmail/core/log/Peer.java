@@ -49,6 +49,7 @@ final class Peer {
         this.log = replica.log;
         this.term = replica.term();
         this.next = log.lastIndex() + 1;
+        this.attempt = replica.nextAttempt();
     }
 
     long boot() {
@@ -148,7 +149,7 @@ final class Peer {
     }
 
     private void startOver(long from) {
-        attempt++;
+        attempt = replica.nextAttempt();
         probing = true;
         reading = false;
         next = from;
@@ -214,7 +215,7 @@ final class Peer {
     private void read() {
         reading = true;
         int asked = attempt;
-        replica.storage.read(next, replica.tuning.frameBytes(), entries -> {
+        log.read(next, replica.tuning.frameBytes(), entries -> {
             if (asked != attempt) {
                 return;
             }

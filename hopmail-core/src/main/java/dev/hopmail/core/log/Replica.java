@@ -33,6 +33,7 @@ final class Replica {
 
     private final Voter voter = new Voter(this);
     private Role role;
+    private int attempts;
     private long now;
     private long lastTickNanos;
 
@@ -71,6 +72,11 @@ final class Replica {
     int rank(String member) {
         int rank = aim.indexOf(member);
         return rank < 0 ? aim.size() : rank;
+    }
+
+    /** Numbered across peers, since a member may leave and join again within one term. */
+    int nextAttempt() {
+        return attempts++;
     }
 
     void become(Role next) {
