@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.fault;
 
+import dev.hopmail.core.node.Invariant;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -19,13 +20,20 @@ public final class ControlChannel {
 
     private final PrintStream parent = System.out;
     private final CompletableFuture<Void> begun = new CompletableFuture<>();
-    private final Faults faults = new Faults(true, () -> report(new Report.Ready()));
+    private final Faults faults;
 
-    private ControlChannel() {}
+    private ControlChannel(boolean testing) {
+        faults = new Faults(testing, () -> report(new Report.Ready()));
+    }
 
     /** Takes over standard input and output, and returns once the parent's standing orders are in force. */
     public static Faults open() {
-        ControlChannel channel = new ControlChannel();
+        return open(true);
+    }
+
+    /** Without {@code testing}, the child only says when it is ready, and ends with its parent. */
+    public static Faults open(boolean testing) {
+        ControlChannel channel = new ControlChannel(testing);
         System.setOut(System.err);
         Thread.ofPlatform().daemon().name("control").start(channel::listen);
         channel.begun.join();
@@ -41,7 +49,7 @@ public final class ControlChannel {
                     report(new Report.Done(faults.socketBytes()));
                 }
             }
-            System.err.println("stopping: a process started with --testing ends when its standard input closes");
+            System.err.println("stopping: a supervised process ends when its standard input closes");
         } catch (IOException | RuntimeException e) {
             LoggerFactory.getLogger(ControlChannel.class).error("stopping: cannot follow the parent's orders", e);
         }
@@ -49,6 +57,9 @@ public final class ControlChannel {
     }
 
     private void obey(Order order) {
+        Invariant.check(
+                faults.testing() || order instanceof Order.Begin || order instanceof Order.Count,
+                "faults need a process that was started with --testing");
         switch (order) {
             case Order.Begin _ -> begun.complete(null);
             case Order.Impair impair ->

@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A child process that was given {@code --testing}, across all its restarts. It dies with this process. Safe for any
+ * A child process that opens a {@link ControlChannel}, across all its restarts. It dies with this process. Safe for any
  * thread.
  *
  * <p>Impairments, a slow disk and wrong clocks stand until they are undone, and are in force again before a restarted

@@ -1,0 +1,53 @@
+package dev.hopmail.core;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Test;
+
+/** The simulator can replay the core only if the core gets everything from its {@code Env}. */
+final class ArchitectureTest {
+    private static final JavaClasses CORE = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("dev.hopmail.core");
+
+    @Test
+    void theCoreDoesNoInputOrOutput() {
+        noClasses()
+                .should()
+                .dependOnClassesThat(resideInAnyPackage(
+                        "java.net..", "javax.net..", "java.nio.file..", "java.nio.channels..", "io.netty.."))
+                .check(CORE);
+        forbid("java\\.io\\.(File|RandomAccessFile|Object(In|Out)putStream).*");
+        forbid("java\\.lang\\.(System\\.(in|out|err|getenv|getProperty|exit).*|Process.*|Runtime\\..*)");
+    }
+
+    @Test
+    void theCoreStartsNoThreadsAndNeverSleeps() {
+        forbid("java\\.lang\\.Thread\\.(<init>|start|sleep|of).*|java\\.util\\.Timer\\..*");
+        forbid("java\\.util\\.concurrent\\.(Executors|ForkJoinPool|.*ThreadPoolExecutor|locks\\.LockSupport)\\..*");
+        forbid("java\\.util\\.concurrent\\.CompletableFuture\\.(orTimeout|completeOnTimeout|delayedExecutor).*");
+    }
+
+    @Test
+    void theCoreReadsNoRealClockAndDrawsNoUnseededNumber() {
+        forbid("java\\.lang\\.System\\.(nanoTime|currentTimeMillis).*|java\\.time\\.(\\w+\\.now|Clock\\.).*");
+        forbid("java\\.util\\.(Splittable)?Random\\.<init>\\(\\)|.*\\.(ThreadLocalRandom|SecureRandom)\\..*");
+        forbid("java\\.lang\\.Math\\.random.*|java\\.util\\.UUID\\.randomUUID.*");
+    }
+
+    private static void forbid(String members) {
+        noClasses()
+                .should()
+                .accessTargetWhere(describe(
+                        "it matches " + members,
+                        (JavaAccess<?> access) ->
+                                access.getTarget().getFullName().matches(members)))
+                .check(CORE);
+    }
+}
