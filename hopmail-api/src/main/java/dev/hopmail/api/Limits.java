@@ -26,13 +26,19 @@ public final class Limits {
 
     /** Checks the name of an agent or a sender, and returns it. */
     public static String checkName(String what, String name) {
-        if (name.isEmpty() || name.length() > NAME_CHARS) {
-            throw new IllegalArgumentException(
-                    what + " name must have 1 to " + NAME_CHARS + " characters, not " + name.length());
-        }
+        checkText(what, name);
         if (name.charAt(0) == '@') {
             throw new IllegalArgumentException(
                     what + " name must not start with @, which marks outside senders: " + name);
+        }
+        return name;
+    }
+
+    /** Checks the name of a key, timer, device, type or host, and returns it. */
+    public static String checkText(String what, String name) {
+        if (name.isEmpty() || name.length() > NAME_CHARS) {
+            throw new IllegalArgumentException(
+                    what + " name must have 1 to " + NAME_CHARS + " characters, not " + name.length());
         }
         for (int i = 0; i < name.length(); ) {
             int point = name.codePointAt(i);

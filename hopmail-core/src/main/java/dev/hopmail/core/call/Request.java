@@ -6,7 +6,7 @@ import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.roster.StewardRequest;
 
 /** What a call asks. Tags: servers 1 to 19, agents 20 to 49, roster 50 upward. */
-@Union({ServerRequest.class, RosterRequest.class, StewardRequest.class})
+@Union({ServerRequest.class, RosterRequest.class, StewardRequest.class, AgentRequest.class})
 public interface Request {
     /** The least role that a client needs. */
     Identity.Role needs();

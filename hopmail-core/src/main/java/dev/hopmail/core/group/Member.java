@@ -67,8 +67,8 @@ public final class Member<R> implements Node, Seat<R> {
 
     @Override
     public void start() {
-        log.start();
         update(topology);
+        log.start();
         env.every(TICK_NANOS, this::tick);
         env.every(Succession.INTERVAL_NANOS, this::reviewLeadership);
     }

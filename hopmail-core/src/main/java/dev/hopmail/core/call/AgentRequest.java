@@ -1,0 +1,89 @@
+package dev.hopmail.core.call;
+
+import dev.hopmail.api.Payload;
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.node.Identity;
+import org.jspecify.annotations.Nullable;
+
+/** Requests about one agent. Any home or depot takes them, and routes them as it does mail. */
+public sealed interface AgentRequest extends Request {
+    /** What a client sends: the request, and the incarnation that its hint names, or 0. */
+    @Tag(20)
+    record ToAgent(String agent, long seek, Op op) implements AgentRequest {
+        @Override
+        public Identity.Role needs() {
+            return switch (op) {
+                case Look _ -> Identity.Role.READ;
+                case LaneOp _ -> Identity.Role.SEND;
+                case Command _ -> Identity.Role.ADMIN;
+            };
+        }
+    }
+
+    /** Of the name's home. A repeat carries the same {@code token}. An empty {@code host} means any. */
+    @Tag(21)
+    record Create(
+            String agent,
+            String type,
+            String host,
+            @Nullable Payload first,
+            long token) implements AgentRequest {
+        @Override
+        public Identity.Role needs() {
+            return Identity.Role.ADMIN;
+        }
+    }
+
+    /** What is asked of the depot where the agent is resident. Operations are logged, so they are a disk format too. */
+    sealed interface Op {}
+
+    /** What to read. */
+    enum View {
+        LOCATION,
+        INFO,
+        STATE,
+        /** The state, once the mail saved so far has been handled. */
+        SETTLED_STATE
+    }
+
+    @Tag(1)
+    record Look(View view) implements Op {}
+
+    /** An operation on an outside sender's lane. */
+    sealed interface LaneOp extends Op {
+        String sender();
+    }
+
+    /** Opens a lane. If {@code after} is set, only while that epoch is still the current one. */
+    @Tag(2)
+    record Open(String sender, long token, long after) implements LaneOp {}
+
+    @Tag(3)
+    record Post(
+            String sender,
+            long epoch,
+            long number,
+            Payload payload,
+            @Nullable String traceparent) implements LaneOp {}
+
+    @Tag(4)
+    record AwaitReply(String sender, long epoch, long number) implements LaneOp {}
+
+    @Tag(5)
+    record Close(String sender, long epoch) implements LaneOp {}
+
+    /** What an operator can order. */
+    enum Verb {
+        MOVE,
+        PAUSE,
+        RESUME,
+        SKIP,
+        RETIRE,
+        RESOLVE_ACTED,
+        RESOLVE_NOT_ACTED
+    }
+
+    /** An operator's order. A repeat carries the same {@code token}, and is not obeyed twice. */
+    @Tag(6)
+    record Command(Verb verb, String argument, long token) implements Op {}
+}

@@ -1,0 +1,344 @@
+package dev.hopmail.core.client;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.AgentState;
+import dev.hopmail.client.Client;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Lane;
+import dev.hopmail.client.Location;
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.client.Sender;
+import dev.hopmail.core.call.AgentAnswer;
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Node;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Client}, with the calls that operators' tools need as well. Every method hands over to the node's thread. */
+public final class ClientNode implements Node, Client {
+    private static final long STATUS_NANOS = 1_500_000_000;
+    // A pipelined message may overtake the one before it, but a skipped number deserves a quick answer.
+    private static final long OVERTAKING_NANOS = 1_000_000_000;
+
+    private final Env env;
+    private final Calls calls;
+    private final Runnable onClose;
+    private final Map<String, Map<String, LaneWriter>> senders = new HashMap<>();
+    private volatile boolean closed;
+
+    /**
+     * Makes a client.
+     *
+     * @param seeds the addresses of any servers
+     * @param onBehalfOf for a server's gateway: the client whose role and names apply
+     */
+    public ClientNode(Env env, List<String> seeds, Duration timeout, @Nullable Identity onBehalfOf, Runnable onClose) {
+        this.env = env;
+        this.calls = new Calls(env, seeds, onBehalfOf, timeout.toNanos());
+        this.onClose = onClose;
+    }
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void receive(Link link, Frame frame) {
+        calls.receive(link, frame);
+    }
+
+    @Override
+    public void closed(Link link) {
+        calls.closed(link);
+    }
+
+    /** Runs on the node's thread, and turns a rejected argument into a refusal. */
+    private <T extends @Nullable Object> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> work) {
+        if (closed) {
+            return CompletableFuture.failedFuture(new HopmailException(Problem.INVALID, "the client is closed"));
+        }
+        return CompletableFuture.completedFuture(work).thenComposeAsync(task -> checked(task), env);
+    }
+
+    private static <T extends @Nullable Object> CompletableFuture<T> checked(Supplier<CompletableFuture<T>> work) {
+        try {
+            return work.get();
+        } catch (IllegalArgumentException e) {
+            return CompletableFuture.failedFuture(
+                    new HopmailException(Problem.INVALID, String.valueOf(e.getMessage())));
+        }
+    }
+
+    private <A extends Answer> CompletableFuture<A> ask(String agent, AgentRequest.Op op, Class<A> type) {
+        return submit(() -> calls.start(calls.toAgent(Limits.checkName("an agent's", agent), op)))
+                .thenApply(type::cast);
+    }
+
+    private CompletableFuture<Answer> order(String agent, AgentRequest.Verb verb, String argument) {
+        return submit(() -> {
+            AgentRequest.Command command =
+                    new AgentRequest.Command(verb, argument, env.random().nextLong());
+            return calls.start(calls.toAgent(Limits.checkName("an agent's", agent), command));
+        });
+    }
+
+    private static CompletableFuture<Void> done(CompletableFuture<? extends Answer> answer) {
+        return answer.thenAccept(_ -> {});
+    }
+
+    /** The cluster's map, fresh from a server. */
+    public CompletableFuture<Topology> topology() {
+        return submit(calls::topology);
+    }
+
+    /** Calls a group's leader. */
+    public CompletableFuture<Answer> call(int group, Request request) {
+        return submit(() -> calls.start(calls.to(new Attempt.Leader(group), request)));
+    }
+
+    /** Calls one server's member of a group, or its {@link Link#STEWARD}. */
+    public CompletableFuture<Answer> callMember(String server, int group, Request request) {
+        return submit(() -> calls.start(calls.to(new Attempt.OneMember(server, group), request)));
+    }
+
+    /** The status of every member that answers soon. */
+    public CompletableFuture<List<ServerAnswer.MemberStatus>> status() {
+        return topology()
+                .thenComposeAsync(
+                        topology -> gather(topology.map().groups().stream()
+                                .flatMap(
+                                        group -> group.members().stream().map(server -> statusOf(server, group.id())))),
+                        env);
+    }
+
+    private CompletableFuture<List<ServerAnswer.MemberStatus>> statusOf(String server, int group) {
+        Attempt call = new Attempt(new Attempt.OneMember(server, group), new ServerRequest.GetStatus(), STATUS_NANOS);
+        return calls.start(call)
+                .handle((answer, _) ->
+                        answer instanceof ServerAnswer.MemberStatus status ? List.of(status) : List.of());
+    }
+
+    /** One page of agents from all depots, in name order. An agent that is between depots at that moment is missed. */
+    public CompletableFuture<List<AgentInfo>> agents(ServerRequest.ListAgents query) {
+        return topology()
+                .thenCompose(topology -> gather(topology.depots().stream()
+                        .map(depot -> call(depot, query).thenApply(answer -> ((ServerAnswer.Agents) answer).agents()))))
+                .thenApply(all -> {
+                    TreeMap<String, AgentInfo> latest = new TreeMap<>();
+                    all.forEach(info -> latest.merge(
+                            info.name(),
+                            info,
+                            (a, b) -> a.location().incarnation() >= b.location().incarnation() ? a : b));
+                    return latest.values().stream()
+                            .limit(Math.max(1, query.limit()))
+                            .toList();
+                });
+    }
+
+    /** Operators' latest actions, oldest first. */
+    public CompletableFuture<List<AuditEntry>> audit() {
+        return topology()
+                .thenCompose(topology -> gather(Stream.concat(Stream.of(ClusterMap.ROSTER), topology.depots().stream())
+                        .map(group -> call(group, new ServerRequest.GetAudit())
+                                .thenApply(answer -> ((ServerAnswer.Audit) answer).entries()))))
+                .thenApply(all -> all.stream()
+                        .sorted(Comparator.comparingLong(AuditEntry::micros))
+                        .toList());
+    }
+
+    private static <T> CompletableFuture<List<T>> gather(Stream<CompletableFuture<List<T>>> parts) {
+        List<CompletableFuture<List<T>>> started = parts.toList();
+        return CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ ->
+                        started.stream().flatMap(part -> part.join().stream()).toList());
+    }
+
+    @Override
+    public CompletableFuture<Void> create(
+            String name, String type, @Nullable String host, @Nullable Object firstMessage) {
+        Payload first = firstMessage == null ? null : Payload.of(firstMessage);
+        return done(submit(() -> {
+            Limits.checkName("an agent's", name);
+            Limits.checkSize(Objects.requireNonNullElse(first, Payload.EMPTY));
+            Request create = new AgentRequest.Create(
+                    name,
+                    type,
+                    Objects.requireNonNullElse(host, ""),
+                    first,
+                    env.random().nextLong());
+            return calls.start(
+                    calls.to(new Attempt.HomeOf(name), create).outlasting(Problem.OVERLOADED, Long.MAX_VALUE));
+        }));
+    }
+
+    @Override
+    public Sender sender(String name) {
+        return new NamedSender(Limits.checkName("a sender's", name));
+    }
+
+    @Override
+    public CompletableFuture<Lane> openLane(String sender, String agent) {
+        return submit(() -> calls.start(calls.toAgent(
+                        agent, new AgentRequest.Open(sender, env.random().nextLong(), 0))))
+                .thenApply(AgentAnswer.Opened.class::cast)
+                .thenApply(opened -> new Lane(sender, agent, opened.epoch(), opened.last()));
+    }
+
+    @Override
+    public CompletableFuture<Receipt> post(Lane lane, long number, Payload payload, @Nullable String traceparent) {
+        return submit(() -> {
+                    AgentRequest.Post post = new AgentRequest.Post(
+                            lane.sender(), lane.epoch(), number, Limits.checkSize(payload), traceparent);
+                    return calls.start(
+                            calls.toAgent(lane.agent(), post).outlasting(Problem.OUT_OF_ORDER, OVERTAKING_NANOS));
+                })
+                .handle((answer, thrown) -> Calls.receipt(number, answer, thrown));
+    }
+
+    @Override
+    public CompletableFuture<Optional<Payload>> awaitReply(Lane lane, long number) {
+        return ask(
+                        lane.agent(),
+                        new AgentRequest.AwaitReply(lane.sender(), lane.epoch(), number),
+                        AgentAnswer.Replied.class)
+                .thenApply(replied -> Optional.ofNullable(replied.reply()));
+    }
+
+    @Override
+    public CompletableFuture<Void> closeLane(Lane lane) {
+        return done(ask(lane.agent(), new AgentRequest.Close(lane.sender(), lane.epoch()), Answer.class));
+    }
+
+    @Override
+    public CompletableFuture<Location> locate(String agent) {
+        return ask(agent, new AgentRequest.Look(AgentRequest.View.LOCATION), AgentAnswer.Located.class)
+                .thenApply(AgentAnswer.Located::location);
+    }
+
+    @Override
+    public CompletableFuture<AgentState> read(String agent) {
+        return ask(agent, new AgentRequest.Look(AgentRequest.View.SETTLED_STATE), AgentAnswer.State.class)
+                .thenApply(AgentAnswer.State::state);
+    }
+
+    @Override
+    public CompletableFuture<AgentState> peek(String agent) {
+        return ask(agent, new AgentRequest.Look(AgentRequest.View.STATE), AgentAnswer.State.class)
+                .thenApply(AgentAnswer.State::state);
+    }
+
+    @Override
+    public CompletableFuture<AgentInfo> inspect(String agent) {
+        return ask(agent, new AgentRequest.Look(AgentRequest.View.INFO), AgentAnswer.Info.class)
+                .thenApply(AgentAnswer.Info::info);
+    }
+
+    @Override
+    public CompletableFuture<Location> move(String agent, String host) {
+        return order(agent, AgentRequest.Verb.MOVE, host)
+                .thenApply(answer -> ((AgentAnswer.Located) answer).location());
+    }
+
+    @Override
+    public CompletableFuture<Void> pause(String agent) {
+        return done(order(agent, AgentRequest.Verb.PAUSE, ""));
+    }
+
+    @Override
+    public CompletableFuture<Void> resume(String agent) {
+        return done(order(agent, AgentRequest.Verb.RESUME, ""));
+    }
+
+    @Override
+    public CompletableFuture<Void> skip(String agent) {
+        return done(order(agent, AgentRequest.Verb.SKIP, ""));
+    }
+
+    @Override
+    public CompletableFuture<Void> retire(String agent) {
+        return done(order(agent, AgentRequest.Verb.RETIRE, ""));
+    }
+
+    @Override
+    public CompletableFuture<Void> resolve(String agent, String effectId, boolean acted) {
+        return done(
+                order(agent, acted ? AgentRequest.Verb.RESOLVE_ACTED : AgentRequest.Verb.RESOLVE_NOT_ACTED, effectId));
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            env.execute(calls::close);
+            onClose.run();
+        }
+    }
+
+    private final class NamedSender implements Sender {
+        private final String name;
+
+        NamedSender(String name) {
+            this.name = name;
+        }
+
+        @Override
+        public CompletableFuture<Receipt> send(String agent, Object message) {
+            return enqueue(agent, new LaneWriter.Item(Payload.of(message), null)).receipt;
+        }
+
+        @Override
+        public CompletableFuture<Optional<Payload>> ask(String agent, Object message) {
+            CompletableFuture<Optional<Payload>> reply = new CompletableFuture<>();
+            enqueue(agent, new LaneWriter.Item(Payload.of(message), reply));
+            return reply;
+        }
+
+        private LaneWriter.Item enqueue(String agent, LaneWriter.Item item) {
+            try {
+                Limits.checkName("an agent's", agent);
+                Limits.checkSize(item.payload);
+                if (closed) {
+                    throw new IllegalArgumentException("the client is closed");
+                }
+                env.execute(() -> senders.computeIfAbsent(name, _ -> new LinkedHashMap<>())
+                        .computeIfAbsent(agent, _ -> new LaneWriter(env, calls, name, agent))
+                        .add(item));
+            } catch (IllegalArgumentException e) {
+                item.end(Receipt.Status.REFUSED, Problem.INVALID, String.valueOf(e.getMessage()));
+            }
+            return item;
+        }
+
+        @Override
+        public CompletableFuture<Void> close() {
+            return submit(() -> CompletableFuture.allOf(
+                    Objects.requireNonNullElse(senders.remove(name), Map.<String, LaneWriter>of()).values().stream()
+                            .map(LaneWriter::close)
+                            .toArray(CompletableFuture<?>[]::new)));
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package dev.hopmail.core.client;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Link;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A client's links to servers, and its guess at each group's leader. */
+final class Lines {
+    private static final long DEAD_NANOS = 3_000_000_000L;
+
+    /** A link to one node. */
+    static final class Line {
+        final String server;
+        final int group;
+        final Link link;
+        private final Key key;
+        private long heardAt;
+        private boolean awaiting;
+        private long awaitingSince;
+
+        private Line(String server, Key key, Link link, long now) {
+            this.server = server;
+            this.group = key.group();
+            this.key = key;
+            this.link = link;
+            this.heardAt = now - 1;
+        }
+    }
+
+    private record Key(String address, int group) {}
+
+    private final Env env;
+    private final List<String> seeds;
+    private final Map<Key, Line> byKey = new LinkedHashMap<>();
+    private final Map<Link, Line> byLink = new HashMap<>();
+    private final Map<Integer, String> leaders = new HashMap<>();
+    private @Nullable Topology topology;
+    private int seed;
+
+    Lines(Env env, List<String> seeds) {
+        this.env = env;
+        this.seeds = new ArrayList<>(seeds);
+        this.seed = env.random().nextInt(seeds.size());
+    }
+
+    @Nullable
+    Topology topology() {
+        return topology;
+    }
+
+    void update(ClusterMap map) {
+        if (topology == null || map.version() > topology.map().version()) {
+            topology = new Topology(map);
+            map.servers().stream()
+                    .map(ClusterMap.Server::address)
+                    .filter(address -> !seeds.contains(address))
+                    .forEach(seeds::add);
+        }
+    }
+
+    Line steward() {
+        return line("", new Key(seeds.get(seed), Link.STEWARD));
+    }
+
+    /** Null if the map has no such server. */
+    @Nullable
+    Line member(String server, int group) {
+        ClusterMap.Server found = topology == null ? null : topology.server(server);
+        return found == null ? null : line(server, new Key(found.address(), group));
+    }
+
+    /** Null if the map has no such group. */
+    @Nullable
+    Line leader(int group) {
+        List<String> members = topology == null ? List.of() : topology.members(group);
+        if (members.isEmpty()) {
+            return null;
+        }
+        Line line = member(leaders.computeIfAbsent(group, _ -> members.getFirst()), group);
+        if (line == null) {
+            leaders.remove(group);
+        }
+        return line;
+    }
+
+    private Line line(String server, Key key) {
+        Line line = byKey.get(key);
+        if (line == null) {
+            line = new Line(server, key, env.connect(server, key.address(), key.group()), env.nanos());
+            byKey.put(key, line);
+            byLink.put(line.link, line);
+        }
+        return line;
+    }
+
+    void send(Line line, Frame frame, long now) {
+        line.link.send(frame);
+        if (!line.awaiting) {
+            line.awaiting = true;
+            line.awaitingSince = now;
+        }
+    }
+
+    void heard(Link link, long now) {
+        Line line = byLink.get(link);
+        if (line != null) {
+            line.heardAt = now;
+            line.awaiting = false;
+        }
+    }
+
+    void redirect(Line line, String leader) {
+        if (leader.isEmpty() || leader.equals(line.server)) {
+            tryAnother(line);
+        } else {
+            leaders.put(line.group, leader);
+        }
+    }
+
+    /** A call has gone unanswered. If nothing at all has come back since, the member may be gone. */
+    void unanswered(Line line, long sentAt, long now) {
+        if (line.heardAt - sentAt < 0) {
+            tryAnother(line);
+        }
+        if (line.awaiting && now - line.awaitingSince > DEAD_NANOS) {
+            line.link.close();
+            closed(line.link);
+        }
+    }
+
+    private void tryAnother(Line line) {
+        if (line.group == Link.STEWARD) {
+            seed = line.key.address().equals(seeds.get(seed)) ? (seed + 1) % seeds.size() : seed;
+        } else if (topology != null && line.server.equals(leaders.get(line.group))) {
+            List<String> members = topology.members(line.group);
+            leaders.put(line.group, members.get((members.indexOf(line.server) + 1) % members.size()));
+        }
+    }
+
+    @Nullable
+    Line closed(Link link) {
+        Line line = byLink.remove(link);
+        if (line != null) {
+            byKey.remove(line.key);
+            tryAnother(line);
+        }
+        return line;
+    }
+
+    void closeAll() {
+        byKey.values().forEach(line -> line.link.close());
+        byKey.clear();
+        byLink.clear();
+    }
+}

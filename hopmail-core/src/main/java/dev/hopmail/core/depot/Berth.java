@@ -1,0 +1,36 @@
+package dev.hopmail.core.depot;
+
+import dev.hopmail.core.uplink.DepotFrame;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's view of one host: who is seated there, and its session. */
+final class Berth {
+    final String host;
+    final Set<Resident> agents = new LinkedHashSet<>();
+
+    /** The link on which it was last welcomed. */
+    Uplinks.@Nullable Uplink uplink;
+    /** Whether its offer on that link has been answered, so that agents, mail and effects may be sent. */
+    boolean ready;
+    /** Declared failed, until its next session. */
+    boolean down;
+
+    long turnsReceived;
+    long turnsPulsed;
+
+    Berth(String host) {
+        this.host = host;
+    }
+
+    boolean inSession() {
+        return ready && uplink != null && uplink.open;
+    }
+
+    void send(DepotFrame frame) {
+        if (uplink != null && inSession()) {
+            uplink.link.send(frame);
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package dev.hopmail.core.depot;
+
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.Location;
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.Strand;
+import dev.hopmail.core.uplink.Action;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/** Describes residents and the district, for operators. */
+final class Census {
+    private static final int SHOWN = 50;
+    private static final int MAX_PAGE = 10_000;
+    private static final int MAX_ALERTS = 200;
+    private static final long SKEW_MICROS = 5_000_000;
+
+    private Census() {}
+
+    static Location location(Resident agent, int depot) {
+        return new Location(agent.host, depot, agent.incarnation);
+    }
+
+    private static AgentInfo.Phase phase(Resident agent) {
+        Berth berth = agent.duty().berth;
+        if (agent.health.isPaused()) {
+            return AgentInfo.Phase.PAUSED;
+        } else if (agent.mailbox.closed()) {
+            return AgentInfo.Phase.RETIRING;
+        } else if (berth == null || !berth.inSession()) {
+            return AgentInfo.Phase.UNSEATED;
+        }
+        return agent.wantedHost.isEmpty() ? AgentInfo.Phase.RUNNING : AgentInfo.Phase.HOPPING;
+    }
+
+    static AgentInfo describe(Resident agent, int depot, boolean inFull) {
+        List<DepotStatus.Alert> alerts = new ArrayList<>();
+        addAlerts(agent, alerts);
+        List<AgentInfo.Waiting> waiting = agent.mailbox.entries().stream()
+                .limit(inFull ? SHOWN : 0)
+                .map(entry -> entry instanceof Entry.Letter letter
+                        ? new AgentInfo.Waiting(
+                                letter.sender(), letter.payload().kind(), letter.bytes(), letter.sentMicros())
+                        : new AgentInfo.Waiting("", entry.getClass().getSimpleName(), 0, 0))
+                .toList();
+        List<AgentInfo.PendingEffect> effects = agent.effects.image().pending().stream()
+                .limit(inFull ? SHOWN : 0)
+                .map(effect -> new AgentInfo.PendingEffect(
+                        Action.Act.id(agent.name, effect.number()),
+                        effect.act().connector(),
+                        effect.act().device(),
+                        effect.unknown()))
+                .toList();
+        return new AgentInfo(
+                agent.name,
+                agent.type,
+                location(agent, depot),
+                phase(agent),
+                alerts.isEmpty() ? "" : alerts.getFirst().detail(),
+                agent.turns,
+                agent.mailbox.size(),
+                agent.outbox.size(),
+                agent.lanes.size() + agent.outside.size(),
+                agent.memory.timers().size(),
+                agent.effects.size(),
+                agent.memory.bytes(),
+                inFull ? agent.trail : List.of(),
+                waiting,
+                effects);
+    }
+
+    static List<AgentInfo> list(DepotState state, int depot, ServerRequest.ListAgents query) {
+        int limit = Math.clamp(query.limit(), 1, MAX_PAGE);
+        TreeMap<String, Resident> page = new TreeMap<>();
+        for (Resident agent : state.agents()) {
+            if (agent.name.compareTo(query.after()) > 0
+                    && (page.size() < limit || agent.name.compareTo(page.lastKey()) < 0)
+                    && agent.name.startsWith(query.prefix())
+                    && (query.type().isEmpty() || query.type().equals(agent.type))
+                    && (query.host().isEmpty() || query.host().equals(agent.host))
+                    && (query.phase() == null || query.phase() == phase(agent))) {
+                page.put(agent.name, agent);
+                if (page.size() > limit) {
+                    page.pollLastEntry();
+                }
+            }
+        }
+        return page.values().stream()
+                .map(agent -> describe(agent, depot, false))
+                .toList();
+    }
+
+    private static void addAlerts(Resident agent, List<DepotStatus.Alert> alerts) {
+        if (agent.health.isPaused()) {
+            alerts.add(new DepotStatus.Alert("paused", agent.name, agent.health.paused()));
+        }
+        for (Effects.Pending effect : agent.effects.heads()) {
+            if (effect.unknown()) {
+                String id = Action.Act.id(agent.name, effect.number());
+                alerts.add(new DepotStatus.Alert(
+                        "unknown-effect",
+                        agent.name,
+                        "effect " + id + " may or may not have acted on "
+                                + effect.act().device()));
+            }
+        }
+        for (Strand strand : agent.outbox.strands()) {
+            if (Courier.receiverUnknown(strand)) {
+                alerts.add(new DepotStatus.Alert(
+                        "unknown-receiver",
+                        agent.name,
+                        "its mail waits for " + strand.receiver() + ", which does not exist"));
+            } else if (strand.backlogged()) {
+                alerts.add(new DepotStatus.Alert(
+                        "backlog", agent.name, strand.size() + " of its messages wait for " + strand.receiver()));
+            }
+        }
+        if (agent.mailbox.full()) {
+            alerts.add(new DepotStatus.Alert("backlog", agent.name, "its mailbox is full"));
+        }
+    }
+
+    static DepotStatus status(Seat<DepotRecord> seat, DepotState state, Seating seating, Tally tally) {
+        List<DepotStatus.Alert> alerts = new ArrayList<>();
+        List<DepotStatus.HostStatus> hosts = new ArrayList<>();
+        for (ClusterMap.Host host : seat.topology().district(seat.group())) {
+            Berth berth = seating.berth(host.name());
+            long offset = berth.uplink == null ? 0 : berth.uplink.clockOffsetMicros;
+            hosts.add(new DepotStatus.HostStatus(host.name(), berth.inSession(), berth.agents.size(), offset));
+            if (berth.down && !berth.agents.isEmpty()) {
+                alerts.add(new DepotStatus.Alert(
+                        "unseated", host.name(), berth.agents.size() + " agents wait for a live host"));
+            } else if (berth.inSession() && Math.abs(offset) > SKEW_MICROS) {
+                alerts.add(new DepotStatus.Alert(
+                        "clock-skew", host.name(), "its clock is " + offset / 1_000_000 + " s from its depot's"));
+            }
+        }
+        long mailbox = 0;
+        long outbox = 0;
+        long effects = 0;
+        long lanes = 0;
+        for (Resident agent : state.agents()) {
+            mailbox += agent.mailbox.size();
+            outbox += agent.outbox.size();
+            effects += agent.effects.size();
+            lanes += agent.lanes.size();
+            if (alerts.size() < MAX_ALERTS) {
+                addAlerts(agent, alerts);
+            }
+        }
+        return new DepotStatus(
+                hosts,
+                mailbox,
+                outbox,
+                effects,
+                lanes,
+                state.pointers.size(),
+                state.outbound.parcels().size(),
+                tally.legs(),
+                tally.latency(),
+                tally.flows(),
+                alerts);
+    }
+}

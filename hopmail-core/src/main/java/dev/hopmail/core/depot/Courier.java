@@ -1,0 +1,234 @@
+package dev.hopmail.core.depot;
+
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.mail.Outbox;
+import dev.hopmail.core.mail.Strand;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.uplink.DepotFrame;
+import java.util.ArrayDeque;
+
+/** Transmits outboxes until their mail is saved: a window at a time, going back to the oldest after any loss. */
+final class Courier {
+    private static final int WINDOW = 512;
+    private static final int WINDOW_BYTES = 4 << 20;
+    private static final int RETRY_WINDOW = 16;
+    private static final long MIN_PATIENCE_NANOS = 200_000_000;
+    private static final long MAX_PATIENCE_NANOS = 2_000_000_000;
+    private static final long FULL_WAIT_NANOS = 50_000_000;
+    private static final int CHECKS_PER_TICK = 4_096;
+    private static final int OVERLOAD_STRANDS = 300_000;
+
+    /** How far one strand has been transmitted. */
+    private static final class Progress {
+        final Resident sender;
+        final Strand strand;
+        /** Counted like {@link Strand#settled}. */
+        long transmitted;
+
+        int round;
+        int timeouts;
+        long sentAt;
+        long deadline;
+        /** The receiver has asked for a wait. */
+        boolean held;
+
+        boolean receiverUnknown;
+        boolean backlogged;
+        long vouchedSeq;
+        long vouchedSweeps;
+
+        Progress(Resident sender, Strand strand) {
+            this.sender = sender;
+            this.strand = strand;
+        }
+    }
+
+    private final Seat<DepotRecord> seat;
+    private final Router router;
+    private final ArrayDeque<Progress> watched = new ArrayDeque<>();
+    private int rounds;
+    // Under load answers come late. Repeating mail before they could have come would only add to the load.
+    private long usualNanos;
+
+    Courier(Seat<DepotRecord> seat, Router router) {
+        this.seat = seat;
+        this.router = router;
+    }
+
+    /** Takes over an outbox, after a landing or a change of leader. */
+    void adopt(Resident sender) {
+        for (Strand strand : sender.outbox.strands()) {
+            strand.progress = null;
+            changed(sender, strand);
+        }
+    }
+
+    void changed(Resident sender, Strand strand) {
+        Progress progress = (Progress) strand.progress;
+        if (progress == null) {
+            progress = new Progress(sender, strand);
+            progress.round = ++rounds;
+            strand.progress = progress;
+            watched.add(progress);
+        }
+        if (progress.backlogged || strand.backlogged()) {
+            progress.backlogged = strand.backlogged();
+            tellBacklog(sender, strand);
+        }
+        transmit(progress);
+    }
+
+    /** Tells a host that has just loaded an agent which of its strands are past the soft cap. */
+    void loaded(Resident sender) {
+        for (Strand strand : sender.outbox.strands()) {
+            if (strand.backlogged()) {
+                tellBacklog(sender, strand);
+            }
+        }
+    }
+
+    private static void tellBacklog(Resident sender, Strand strand) {
+        boolean over = strand.backlogged();
+        Seating.tell(
+                sender,
+                new DepotFrame.Backlog(
+                        sender.attachment, strand.receiver(), over ? strand.size() : 0, over ? strand.bytes() : 0));
+    }
+
+    private void transmit(Progress progress) {
+        Strand strand = progress.strand;
+        int next = Math.clamp(progress.transmitted - strand.settled(), 0, strand.size());
+        long window = progress.timeouts > 0 ? RETRY_WINDOW : WINDOW;
+        if (strand.bytes() > WINDOW_BYTES) {
+            window = Math.clamp((long) WINDOW_BYTES * strand.size() / strand.bytes(), 1, window);
+        }
+        if (next == 0 && !progress.held) {
+            progress.sentAt = seat.env().nanos();
+            progress.deadline = progress.sentAt + patience(progress);
+        }
+        progress.transmitted = strand.settled() + next;
+        for (; next < Math.min(strand.size(), window) && !progress.held; next++) {
+            progress.transmitted++;
+            Outbox.Outgoing outgoing = strand.get(next);
+            Body.Mail mail = new Body.Mail(
+                    outgoing.letter(),
+                    next == 0 ? Lanes.NONE : strand.seq(next - 1),
+                    outgoing.letter().seq() == progress.vouchedSeq ? progress.vouchedSweeps : Lanes.UNVOUCHED,
+                    progress.round,
+                    router.placeOf(progress.sender),
+                    outgoing.spawn());
+            if (outgoing.spawn() != null) {
+                router.sendHome(Envelope.of(strand.receiver(), 0, mail));
+            } else {
+                router.send(strand.receiver(), mail, progress.timeouts % 2 == 1);
+            }
+        }
+    }
+
+    private long patience(Progress progress) {
+        return Math.min(
+                Math.max(MIN_PATIENCE_NANOS, 4 * usualNanos) << Math.clamp(progress.timeouts, 0, 4),
+                MAX_PATIENCE_NANOS);
+    }
+
+    private void rewind(Progress progress) {
+        seat.count(Counter.MESSAGES_RESENT);
+        progress.round = ++rounds;
+        progress.transmitted = 0;
+        progress.held = false;
+        transmit(progress);
+    }
+
+    /** Answers to the round so far no longer matter, and nothing more goes out until the wait is over. */
+    private void hold(Progress progress, long nanos) {
+        progress.round = ++rounds;
+        progress.held = true;
+        progress.deadline = seat.env().nanos() + nanos;
+    }
+
+    void respond(Resident sender, Envelope envelope, Body.Response response) {
+        router.learn(response.receiver(), response.place());
+        Strand strand = sender.outbox.strand(response.receiver());
+        if (strand == null || response.seq() < strand.seq(0) || !(strand.progress instanceof Progress progress)) {
+            return;
+        }
+        progress.receiverUnknown = response.verdict() == Body.Verdict.NO_SUCH_AGENT;
+        switch (response.verdict()) {
+            case SAVED -> acknowledged(progress, envelope);
+            case GAP -> {
+                if (response.detail() == progress.round) {
+                    rewind(progress);
+                }
+            }
+            case DOUBT -> {
+                hold(progress, patience(progress));
+                seat.propose(new DepotRecord.Accept(envelope));
+            }
+            case FULL -> hold(progress, FULL_WAIT_NANOS);
+            case NO_SUCH_AGENT -> hold(progress, patience(progress));
+            case RETIRED, NAME_TAKEN, BAD_SPAWN -> seat.propose(new DepotRecord.Accept(envelope));
+        }
+    }
+
+    private void acknowledged(Progress progress, Envelope envelope) {
+        long now = seat.env().nanos();
+        if (progress.timeouts == 0) {
+            usualNanos += (now - progress.sentAt - usualNanos) / 64;
+        }
+        progress.timeouts = 0;
+        progress.sentAt = now;
+        if (!progress.held) {
+            progress.deadline = now + patience(progress);
+        }
+        if (progress.transmitted < progress.strand.settled() + progress.strand.size()) {
+            seat.propose(new DepotRecord.Accept(envelope));
+        } else {
+            seat.proposeLazily(new DepotRecord.Accept(envelope));
+        }
+    }
+
+    void vouched(Strand strand, long seq, long sweeps) {
+        if (strand.progress instanceof Progress progress) {
+            progress.vouchedSeq = seq;
+            progress.vouchedSweeps = sweeps;
+            rewind(progress);
+        }
+    }
+
+    /** Whatever went to another group's last leader may be lost, and any envelope may have passed through it. */
+    void leaderChanged() {
+        long now = seat.env().nanos();
+        for (Progress progress : watched) {
+            if (!progress.receiverUnknown) {
+                progress.timeouts = -1;
+                progress.deadline = now;
+            }
+        }
+    }
+
+    void tick() {
+        long now = seat.env().nanos();
+        for (int checks = Math.min(watched.size(), CHECKS_PER_TICK); checks > 0; checks--) {
+            Progress progress = watched.remove();
+            if (progress.strand.size() == 0 || progress.sender.duty == null) {
+                continue;
+            }
+            watched.add(progress);
+            if (now - progress.deadline >= 0) {
+                progress.timeouts = progress.held && !progress.receiverUnknown ? 0 : progress.timeouts + 1;
+                rewind(progress);
+            }
+        }
+    }
+
+    boolean overloaded() {
+        return watched.size() > OVERLOAD_STRANDS;
+    }
+
+    static boolean receiverUnknown(Strand strand) {
+        return strand.progress instanceof Progress progress && progress.receiverUnknown && progress.timeouts > 1;
+    }
+}

@@ -1,0 +1,128 @@
+package dev.hopmail.core.depot;
+
+import dev.hopmail.api.Arrival;
+import dev.hopmail.api.HopFailure;
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.parcel.Shipper;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Decides each hop that was asked for: go now, wait for credit or for the home, or fail. */
+final class Departures {
+    private final Seat<DepotRecord> seat;
+    private final Seating seating;
+    private final Reports reports;
+    private final Shipper shipper;
+    private final Set<Resident> waiting = new LinkedHashSet<>();
+
+    Departures(Seat<DepotRecord> seat, Seating seating, Reports reports, Shipper shipper) {
+        this.seat = seat;
+        this.seating = seating;
+        this.reports = reports;
+        this.shipper = shipper;
+    }
+
+    /** Looks at a committed request, if there is one. */
+    void review(Resident agent) {
+        if (!agent.wantedHost.isEmpty() && !agent.duty().leaving && !decide(agent, agent.wantedHost)) {
+            waiting.add(agent);
+        }
+    }
+
+    /**
+     * Proposes the departure or the failure, unless the hop has to wait. Called just behind the turn that asks, it
+     * puts both in one commit.
+     */
+    boolean decide(Resident agent, String hostName) {
+        ClusterMap.Host host = seat.topology().host(hostName);
+        String obstacle = host == null ? "no host has that name" : obstacle(host);
+        if (host == null || obstacle != null) {
+            seat.count(Counter.HOPS_FAILED);
+            agent.duty().leaving = true;
+            HopFailure failure = new HopFailure(hostName, Objects.requireNonNull(obstacle));
+            seat.propose(new DepotRecord.FailHop(agent.name, agent.incarnation, failure));
+            return true;
+        }
+        if (agent.effects.awaitsItsHost() || !hasCredit(agent, host)) {
+            return false;
+        }
+        // The brake that ends a chase: the chain grows no longer until the home has caught up.
+        if (host.depot() != seat.group()
+                && reports.atChainLimit(agent)
+                && seat.reachable(seat.topology().homeOf(agent.name))) {
+            reports.ensure(agent);
+            return false;
+        }
+        depart(agent, host, Arrival.Cause.HOPPED);
+        return true;
+    }
+
+    /** Why no agent should go to that host now, or null. */
+    @Nullable
+    String obstacle(ClusterMap.Host host) {
+        if (host.draining()) {
+            return "it is draining";
+        } else if (host.depot() == seat.group()
+                ? seating.berth(host.name()).down
+                : seat.reportedDown(host.depot(), host.name())) {
+            return "it is down";
+        }
+        return seat.reachable(host.depot()) ? null : "its depot is out of reach";
+    }
+
+    boolean hasCredit(Resident agent, ClusterMap.Host host) {
+        return host.depot() == seat.group() || shipper.hasCredit(host.depot(), agent.weight());
+    }
+
+    void depart(Resident agent, ClusterMap.Host host, Arrival.Cause cause) {
+        Duty duty = agent.duty();
+        duty.leaving = true;
+        if (cause == Arrival.Cause.HOPPED) {
+            seat.observer()
+                    .hopReached(
+                            Observer.HopStep.REQUESTED,
+                            new Observer.Hop(
+                                    agent.name,
+                                    agent.incarnation + 1,
+                                    agent.host,
+                                    seat.group(),
+                                    host.name(),
+                                    host.depot()));
+        }
+        int chain = duty.homeKnows ? 1 : agent.chain + 1;
+        seat.propose(new DepotRecord.Depart(agent.name, agent.incarnation, host.depot(), host.name(), cause, chain));
+    }
+
+    void tick() {
+        waiting.removeIf(agent -> agent.duty == null
+                || agent.duty.leaving
+                || agent.wantedHost.isEmpty()
+                || decide(agent, agent.wantedHost));
+    }
+
+    /** Tells the observer of a step at the target, if the agent is here by a hop that was asked for. */
+    static void observe(Seat<DepotRecord> seat, Observer.HopStep step, Resident agent) {
+        int size = agent.trail.size();
+        if (size > 1 && agent.trail.getLast().cause() == Arrival.Cause.HOPPED) {
+            ClusterMap.Host from =
+                    seat.topology().host(agent.trail.get(size - 2).host());
+            if (from != null) {
+                seat.observer()
+                        .hopReached(
+                                step,
+                                new Observer.Hop(
+                                        agent.name,
+                                        agent.incarnation,
+                                        from.name(),
+                                        from.depot(),
+                                        agent.host,
+                                        seat.group()));
+            }
+        }
+    }
+}

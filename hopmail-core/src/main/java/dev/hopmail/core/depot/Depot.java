@@ -1,0 +1,132 @@
+package dev.hopmail.core.depot;
+
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.group.Chunks;
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.Service;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One member's depot: the replicated state, its links to the district's hosts and, while it leads, the leader's work. */
+public final class Depot implements Service<DepotRecord> {
+    private final Seat<DepotRecord> seat;
+    private final Uplinks uplinks;
+    private final Tally tally = new Tally();
+    private Machine machine;
+    private @Nullable DepotLeader leader;
+
+    public Depot(Seat<DepotRecord> seat) {
+        this.seat = seat;
+        this.uplinks = new Uplinks(seat);
+        this.machine = new Machine(seat);
+    }
+
+    @Override
+    public Class<DepotRecord> recordType() {
+        return DepotRecord.class;
+    }
+
+    @Override
+    public void apply(DepotRecord record, long micros) {
+        machine.apply(record, micros);
+    }
+
+    @Override
+    public Iterator<byte[]> snapshot() {
+        return machine.rules.state.snapshot();
+    }
+
+    @Override
+    public void clear() {
+        machine = new Machine(seat);
+    }
+
+    @Override
+    public void restore(byte[] chunk) {
+        Chunks.unpack(DepotItem.class, chunk, machine.rules.state::restore);
+    }
+
+    @Override
+    public void lead() {
+        leader = new DepotLeader(seat, machine.rules.state, uplinks, tally);
+        machine.rules.events = leader;
+        leader.start();
+    }
+
+    @Override
+    public void follow() {
+        Objects.requireNonNull(leader).stop();
+        leader = null;
+        machine.rules.events = DepotEvents.NONE;
+    }
+
+    @Override
+    public void call(Link link, long id, Identity caller, Request request) {
+        Objects.requireNonNull(leader).call(link, id, caller, request);
+    }
+
+    @Override
+    public void receive(Link link, Frame frame) {
+        if (link.peer().role() == Identity.Role.SERVER) {
+            if (leader != null) {
+                leader.fromGroup(link.peerGroup(), frame);
+            }
+        } else if (frame instanceof HostFrame hostFrame) {
+            Uplinks.Uplink uplink = uplinks.heard(link, hostFrame);
+            if (uplink != null && leader != null) {
+                leader.fromHost(uplink, hostFrame);
+            } else if (uplink != null && frame instanceof HostFrame.Beat) {
+                link.send(new DepotFrame.Pulse(0, false));
+            }
+        }
+    }
+
+    @Override
+    public void closed(Link link) {
+        uplinks.closed(link);
+        if (leader != null) {
+            leader.closed(link);
+        }
+    }
+
+    @Override
+    public void tick() {
+        uplinks.tick();
+        if (leader != null) {
+            leader.tick();
+        }
+    }
+
+    @Override
+    public void leaderChanged(int group) {
+        Objects.requireNonNull(leader).leaderChanged(group);
+    }
+
+    @Override
+    public int hostsHeard() {
+        return uplinks.heardLately();
+    }
+
+    @Override
+    public List<String> hostsDown() {
+        return Objects.requireNonNull(leader).hostsDown();
+    }
+
+    @Override
+    public long agents() {
+        return machine.rules.state.agents().size();
+    }
+
+    @Override
+    public @Nullable DepotStatus depotStatus() {
+        return leader == null ? null : leader.status();
+    }
+}

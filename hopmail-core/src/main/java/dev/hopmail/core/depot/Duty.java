@@ -1,0 +1,39 @@
+package dev.hopmail.core.depot;
+
+import dev.hopmail.core.mail.Entry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What only the leader knows of a resident. Losing it costs time and nothing else. */
+final class Duty {
+    /** The first incarnation of its stay in this depot, or the one that this leader found. */
+    final long firstIncarnation;
+    /** Saved entries that its host has yet to be sent. */
+    final ArrayDeque<Entry> undelivered = new ArrayDeque<>(2);
+    /** Clients that wait for one of its turns, or for its move. */
+    final List<Inquiries.Waiter> waiters = new ArrayList<>();
+    /** The effects that its host has been told of, or that have a record on the way. */
+    final Set<Long> performing = new HashSet<>();
+
+    @Nullable
+    Berth berth;
+    /** Whether its host has its current attachment, in the current session. */
+    boolean loaded;
+    /** Entries sent to the host and not yet consumed. */
+    int delivered;
+    /** A departure or a hop's failure has been proposed and not applied. */
+    boolean leaving;
+    /** Whether its home has acknowledged an incarnation of this stay. */
+    boolean homeKnows;
+    /** No lane is forgotten before this time, so that a vouching can land. */
+    long doubtUntil;
+
+    Duty(long firstIncarnation, long now) {
+        this.firstIncarnation = firstIncarnation;
+        this.doubtUntil = now;
+    }
+}

@@ -1,0 +1,37 @@
+package dev.hopmail.core.depot;
+
+import dev.hopmail.core.group.Seat;
+
+/** Hands each committed record to its rule. */
+final class Machine {
+    final Rules rules = new Rules();
+
+    private final TurnRules turns;
+    private final EffectRules effects = new EffectRules(rules);
+    private final MailRules mail = new MailRules(rules, new ClientRules(rules, effects));
+    private final HopRules hops;
+
+    Machine(Seat<DepotRecord> seat) {
+        turns = new TurnRules(rules, seat);
+        hops = new HopRules(rules, seat.group());
+    }
+
+    void apply(DepotRecord record, long micros) {
+        rules.micros = micros;
+        switch (record) {
+            case DepotRecord.Commit commit -> turns.commit(commit.turn());
+            case DepotRecord.Accept accept -> mail.accept(accept.envelope());
+            case DepotRecord.Fail fail -> turns.fail(fail.failure());
+            case DepotRecord.Start start -> turns.start(start.starting());
+            case DepotRecord.Attach attach -> turns.attach(attach);
+            case DepotRecord.Depart depart -> hops.depart(depart);
+            case DepotRecord.FailHop failure -> hops.failHop(failure);
+            case DepotRecord.Receive receive -> hops.receive(receive);
+            case DepotRecord.Landed landed -> rules.state.outbound.landed(landed.parcel());
+            case DepotRecord.Expire expire -> hops.expire(expire);
+            case DepotRecord.Bury bury -> hops.bury(bury);
+            case DepotRecord.Release release -> effects.release(release);
+            case DepotRecord.EndEffect end -> effects.end(end.outcome());
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package dev.hopmail.core.depot;
+
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Envelope;
+
+/** Takes envelopes for residents: answers what committed state already can, and proposes the rest. */
+final class Mailroom {
+    private static final long DOUBT_NANOS = 5_000_000_000L;
+
+    private final Seat<DepotRecord> seat;
+    private final Router router;
+
+    Mailroom(Seat<DepotRecord> seat, Router router) {
+        this.seat = seat;
+        this.router = router;
+    }
+
+    void mail(Resident agent, Envelope envelope, Body.Mail mail) {
+        // A reply is likely, and this spares it a lookup.
+        router.learn(mail.letter().sender(), mail.origin());
+        if (mail.letter().seq() <= agent.lanes.last(mail.letter().sender())) {
+            seat.count(Counter.MESSAGES_DUPLICATE);
+            respond(agent, mail, Body.Verdict.SAVED);
+        } else if (agent.mailbox.full() || seat.overloaded()) {
+            seat.count(Counter.MESSAGES_REFUSED);
+            respond(agent, mail, Body.Verdict.FULL);
+        } else {
+            seat.propose(new DepotRecord.Accept(envelope));
+        }
+    }
+
+    void respond(Resident agent, Body.Mail mail, Body.Verdict verdict) {
+        long detail = verdict == Body.Verdict.GAP ? mail.round() : 0;
+        if (verdict == Body.Verdict.DOUBT) {
+            seat.count(Counter.MESSAGES_DOUBTED);
+            agent.duty().doubtUntil = seat.env().nanos() + DOUBT_NANOS;
+            detail = agent.lanes.sweeps();
+        }
+        Entry.Letter letter = mail.letter();
+        router.reply(
+                letter.sender(),
+                mail.origin(),
+                new Body.Response(agent.name, router.placeOf(agent), verdict, letter.seq(), detail));
+    }
+
+    void askMark(Resident sender, Body.AskMark ask) {
+        long mark = sender.ended ? Long.MAX_VALUE : sender.outbox.mark(ask.receiver());
+        router.reply(ask.receiver(), ask.place(), new Body.Mark(sender.name, mark));
+    }
+
+    void mark(Resident agent, Envelope envelope, Body.Mark mark) {
+        long last = agent.lanes.last(mark.sender());
+        // A lane that has been used since the question would raise the floor to the present, and put fresh mail in
+        // doubt.
+        boolean idle = last < Sweeper.idleBefore(seat) || agent.ended;
+        if (last != Lanes.NONE && last <= mark.mark() && idle && seat.env().nanos() - agent.duty().doubtUntil >= 0) {
+            seat.proposeLazily(new DepotRecord.Accept(envelope));
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package dev.hopmail.core.depot;
+
+import dev.hopmail.api.Outcome;
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
+
+/** Hands committed effects to their agent's host, one at a time for each device, until each has an outcome. */
+final class Releases {
+    private static final long RETRY_NANOS = 250_000_000;
+
+    private final Seat<DepotRecord> seat;
+
+    Releases(Seat<DepotRecord> seat) {
+        this.seat = seat;
+    }
+
+    /** Starts over, for a new host or a new session. */
+    void restart(Resident agent) {
+        agent.duty().performing.clear();
+        review(agent);
+    }
+
+    void review(Resident agent) {
+        Duty duty = agent.duty();
+        if (agent.effects.size() == 0 || duty.berth == null || !duty.berth.inSession()) {
+            return;
+        }
+        for (Effects.Pending effect : agent.effects.heads()) {
+            if (effect.unknown() || !duty.performing.add(effect.number())) {
+                continue;
+            }
+            long deadline = effect.act().deadlineMicros();
+            if (!effect.needsRelease()) {
+                perform(agent, effect, effect.act().atMostOnce());
+            } else if (deadline != 0 && seat.env().micros() > deadline) {
+                seat.propose(new DepotRecord.EndEffect(new HostFrame.Performed(
+                        agent.name,
+                        agent.incarnation,
+                        effect.number(),
+                        Outcome.Status.EXPIRED,
+                        "its deadline passed")));
+            } else {
+                seat.propose(new DepotRecord.Release(agent.name, agent.incarnation, effect.number()));
+            }
+        }
+    }
+
+    /** For an effect that must not be retried, only its release's commit leads here without {@code recall}. */
+    void perform(Resident agent, Effects.Pending effect, boolean recall) {
+        Seating.tell(
+                agent, new DepotFrame.Perform(agent.name, agent.incarnation, effect.number(), effect.act(), recall));
+    }
+
+    void performed(Resident agent, HostFrame.Performed attempt) {
+        Effects.Pending effect = agent.effects.head(attempt.number());
+        if (effect == null || attempt.incarnation() != agent.incarnation) {
+            return;
+        }
+        if (attempt.status() != Outcome.Status.UNKNOWN || effect.act().atMostOnce()) {
+            seat.propose(new DepotRecord.EndEffect(attempt));
+            return;
+        }
+        seat.env().schedule(RETRY_NANOS, () -> {
+            if (agent.duty != null && agent.duty.performing.remove(attempt.number())) {
+                review(agent);
+            }
+        });
+    }
+
+    void ended(Resident agent, long number) {
+        seat.count(Counter.EFFECTS_FINISHED);
+        agent.duty().performing.remove(number);
+        review(agent);
+    }
+}

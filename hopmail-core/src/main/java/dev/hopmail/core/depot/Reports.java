@@ -1,0 +1,146 @@
+package dev.hopmail.core.depot;
+
+import dev.hopmail.api.Arrival;
+import dev.hopmail.client.Lane;
+import dev.hopmail.client.Location;
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.route.RouteFrame;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selective update: tells an agent's home when it has rested, its chain is at the limit, mail has missed it, or its
+ * host failed. Until then pointers are enough, and a pointer goes only once the home knows at least as much.
+ */
+final class Reports {
+    private static final long RETRY_NANOS = 500_000_000;
+    private static final int REPORTS_PER_TICK = 256;
+
+    private record Resting(Resident agent, long incarnation, long due) {}
+
+    private record Sent(Location location, long retryAt) {}
+
+    private final Seat<DepotRecord> seat;
+    private final DepotState state;
+    private final ArrayDeque<Resting> resting = new ArrayDeque<>();
+    /** Unacknowledged, one for each agent, in the order of their retries. */
+    private final Map<String, Sent> sent = new LinkedHashMap<>();
+
+    Reports(Seat<DepotRecord> seat, DepotState state) {
+        this.seat = seat;
+        this.state = state;
+    }
+
+    void seated(Resident agent) {
+        if (agent.incarnation == 1) {
+            agent.duty().homeKnows = true;
+        } else if (atChainLimit(agent) || agent.trail.getLast().cause() == Arrival.Cause.RECOVERED) {
+            report(agent);
+        } else {
+            rest(agent);
+        }
+    }
+
+    /** Reports the agent if it is still on this host after a rest. */
+    void rest(Resident agent) {
+        resting.add(new Resting(
+                agent, agent.incarnation, seat.env().nanos() + seat.tuning().restMillis() * 1_000_000L));
+    }
+
+    boolean atChainLimit(Resident agent) {
+        return agent.chain >= seat.tuning().chainLimit() && !agent.duty().homeKnows;
+    }
+
+    /** Reports the agent unless its home has been told of this stay. */
+    void ensure(Resident agent) {
+        Duty duty = agent.duty();
+        Sent earlier = duty.homeKnows ? null : sent.get(agent.name);
+        if (!duty.homeKnows && (earlier == null || earlier.location().incarnation() < duty.firstIncarnation)) {
+            report(agent);
+        }
+    }
+
+    private void report(Resident agent) {
+        Departures.observe(seat, Observer.HopStep.BEFORE_HOME_TOLD, agent);
+        send(agent.name, new Location(agent.host, seat.group(), agent.incarnation));
+    }
+
+    private void send(String agent, Location location) {
+        sent.remove(agent);
+        sent.put(agent, new Sent(location, seat.env().nanos() + RETRY_NANOS));
+        seat.send(seat.topology().homeOf(agent), new RouteFrame.Report(agent, location));
+    }
+
+    void retired(Resident agent) {
+        List<Lane> lanes = new ArrayList<>();
+        agent.outside.forEach((sender, lane) -> lanes.add(new Lane(sender, agent.name, lane.epoch(), lane.last())));
+        seat.send(seat.topology().homeOf(agent.name), new RouteFrame.Retired(agent.name, lanes));
+    }
+
+    /** Takes a home's acknowledgment, and gives the resident that it concerns, if any. */
+    @Nullable
+    Resident recorded(RouteFrame.Recorded recorded) {
+        String name = recorded.agent();
+        Sent report = sent.get(name);
+        if (report != null && report.location().incarnation() <= recorded.incarnation()) {
+            sent.remove(name);
+        }
+        DepotItem.Pointer pointer = state.pointers.get(name);
+        if (pointer != null && pointer.next().incarnation() <= recorded.incarnation() && expired(pointer)) {
+            seat.count(Counter.POINTERS_EXPIRED);
+            seat.proposeLazily(new DepotRecord.Expire(name, pointer.next().incarnation()));
+        }
+        Resident agent = state.agent(name);
+        if (agent != null && recorded.incarnation() == RouteFrame.Recorded.RETIRED) {
+            seat.proposeLazily(new DepotRecord.Bury(name));
+        } else if (agent != null && recorded.incarnation() >= agent.duty().firstIncarnation) {
+            agent.duty().homeKnows = true;
+        }
+        return agent;
+    }
+
+    /** Also true of a pointer from the far future, which a clock that jumped would otherwise leave for ever. */
+    private boolean expired(DepotItem.Pointer pointer) {
+        return Math.abs(seat.env().micros() - pointer.micros()) >= seat.tuning().pointerTtlMillis() * 1000L;
+    }
+
+    void tick() {
+        long now = seat.env().nanos();
+        for (int i = 0;
+                i < REPORTS_PER_TICK
+                        && !resting.isEmpty()
+                        && now - resting.getFirst().due() >= 0;
+                i++) {
+            Resting rested = resting.remove();
+            if (rested.agent().duty != null && rested.agent().incarnation == rested.incarnation()) {
+                report(rested.agent());
+            }
+        }
+        for (int i = 0; i < REPORTS_PER_TICK && !sent.isEmpty(); i++) {
+            Map.Entry<String, Sent> oldest = sent.entrySet().iterator().next();
+            if (now - oldest.getValue().retryAt() < 0) {
+                break;
+            }
+            send(oldest.getKey(), oldest.getValue().location());
+        }
+    }
+
+    /** Asks the homes to confirm the oldest pointers. Slower than a commit, so that none is asked about twice. */
+    void reviewPointers(int limit) {
+        int reviewed = 0;
+        for (DepotItem.Pointer pointer : state.pointers.values()) {
+            if (reviewed++ == limit || !expired(pointer)) {
+                break;
+            }
+            if (!sent.containsKey(pointer.agent())) {
+                send(pointer.agent(), pointer.next());
+            }
+        }
+    }
+}

@@ -1,0 +1,187 @@
+package dev.hopmail.core.depot;
+
+import dev.hopmail.api.Arrival;
+import dev.hopmail.api.Payload;
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.mail.Mailbox;
+import dev.hopmail.core.mail.Outbox;
+import dev.hopmail.core.mail.OutsideLane;
+import dev.hopmail.core.uplink.Input;
+import dev.hopmail.core.uplink.Memory;
+import dev.hopmail.core.uplink.WorkingCopy;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An agent that lives in this depot. Change one only through {@link DepotState#edit}. */
+final class Resident {
+    private static final int TRAIL = 8;
+    private static final int ORDERS = 32;
+
+    final String name;
+    final String type;
+    final Memory memory;
+    final Mailbox mailbox;
+    final Lanes lanes;
+    final Outbox outbox;
+    final Effects effects;
+    /** By sender, without the {@code @}. */
+    final Map<String, OutsideLane> outside = new LinkedHashMap<>();
+
+    long incarnation;
+    String host;
+    /** Names this agent's stay in one host process, or is 0. Never used twice, so it also fences older incarnations. */
+    long attachment;
+
+    long turns;
+    /** The last epoch given to an outside lane. */
+    long epochs;
+
+    Health health;
+    /** Until a turn has heard of it. */
+    @Nullable
+    Arrival arrival;
+    /** A hop that was asked for and has neither happened nor failed, or empty. */
+    String wantedHost;
+    /** Depots passed since the home was last known to have heard of it. */
+    int chain;
+
+    List<AgentInfo.Hop> trail;
+    /** The tokens of operators' latest orders. */
+    List<Long> orders;
+    /** Retired and drained. It has no host, and stays only until its lanes are swept. */
+    boolean ended;
+
+    /** The last snapshot that has it. Not replicated. */
+    int snapshot;
+    /** Present exactly while it is resident and this member leads. */
+    @Nullable
+    Duty duty;
+
+    Resident(AgentImage image) {
+        name = image.name();
+        type = image.type();
+        incarnation = image.incarnation();
+        host = image.host();
+        turns = image.turns();
+        memory = new Memory(image.memory());
+        mailbox = new Mailbox(image.mailbox());
+        lanes = new Lanes(image.lanes());
+        outbox = new Outbox(image.outbox());
+        image.outside().forEach((sender, lane) -> outside.put(sender, new OutsideLane(lane)));
+        epochs = image.epochs();
+        effects = new Effects(image.effects());
+        health = image.health();
+        arrival = image.arrival();
+        wantedHost = image.wantedHost();
+        chain = image.chain();
+        trail = image.trail();
+        orders = image.orders();
+        ended = image.ended();
+    }
+
+    /** Shares the state's arrays, so it must be encoded at once unless this resident is never changed again. */
+    AgentImage image() {
+        Map<String, OutsideLane.Image> outsideImages = new LinkedHashMap<>();
+        outside.forEach((sender, lane) -> outsideImages.put(sender, lane.image()));
+        return new AgentImage(
+                name,
+                type,
+                incarnation,
+                host,
+                turns,
+                memory.image(),
+                mailbox.image(),
+                lanes.image(),
+                outbox.image(),
+                outsideImages,
+                epochs,
+                effects.image(),
+                health,
+                arrival,
+                wantedHost,
+                chain,
+                trail,
+                orders,
+                ended,
+                weight());
+    }
+
+    long weight() {
+        return memory.bytes() + mailbox.bytes() + 32L * (lanes.size() + mailbox.size()) + 512;
+    }
+
+    WorkingCopy workingCopy() {
+        return new WorkingCopy(
+                name,
+                type,
+                incarnation,
+                turns,
+                memory.image(),
+                arrival,
+                effects.recorded(),
+                effects.size(),
+                mailbox.closed(),
+                health.careful());
+    }
+
+    Duty duty() {
+        return Objects.requireNonNull(duty);
+    }
+
+    void noteHop(AgentInfo.Hop hop) {
+        trail = appended(trail, hop, TRAIL);
+    }
+
+    void noteOrder(long token) {
+        orders = appended(orders, token, ORDERS);
+    }
+
+    private static <T> List<T> appended(List<T> list, T item, int limit) {
+        List<T> longer = new ArrayList<>(list.subList(Math.max(0, list.size() + 1 - limit), list.size()));
+        longer.add(item);
+        return longer;
+    }
+
+    /** Whether a turn could consume this now. */
+    boolean has(Input input) {
+        return switch (input.kind()) {
+            case ENTRY -> input.is(mailbox.head());
+            case TIMER -> memory.timers().containsKey(input.key());
+            case ARRIVAL -> arrival != null;
+        };
+    }
+
+    /** Removes what {@link #has} found, and gives it if it was in the mailbox. */
+    @Nullable
+    Entry consume(Input input) {
+        switch (input.kind()) {
+            case ENTRY -> {
+                return mailbox.take();
+            }
+            case TIMER -> memory.cancel(input.key());
+            case ARRIVAL -> arrival = null;
+        }
+        return null;
+    }
+
+    /** Lets an outside sender that waits for this entry's reply have it. */
+    void handled(@Nullable Entry entry, @Nullable Payload reply) {
+        if (entry instanceof Entry.Letter letter && letter.fromOutside()) {
+            OutsideLane lane = outside.get(letter.sender().substring(1));
+            if (lane != null) {
+                lane.handled(letter.seq(), reply);
+            }
+        }
+    }
+
+    void retire() {
+        mailbox.close();
+        memory.cancelAll();
+    }
+}

@@ -1,0 +1,116 @@
+package dev.hopmail.core.depot;
+
+import dev.hopmail.client.Location;
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.Hints;
+import dev.hopmail.core.route.Holding;
+import dev.hopmail.core.route.Place;
+import java.util.function.BiConsumer;
+
+/** Finds agents: by hint, then by at most two pointers, then by way of the home. */
+final class Router {
+    private static final int MAX_FORWARDS = 2;
+
+    private final Seat<DepotRecord> seat;
+    private final DepotState state;
+    private final BiConsumer<Resident, Envelope> deliver;
+    private final Hints hints;
+    private final Holding awaitingParcels = new Holding();
+
+    Router(Seat<DepotRecord> seat, DepotState state, BiConsumer<Resident, Envelope> deliver) {
+        this.seat = seat;
+        this.state = state;
+        this.deliver = deliver;
+        this.hints = new Hints(
+                seat.tuning().pointerTtlMillis() * 500_000L, seat.env().nanos());
+    }
+
+    Place placeOf(Resident agent) {
+        return new Place(seat.group(), agent.incarnation);
+    }
+
+    void learn(String agent, Place place) {
+        hints.learn(agent, place.depot(), place.incarnation());
+    }
+
+    /** Starts an envelope from this depot. {@code distrustHint} is for mail whose hint has brought no answer. */
+    void send(String agent, Body body, boolean distrustHint) {
+        Hints.Hint hint = hints.get(agent);
+        if (hint == null || hint.depot() == seat.group()) {
+            route(Envelope.of(agent, 0, body));
+        } else if (distrustHint && homeReachable(agent)) {
+            sendHome(Envelope.of(agent, 0, body));
+        } else {
+            seat.send(hint.depot(), new Envelope(agent, hint.incarnation(), Envelope.Via.HINT, 1, 0, false, body));
+        }
+    }
+
+    /** Sends an answer to where its question came from. */
+    void reply(String agent, Place place, Body body) {
+        if (place.depot() == seat.group()) {
+            route(Envelope.of(agent, place.incarnation(), body));
+        } else {
+            seat.send(place.depot(), new Envelope(agent, place.incarnation(), Envelope.Via.HINT, 1, 0, false, body));
+        }
+    }
+
+    /** Delivers an envelope here, or sends it on. */
+    void route(Envelope envelope) {
+        Resident agent = state.agent(envelope.to());
+        if (agent != null) {
+            deliver.accept(agent, envelope);
+            return;
+        }
+        DepotItem.Pointer pointer = state.pointers.get(envelope.to());
+        if (pointer != null && pointer.next().incarnation() > envelope.seek()) {
+            follow(pointer, envelope);
+        } else if (envelope.via() == Envelope.Via.HINT && pointer == null) {
+            sendHome(envelope);
+        } else {
+            // Whoever sent it here knows of an incarnation that has yet to land.
+            awaitingParcels.hold(envelope, seat.env().nanos());
+        }
+    }
+
+    private void follow(DepotItem.Pointer pointer, Envelope envelope) {
+        Location next = pointer.next();
+        boolean pointerFails = envelope.forwards() >= MAX_FORWARDS || !seat.reachable(next.depot());
+        if (pointerFails && homeReachable(envelope.to())) {
+            sendHome(envelope);
+        } else if (envelope.legs() < Envelope.MAX_LEGS) {
+            if (envelope.body() instanceof Body.Mail) {
+                seat.count(Counter.POINTERS_FOLLOWED);
+            }
+            seat.send(next.depot(), envelope.byPointer(next.incarnation()));
+        }
+    }
+
+    void sendHome(Envelope envelope) {
+        if (envelope.legs() < Envelope.MAX_LEGS) {
+            seat.send(seat.topology().homeOf(envelope.to()), envelope.toHome());
+        }
+    }
+
+    boolean homeReachable(String agent) {
+        return seat.reachable(seat.topology().homeOf(agent));
+    }
+
+    void landed(Resident agent) {
+        learn(agent.name, placeOf(agent));
+        awaitingParcels.release(agent.name).forEach(this::route);
+    }
+
+    void tick() {
+        long now = seat.env().nanos();
+        hints.tick(now);
+        for (Envelope envelope : awaitingParcels.expire(now)) {
+            // The agent may have retired here. What the home itself sent is left to its sender's retry.
+            if (envelope.via() != Envelope.Via.HOME) {
+                sendHome(envelope);
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package dev.hopmail.core.depot;
+
+import dev.hopmail.core.mail.Entry;
+
+/** What every rule shares: the state, its listener, and the steps that several kinds of record take. */
+final class Rules {
+    final DepotState state = new DepotState();
+    DepotEvents events = DepotEvents.NONE;
+    /** The proposing leader's clock, for the record being applied. */
+    long micros;
+
+    void save(Resident agent, Entry entry) {
+        agent.mailbox.add(entry);
+        events.saved(agent, entry);
+    }
+
+    /** Fences whatever copy a host has. */
+    void detach(Resident agent) {
+        if (agent.attachment != 0) {
+            events.detaching(agent);
+            state.detach(agent);
+        }
+    }
+
+    /** Fences any copy, and starts a new one from the committed state if the agent may run. */
+    void reattach(Resident agent) {
+        detach(agent);
+        if (!agent.ended && !agent.health.isPaused()) {
+            state.attach(agent);
+            events.attached(agent);
+        }
+    }
+
+    void endIfDrained(Resident agent) {
+        if (agent.mailbox.closed()
+                && !agent.ended
+                && agent.mailbox.size() == 0
+                && agent.outbox.strands().isEmpty()
+                && agent.effects.size() == 0) {
+            detach(agent);
+            events.unseating(agent);
+            agent.ended = true;
+            agent.host = "";
+            agent.wantedHost = "";
+            agent.arrival = null;
+        }
+    }
+}

@@ -1,0 +1,212 @@
+package dev.hopmail.core.depot;
+
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.parcel.Pieces;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.WorkingCopy;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's sessions with hosts: which copies they keep, loading agents, and feeding them their mail. */
+final class Seating {
+    private static final int DELIVERY_WINDOW = 256;
+    private static final int PULSE_TURNS = 256;
+    private static final long PIECE_NANOS = 500_000;
+    private static final long RETRY_NANOS = 200_000_000;
+
+    private final Seat<DepotRecord> seat;
+    private final DepotState state;
+    private final Consumer<Resident> onLoaded;
+    private final Map<String, Berth> berths = new LinkedHashMap<>();
+
+    Seating(Seat<DepotRecord> seat, DepotState state, Consumer<Resident> onLoaded) {
+        this.seat = seat;
+        this.state = state;
+        this.onLoaded = onLoaded;
+    }
+
+    Berth berth(String host) {
+        return berths.computeIfAbsent(host, Berth::new);
+    }
+
+    Collection<Berth> berths() {
+        return berths.values();
+    }
+
+    void seat(Resident agent) {
+        Berth berth = berth(agent.host);
+        berth.agents.add(agent);
+        agent.duty().berth = berth;
+    }
+
+    void unseat(Resident agent) {
+        Duty duty = agent.duty();
+        if (duty.berth != null) {
+            duty.berth.agents.remove(agent);
+            duty.berth = null;
+        }
+    }
+
+    /** The host's berth. A link that this leader has not met before starts a new session. */
+    Berth welcome(Uplinks.Uplink uplink) {
+        Berth berth = berth(uplink.host);
+        if (berth.uplink != uplink) {
+            berth.uplink = uplink;
+            berth.ready = false;
+            berth.turnsReceived = 0;
+            berth.turnsPulsed = 0;
+            uplink.link.send(new DepotFrame.Welcome(seat.term()));
+        }
+        return berth;
+    }
+
+    /** Answers an offer, once every turn of the host's earlier sessions has been applied or lost. */
+    void reconcile(Berth berth, Uplinks.Uplink uplink, HostFrame.Offer offer, Consumer<Resident> each) {
+        if (berth.uplink != uplink || !uplink.open || berth.ready) {
+            return;
+        }
+        boolean lost = berth.down;
+        berth.ready = true;
+        berth.down = false;
+        List<Resident> kept = new ArrayList<>();
+        for (Resident agent : berth.agents) {
+            agent.duty().loaded = false;
+            Long turns = offer.turns().get(agent.attachment);
+            if (agent.attachment != 0 && turns != null && turns == agent.turns) {
+                kept.add(agent);
+            } else if (!agent.health.isPaused()) {
+                seat.propose(new DepotRecord.Attach(agent.name, agent.incarnation, agent.attachment, lost));
+            }
+        }
+        berth.send(
+                new DepotFrame.Keep(kept.stream().map(agent -> agent.attachment).toList()));
+        kept.forEach(this::loaded);
+        berth.agents.forEach(each);
+    }
+
+    /** Sends a new attachment to its host. Nothing else ever does, so no attachment is loaded twice. */
+    void load(Resident agent) {
+        Berth berth = agent.duty().berth;
+        if (berth != null && berth.uplink != null && berth.inSession()) {
+            seat.count(Counter.AGENTS_LOADED);
+            Pieces pieces = new Pieces(
+                    WorkingCopy.class,
+                    agent.workingCopy(),
+                    agent.memory.bytes(),
+                    seat.tuning().pieceBytes());
+            sendPiece(agent, agent.attachment, berth, berth.uplink, pieces, 0);
+        }
+    }
+
+    /** One piece at a time and only onto an idle link, so that a large agent delays nobody's mail. */
+    private void sendPiece(
+            Resident agent, long attachment, Berth berth, Uplinks.Uplink uplink, Pieces pieces, int index) {
+        Duty duty = agent.duty;
+        if (duty == null
+                || duty.berth != berth
+                || agent.attachment != attachment
+                || berth.uplink != uplink
+                || !uplink.open) {
+            return;
+        }
+        boolean last = index == pieces.count() - 1;
+        boolean room = index == 0 || uplink.link.backlogBytes() < seat.tuning().pieceBytes();
+        if (room) {
+            berth.send(new DepotFrame.Load(attachment, last, pieces.get(index)));
+        }
+        if (room && last) {
+            loaded(agent);
+        } else {
+            seat.env()
+                    .schedule(
+                            PIECE_NANOS,
+                            () -> sendPiece(agent, attachment, berth, uplink, pieces, room ? index + 1 : index));
+        }
+    }
+
+    private void loaded(Resident agent) {
+        Duty duty = agent.duty();
+        duty.loaded = true;
+        duty.delivered = 0;
+        duty.undelivered.clear();
+        duty.undelivered.addAll(agent.mailbox.entries());
+        feed(agent, duty);
+        onLoaded.accept(agent);
+    }
+
+    void evict(Resident agent) {
+        Duty duty = agent.duty();
+        duty.loaded = false;
+        duty.undelivered.clear();
+        tell(agent, new DepotFrame.Evict(agent.attachment));
+    }
+
+    void saved(Resident agent, Entry entry) {
+        Duty duty = agent.duty();
+        if (duty.loaded) {
+            duty.undelivered.add(entry);
+            feed(agent, duty);
+        }
+    }
+
+    void consumed(Resident agent) {
+        Duty duty = agent.duty();
+        duty.delivered--;
+        feed(agent, duty);
+    }
+
+    private void feed(Resident agent, Duty duty) {
+        while (duty.delivered < DELIVERY_WINDOW && !duty.undelivered.isEmpty()) {
+            duty.delivered++;
+            tell(agent, new DepotFrame.Deliver(agent.attachment, duty.undelivered.remove()));
+        }
+    }
+
+    static void tell(Resident agent, DepotFrame frame) {
+        Berth berth = agent.duty().berth;
+        if (berth != null) {
+            berth.send(frame);
+        }
+    }
+
+    /** Gives a failed handler another attempt, after a wait that grows. */
+    void retry(Resident agent) {
+        Duty duty = agent.duty();
+        if (!agent.health.isPaused()) {
+            seat.env().schedule(RETRY_NANOS * agent.health.attempts(), () -> {
+                if (agent.duty == duty && agent.attachment == 0) {
+                    seat.propose(new DepotRecord.Attach(agent.name, agent.incarnation, 0, false));
+                }
+            });
+        }
+    }
+
+    /** The agent that a host may speak for under that attachment. */
+    @Nullable
+    Resident seatedAt(Berth berth, long attachment) {
+        Resident agent = state.attached(attachment);
+        return agent != null && agent.duty().berth == berth ? agent : null;
+    }
+
+    /** Counts a turn, and opens the host's window once enough have been applied. */
+    void turnReceived(Berth berth, boolean hold) {
+        if (++berth.turnsReceived - berth.turnsPulsed >= PULSE_TURNS) {
+            Uplinks.Uplink uplink = berth.uplink;
+            long turns = berth.turnsReceived;
+            berth.turnsPulsed = turns;
+            seat.afterCommit(() -> {
+                if (berth.uplink == uplink) {
+                    berth.send(new DepotFrame.Pulse(turns, hold));
+                }
+            });
+        }
+    }
+}

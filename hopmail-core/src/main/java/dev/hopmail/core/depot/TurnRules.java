@@ -1,0 +1,122 @@
+package dev.hopmail.core.depot;
+
+import dev.hopmail.api.Payload;
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.Outbox;
+import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.Input;
+
+/** Commits turns, whole or not at all, and counts the ones that fail. */
+final class TurnRules {
+    private static final byte[] NO_NOTE = {};
+
+    private final Rules rules;
+    private final DepotState state;
+    private final Seat<DepotRecord> seat;
+
+    TurnRules(Rules rules, Seat<DepotRecord> seat) {
+        this.rules = rules;
+        this.state = rules.state;
+        this.seat = seat;
+    }
+
+    void commit(HostFrame.Turned turn) {
+        Resident agent = state.attached(turn.attachment());
+        if (agent == null) {
+            rules.events.turnFenced();
+            return;
+        }
+        state.edit(agent);
+        if (turn.turn() != agent.turns + 1 || !agent.has(turn.input())) {
+            // The host's copy has strayed from the committed state, so nothing that it runs can count.
+            rules.events.turnFenced();
+            rules.reattach(agent);
+            return;
+        }
+        agent.turns++;
+        Entry consumed = agent.consume(turn.input());
+        Payload reply = null;
+        byte[] note = NO_NOTE;
+        for (Action action : turn.actions()) {
+            switch (action) {
+                case Action.Send send -> send(agent, send);
+                case Action.Reply answer -> reply = answer.payload();
+                case Action.Hop hop -> agent.wantedHost = hop.host();
+                case Action.Act act -> agent.effects.record(act);
+                case Action.Retire _ -> agent.retire();
+                case Action.Note attached -> note = attached.note();
+                case Action.Put _, Action.Patch _, Action.Remove _, Action.SetTimer _, Action.CancelTimer _ ->
+                    agent.memory.apply(action);
+            }
+        }
+        agent.handled(consumed, reply);
+        if (!Health.FINE.equals(agent.health)) {
+            boolean idle = agent.mailbox.size() == 0
+                    && (turn.input().kind() == Input.Kind.TIMER
+                            || agent.memory.timers().isEmpty());
+            agent.health = agent.health.afterTurn(turn.input(), consumed != null || idle);
+            forgetFailureIfGone(agent);
+        }
+        if (seat.elected()) {
+            seat.observer().turnCommitted(agent.name, agent.incarnation, agent.turns, agent.host, note);
+        }
+        rules.events.turned(agent, consumed);
+        rules.endIfDrained(agent);
+    }
+
+    /** A timer that failed may since have been cancelled by another turn. */
+    private static void forgetFailureIfGone(Resident agent) {
+        Input failed = agent.health.failed();
+        if (failed != null && !agent.has(failed)) {
+            agent.health = agent.health.resumed();
+        }
+    }
+
+    private void send(Resident sender, Action.Send send) {
+        Entry.Letter letter = new Entry.Letter(
+                sender.name, sender.outbox.issue(rules.micros), rules.micros, send.payload(), send.traceparent());
+        Resident receiver = send.spawn() == null ? state.agent(send.receiver()) : null;
+        if (receiver != null
+                && !receiver.mailbox.closed()
+                && !receiver.mailbox.full()
+                && sender.outbox.strand(send.receiver()) == null) {
+            // Never transmitted, so it can have no repeats and needs no lane.
+            state.edit(receiver);
+            rules.save(receiver, letter);
+        } else {
+            rules.events.outboxChanged(
+                    sender, sender.outbox.add(send.receiver(), new Outbox.Outgoing(letter, send.spawn())));
+        }
+    }
+
+    void fail(HostFrame.Failed failure) {
+        Resident agent = state.attached(failure.attachment());
+        if (agent != null) {
+            state.edit(agent);
+            agent.health = agent.health.afterFailure(failure.input(), failure.error());
+            rules.detach(agent);
+            rules.events.failed(agent);
+        }
+    }
+
+    void start(HostFrame.Starting starting) {
+        Resident agent = state.attached(starting.attachment());
+        if (agent != null) {
+            state.edit(agent);
+            agent.health = agent.health.afterStarting(starting.input());
+            rules.events.started(agent);
+        }
+    }
+
+    void attach(DepotRecord.Attach attach) {
+        Resident agent = state.edit(attach.agent(), attach.incarnation());
+        if (agent != null && agent.attachment == attach.replaces()) {
+            if (attach.hostLost()) {
+                agent.health = agent.health.afterHostLoss();
+            }
+            rules.reattach(agent);
+        }
+    }
+}

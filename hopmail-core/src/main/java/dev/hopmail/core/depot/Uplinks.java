@@ -1,0 +1,115 @@
+package dev.hopmail.core.depot;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.District;
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Each host's link to this member, and how long it has been silent. Followers keep them too, so that a new leader has
+ * its hosts at once. Silence is counted in ticks, so a pause of this process is not blamed on the hosts.
+ */
+final class Uplinks {
+    private static final int HEARD_TICKS = (int) (2 * HostFrame.Beat.INTERVAL_NANOS / Seat.TICK_NANOS);
+
+    /** One host's link, kept after it has closed. */
+    static final class Uplink {
+        final String host;
+        final Link link;
+        boolean open = true;
+        /** Since it was last heard or, once closed, since then. */
+        int silentTicks;
+        /** The longest silence that it has lately come back from. */
+        int longestSilence;
+
+        long clockOffsetMicros;
+
+        private Uplink(String host, Link link) {
+            this.host = host;
+            this.link = link;
+        }
+    }
+
+    private final Seat<DepotRecord> seat;
+    private final Map<String, Uplink> byHost = new LinkedHashMap<>();
+
+    Uplinks(Seat<DepotRecord> seat) {
+        this.seat = seat;
+    }
+
+    /** Notes a frame. Null if its link is not a current one from a host of this district. */
+    @Nullable
+    Uplink heard(Link link, HostFrame frame) {
+        String name = link.peer().name();
+        Uplink uplink = byHost.get(name);
+        if (uplink == null || !uplink.link.equals(link)) {
+            ClusterMap.Host host = seat.topology().host(name);
+            if (host == null || host.depot() != seat.group() || !(frame instanceof HostFrame.Beat)) {
+                link.close();
+                return null;
+            }
+            if (uplink != null) {
+                close(uplink);
+            }
+            uplink = new Uplink(name, link);
+            byHost.put(name, uplink);
+        }
+        uplink.longestSilence = Math.max(uplink.longestSilence, uplink.silentTicks);
+        uplink.silentTicks = 0;
+        if (frame instanceof HostFrame.Beat beat) {
+            uplink.longestSilence = Math.max(0, uplink.longestSilence - 1);
+            uplink.clockOffsetMicros = beat.micros() - seat.env().micros();
+            District district = beat.version() < seat.topology().map().version()
+                    ? seat.topology().districtOf(name)
+                    : null;
+            if (district != null) {
+                link.send(new DepotFrame.Redistricted(district));
+            }
+        }
+        return uplink.open ? uplink : null;
+    }
+
+    void close(Uplink uplink) {
+        uplink.link.close();
+        uplink.open = false;
+    }
+
+    void closed(Link link) {
+        Uplink uplink = link.peer().role() == Identity.Role.HOST
+                ? byHost.get(link.peer().name())
+                : null;
+        if (uplink != null && uplink.link.equals(link)) {
+            uplink.open = false;
+            uplink.silentTicks = 0;
+        }
+    }
+
+    void tick() {
+        for (Uplink uplink : byHost.values()) {
+            uplink.silentTicks = Math.min(uplink.silentTicks + 1, 1 << 20);
+        }
+    }
+
+    /** Null if this member has never heard that host. */
+    @Nullable
+    Uplink of(String host) {
+        return byHost.get(host);
+    }
+
+    Collection<Uplink> all() {
+        return byHost.values();
+    }
+
+    int heardLately() {
+        return (int) byHost.values().stream()
+                .filter(uplink -> uplink.open && uplink.silentTicks <= HEARD_TICKS)
+                .count();
+    }
+}

@@ -1,0 +1,104 @@
+package dev.hopmail.core.home;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.parcel.Newborn;
+import dev.hopmail.core.parcel.Shipper;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Creation, for clients and agents alike: checks the wish, chooses a host, and commits the name. */
+final class Births {
+    private static final int HOST_DRAWS = 16;
+
+    private final Seat<HomeRecord> seat;
+    private final Map<String, HomeItem.Name> names;
+    private final Set<HomeItem.Denied> denied;
+    private final Shipper shipper;
+
+    Births(Seat<HomeRecord> seat, Map<String, HomeItem.Name> names, Set<HomeItem.Denied> denied, Shipper shipper) {
+        this.seat = seat;
+        this.names = names;
+        this.denied = denied;
+        this.shipper = shipper;
+    }
+
+    /** Calls {@code created} once the name is committed to this creator and token, now or by an earlier attempt. */
+    void create(Newborn wish, long token, Consumer<HomeItem.Name> created, Consumer<ServerAnswer.Refused> refused) {
+        HomeItem.Name name = names.get(wish.name());
+        if (name != null) {
+            if (name.creator().equals(wish.creator()) && name.token() == token) {
+                created.accept(name);
+            } else {
+                refused.accept(
+                        new ServerAnswer.Refused(Problem.NAME_TAKEN, "the name " + wish.name() + " has been used"));
+            }
+            return;
+        }
+        ClusterMap.Host host =
+                wish.host().isEmpty() ? anyHost() : seat.topology().host(wish.host());
+        ServerAnswer.Refused refusal = refusal(wish, host);
+        HomeItem.Denied denial = new HomeItem.Denied(wish.name(), wish.creator(), token);
+        if (denied.contains(denial)) {
+            refused.accept(
+                    refusal != null
+                            ? refusal
+                            : new ServerAnswer.Refused(Problem.CONFLICT, "this creation was refused; try again"));
+            return;
+        }
+        if (host == null || refusal != null) {
+            seat.propose(new HomeRecord.Deny(denial));
+        } else if (seat.overloaded() || !shipper.hasCredit(host.depot(), wish.weight())) {
+            refused.accept(new ServerAnswer.Refused(
+                    Problem.OVERLOADED, "too many new agents wait for the depot of " + host.name()));
+            return;
+        } else {
+            Newborn newborn = new Newborn(wish.name(), wish.type(), host.name(), wish.creator(), wish.first());
+            seat.propose(new HomeRecord.Create(newborn, host.depot(), token));
+        }
+        seat.afterCommit(() -> create(wish, token, created, refused));
+    }
+
+    private ServerAnswer.@Nullable Refused refusal(Newborn wish, ClusterMap.@Nullable Host host) {
+        try {
+            Limits.checkName("an agent's", wish.name());
+            Limits.checkSize(Objects.requireNonNullElse(wish.first(), Payload.EMPTY));
+        } catch (IllegalArgumentException e) {
+            return new ServerAnswer.Refused(Problem.INVALID, String.valueOf(e.getMessage()));
+        }
+        List<String> types = seat.topology().map().agentTypes();
+        if (seat.topology().homeOf(wish.name()) != seat.group()) {
+            return new ServerAnswer.Refused(Problem.INVALID, wish.name() + " belongs to another home");
+        } else if (!types.contains(wish.type())) {
+            return new ServerAnswer.Refused(
+                    Problem.UNKNOWN_TYPE,
+                    "no agent type is named " + wish.type() + "; the deployed types are " + types);
+        } else if (host == null) {
+            return new ServerAnswer.Refused(
+                    Problem.UNKNOWN_HOST,
+                    wish.host().isEmpty() ? "the cluster has no hosts" : "no host is named " + wish.host());
+        }
+        return null;
+    }
+
+    /** A host that seems to be up, if one turns up. Otherwise its depot will find the agent another. */
+    private ClusterMap.@Nullable Host anyHost() {
+        List<ClusterMap.Host> hosts = seat.topology().map().hosts();
+        ClusterMap.Host host = null;
+        for (int draw = 0; draw < HOST_DRAWS && !hosts.isEmpty(); draw++) {
+            host = hosts.get(seat.env().random().nextInt(hosts.size()));
+            if (!host.draining() && seat.reachable(host.depot()) && !seat.reportedDown(host.depot(), host.name())) {
+                break;
+            }
+        }
+        return host;
+    }
+}

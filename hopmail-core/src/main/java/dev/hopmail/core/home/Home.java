@@ -1,0 +1,159 @@
+package dev.hopmail.core.home;
+
+import dev.hopmail.client.Lane;
+import dev.hopmail.client.Location;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.group.Chunks;
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.Service;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.parcel.Newborn;
+import dev.hopmail.core.parcel.Outbound;
+import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.core.route.RouteFrame;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A home's replicated state: each of its names' latest reported location, and the new agents on their way to depots. */
+public final class Home implements Service<HomeRecord> {
+    private final Seat<HomeRecord> seat;
+    private final Map<String, HomeItem.Name> names = new HashMap<>();
+    private final Set<HomeItem.Denied> denied = new HashSet<>();
+    private Outbound outbound = new Outbound();
+    private @Nullable HomeLeader leader;
+
+    public Home(Seat<HomeRecord> seat) {
+        this.seat = seat;
+    }
+
+    @Override
+    public Class<HomeRecord> recordType() {
+        return HomeRecord.class;
+    }
+
+    @Override
+    public void apply(HomeRecord record, long micros) {
+        switch (record) {
+            case HomeRecord.Create create -> create(create);
+            case HomeRecord.Moved(int reporter, RouteFrame.Report(String agent, Location location)) ->
+                update(
+                        reporter,
+                        agent,
+                        name -> name.location().incarnation() < location.incarnation()
+                                ? new HomeItem.Name(name.agent(), location, name.creator(), name.token(), null)
+                                : name);
+            case HomeRecord.Ended(int reporter, RouteFrame.Retired(String agent, List<Lane> lanes)) ->
+                update(
+                        reporter,
+                        agent,
+                        name -> new HomeItem.Name(name.agent(), name.location(), name.creator(), name.token(), lanes));
+            case HomeRecord.Landed(Parcel.Id id) -> outbound.landed(id);
+            case HomeRecord.Deny deny -> denied.add(deny.denied());
+        }
+    }
+
+    private void create(HomeRecord.Create create) {
+        Newborn newborn = create.newborn();
+        if (names.containsKey(newborn.name())
+                || denied.contains(new HomeItem.Denied(newborn.name(), newborn.creator(), create.token()))) {
+            return;
+        }
+        Location location = new Location(newborn.host(), create.depot(), 1);
+        names.put(newborn.name(), new HomeItem.Name(newborn.name(), location, newborn.creator(), create.token(), null));
+        Parcel parcel = outbound.put(create.depot(), newborn);
+        if (leader != null) {
+            leader.created(parcel);
+        }
+    }
+
+    private void update(int reporter, String agent, Function<HomeItem.Name, HomeItem.Name> change) {
+        HomeItem.Name name = names.computeIfPresent(agent, (_, old) -> old.retired() ? old : change.apply(old));
+        if (leader != null && name != null) {
+            leader.recorded(reporter, name);
+        }
+    }
+
+    @Override
+    public Iterator<byte[]> snapshot() {
+        List<HomeItem> items = new ArrayList<>(names.values());
+        items.addAll(denied);
+        items.add(new HomeItem.Issued(outbound.issued()));
+        outbound.parcels().forEach(parcel -> items.add(new HomeItem.Shipping(parcel)));
+        return new Chunks<>(HomeItem.class, items.iterator());
+    }
+
+    @Override
+    public void clear() {
+        names.clear();
+        denied.clear();
+        outbound = new Outbound();
+    }
+
+    @Override
+    public void restore(byte[] chunk) {
+        Chunks.unpack(HomeItem.class, chunk, item -> {
+            switch (item) {
+                case HomeItem.Name name -> names.put(name.agent(), name);
+                case HomeItem.Denied refusal -> denied.add(refusal);
+                case HomeItem.Issued issued -> outbound.restore(issued.numbers());
+                case HomeItem.Shipping shipping -> outbound.restore(shipping.parcel());
+            }
+        });
+    }
+
+    @Override
+    public void lead() {
+        leader = new HomeLeader(seat, names, denied, outbound);
+    }
+
+    @Override
+    public void follow() {
+        leader = null;
+    }
+
+    @Override
+    public void call(Link link, long id, Identity caller, Request request) {
+        Objects.requireNonNull(leader).call(link, id, caller, request);
+    }
+
+    @Override
+    public void receive(Link link, Frame frame) {
+        if (leader != null && link.peer().role() == Identity.Role.SERVER) {
+            leader.receive(link.peerGroup(), frame);
+        }
+    }
+
+    @Override
+    public void closed(Link link) {
+        if (leader != null) {
+            leader.closed(link);
+        }
+    }
+
+    @Override
+    public void tick() {
+        if (leader != null) {
+            leader.tick();
+        }
+    }
+
+    @Override
+    public void leaderChanged(int group) {
+        Objects.requireNonNull(leader).leaderChanged(group);
+    }
+
+    @Override
+    public long agents() {
+        return names.size();
+    }
+}

@@ -1,0 +1,219 @@
+package dev.hopmail.core.home;
+
+import dev.hopmail.client.Lane;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.Spawn;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.parcel.Newborn;
+import dev.hopmail.core.parcel.Outbound;
+import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.core.parcel.Shipper;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Desk;
+import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.Holding;
+import dev.hopmail.core.route.Place;
+import dev.hopmail.core.route.RouteFrame;
+import dev.hopmail.core.route.Ticket;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A home's leader: forwards envelopes without a log write, takes reports, and creates agents. */
+final class HomeLeader {
+    private final Seat<HomeRecord> seat;
+    private final Map<String, HomeItem.Name> names;
+    private final Desk desk;
+    private final Shipper shipper;
+    private final Births births;
+    private final Holding chasing = new Holding();
+
+    HomeLeader(
+            Seat<HomeRecord> seat, Map<String, HomeItem.Name> names, Set<HomeItem.Denied> denied, Outbound outbound) {
+        this.seat = seat;
+        this.names = names;
+        this.desk = new Desk(seat);
+        this.shipper = new Shipper(seat, outbound, id -> seat.proposeLazily(new HomeRecord.Landed(id)));
+        this.births = new Births(seat, names, denied, shipper);
+    }
+
+    void call(Link link, long id, Identity caller, Request request) {
+        switch (request) {
+            case AgentRequest.ToAgent toAgent -> {
+                Envelope envelope = desk.admit(link, id, caller, toAgent);
+                if (envelope != null) {
+                    route(envelope);
+                }
+            }
+            case AgentRequest.Create create -> {
+                Ticket ticket = desk.ticket(link, id, caller);
+                Newborn wish =
+                        new Newborn(create.agent(), create.type(), create.host(), "@" + caller.name(), create.first());
+                births.create(
+                        wish,
+                        create.token(),
+                        name -> desk.answer(ticket, new ServerAnswer.Done(), name.place()),
+                        refusal -> desk.answer(ticket, refusal, Place.UNKNOWN));
+            }
+            default ->
+                link.send(CallFrame.Return.of(
+                        id, new ServerAnswer.Refused(Problem.INVALID, "a home takes no such request")));
+        }
+    }
+
+    void receive(int from, Frame frame) {
+        switch (frame) {
+            case Envelope envelope -> route(envelope);
+            case RouteFrame.Relay relay -> desk.relay(relay);
+            case RouteFrame.Report report -> {
+                HomeItem.Name name = names.get(report.agent());
+                if (name != null
+                        && (name.retired()
+                                || name.location().incarnation()
+                                        >= report.location().incarnation())) {
+                    acknowledge(from, name);
+                } else {
+                    seat.propose(new HomeRecord.Moved(from, report));
+                }
+            }
+            case RouteFrame.Retired retired -> seat.propose(new HomeRecord.Ended(from, retired));
+            case ParcelFrame.Have have -> shipper.acknowledged(from, have);
+            default -> {}
+        }
+    }
+
+    private void route(Envelope envelope) {
+        seat.count(Counter.HOME_LOOKUPS);
+        if (envelope.body() instanceof Body.Mail mail && mail.spawn() != null) {
+            spawn(envelope, mail, mail.spawn());
+            return;
+        }
+        HomeItem.Name name = names.get(envelope.to());
+        if (name != null) {
+            forward(envelope, name);
+        } else if (envelope.body() instanceof Body.Mail mail) {
+            // Only advice: the sender keeps the mail and tries again, so a deposed leader may say it too.
+            respond(envelope, mail, Body.Verdict.NO_SUCH_AGENT);
+        } else if (envelope.body() instanceof Body.Query query) {
+            seat.confirm(() -> {
+                if (names.containsKey(envelope.to())) {
+                    route(envelope);
+                } else {
+                    desk.refuse(query.ticket(), Problem.UNKNOWN_AGENT, "no agent is named " + envelope.to());
+                }
+            });
+        }
+    }
+
+    private void spawn(Envelope envelope, Body.Mail mail, Spawn spawn) {
+        Newborn wish = new Newborn(
+                envelope.to(), spawn.type(), spawn.host(), mail.letter().sender(), null);
+        births.create(
+                wish,
+                mail.letter().seq(),
+                name -> forward(envelope, name),
+                refusal -> respond(
+                        envelope,
+                        mail,
+                        switch (refusal.problem()) {
+                            case OVERLOADED -> Body.Verdict.FULL;
+                            case NAME_TAKEN -> Body.Verdict.NAME_TAKEN;
+                            default -> Body.Verdict.BAD_SPAWN;
+                        }));
+    }
+
+    private void forward(Envelope envelope, HomeItem.Name name) {
+        if (name.lastLanes() != null) {
+            answerForRetired(envelope, name.lastLanes());
+        } else if (envelope.legs() < Envelope.MAX_LEGS) {
+            seat.send(name.location().depot(), envelope.byHome(name.location().incarnation()));
+            if (envelope.missed()) {
+                chasing.hold(envelope, seat.env().nanos());
+            }
+        }
+    }
+
+    private void answerForRetired(Envelope envelope, List<Lane> lanes) {
+        String agent = envelope.to();
+        switch (envelope.body()) {
+            case Body.Mail mail -> respond(envelope, mail, Body.Verdict.RETIRED);
+            case Body.AskMark ask -> reply(ask.receiver(), ask.place(), new Body.Mark(agent, Long.MAX_VALUE));
+            case Body.Query(Ticket ticket, AgentRequest.Post post) -> {
+                Lane lane = lanes.stream()
+                        .filter(each -> each.sender().equals(post.sender()) && each.epoch() == post.epoch())
+                        .findAny()
+                        .orElse(null);
+                if (lane == null) {
+                    desk.refuse(ticket, Problem.FENCED, "this lane ended before " + agent + " retired");
+                } else if (post.number() <= lane.last()) {
+                    desk.refuse(
+                            ticket,
+                            Problem.TOO_OLD,
+                            "a message with this number was saved before " + agent + " retired");
+                } else {
+                    desk.refuse(ticket, Problem.RETIRED, agent + " has retired");
+                }
+            }
+            case Body.Query query -> desk.refuse(query.ticket(), Problem.RETIRED, agent + " has retired");
+            case Body.Response _, Body.Mark _ -> {}
+        }
+    }
+
+    private void respond(Envelope envelope, Body.Mail mail, Body.Verdict verdict) {
+        Entry.Letter letter = mail.letter();
+        reply(
+                letter.sender(),
+                mail.origin(),
+                new Body.Response(envelope.to(), Place.UNKNOWN, verdict, letter.seq(), 0));
+    }
+
+    private void reply(String agent, Place place, Body body) {
+        seat.send(place.depot(), Envelope.of(agent, 0, body).byHint(place.incarnation()));
+    }
+
+    void created(Parcel parcel) {
+        shipper.ship(parcel, null);
+    }
+
+    /** A report has committed. */
+    void recorded(int reporter, HomeItem.Name name) {
+        seat.count(Counter.HOME_WRITES);
+        // An agent at its chain's limit stays until the acknowledgment comes, so copies sent ahead of it catch the
+        // agent.
+        for (Envelope copy : chasing.release(name.agent())) {
+            if (!name.retired()) {
+                seat.send(name.location().depot(), copy.byHome(name.location().incarnation()));
+            }
+        }
+        acknowledge(reporter, name);
+    }
+
+    private void acknowledge(int reporter, HomeItem.Name name) {
+        long incarnation =
+                name.retired() ? RouteFrame.Recorded.RETIRED : name.location().incarnation();
+        seat.send(reporter, new RouteFrame.Recorded(name.agent(), incarnation));
+    }
+
+    void leaderChanged(int group) {
+        shipper.leaderChanged(group);
+    }
+
+    void closed(Link link) {
+        desk.closed(link);
+    }
+
+    void tick() {
+        shipper.tick();
+        chasing.expire(seat.env().nanos());
+    }
+}

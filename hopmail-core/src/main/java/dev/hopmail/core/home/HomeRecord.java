@@ -1,0 +1,27 @@
+package dev.hopmail.core.home;
+
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.parcel.Newborn;
+import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.core.route.RouteFrame;
+
+/** What a home logs. */
+public sealed interface HomeRecord {
+    /** Takes a name, unless it is taken, and ships the new agent to a depot. */
+    @Tag(1)
+    record Create(Newborn newborn, int depot, long token) implements HomeRecord {}
+
+    /** Takes a location if its incarnation is higher. {@code reporter} is the depot to tell. */
+    @Tag(2)
+    record Moved(int reporter, RouteFrame.Report report) implements HomeRecord {}
+
+    @Tag(3)
+    record Ended(int reporter, RouteFrame.Retired retired) implements HomeRecord {}
+
+    @Tag(4)
+    record Landed(Parcel.Id parcel) implements HomeRecord {}
+
+    /** Refuses one creation for good, unless it has happened. */
+    @Tag(5)
+    record Deny(HomeItem.Denied denied) implements HomeRecord {}
+}

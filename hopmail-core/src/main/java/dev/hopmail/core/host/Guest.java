@@ -1,0 +1,83 @@
+package dev.hopmail.core.host;
+
+import dev.hopmail.api.Agent;
+import dev.hopmail.api.Arrival;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.Memory;
+import dev.hopmail.core.uplink.WorkingCopy;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A host's working copy of one agent. While a {@link Job} runs, that job alone touches the fields that turns change. */
+final class Guest {
+    final long attachment;
+    final String name;
+    final String type;
+    final long incarnation;
+
+    // Changed by turns.
+    final Memory memory;
+    long turns;
+
+    @Nullable
+    Arrival arrival;
+
+    long effects;
+    int unfinishedEffects;
+    boolean retiring;
+    Action.@Nullable SetTimer nextTimer;
+
+    @Nullable
+    Agent instance;
+
+    long bundle;
+
+    // Changed by the host's own thread.
+    final ArrayDeque<Entry> inbox = new ArrayDeque<>(2);
+    /** Receivers past the soft cap. Replaced and never changed, since a job may be reading it. */
+    volatile Map<String, DepotFrame.Backlog> backlogs = Map.of();
+    /** Evicted or failed: nothing that it runs will count. */
+    volatile boolean dropped;
+
+    boolean careful;
+    /** It has a job, or waits before repeating one. */
+    boolean busy;
+
+    boolean queued;
+    long alarmMicros = Long.MAX_VALUE;
+
+    Guest(long attachment, WorkingCopy copy) {
+        this.attachment = attachment;
+        name = copy.name();
+        type = copy.type();
+        incarnation = copy.incarnation();
+        memory = new Memory(copy.memory());
+        turns = copy.turns();
+        arrival = copy.arrival();
+        effects = copy.effects();
+        unfinishedEffects = copy.unfinishedEffects();
+        retiring = copy.retiring();
+        careful = copy.careful();
+        findNextTimer();
+    }
+
+    void findNextTimer() {
+        Action.SetTimer next = null;
+        for (Action.SetTimer timer : memory.timers().values()) {
+            if (next == null || timer.dueMicros() < next.dueMicros()) {
+                next = timer;
+            }
+        }
+        nextTimer = next;
+    }
+
+    void noteBacklog(DepotFrame.Backlog backlog) {
+        Map<String, DepotFrame.Backlog> changed = new HashMap<>(backlogs);
+        changed.compute(backlog.receiver(), (_, _) -> backlog.messages() == 0 ? null : backlog);
+        backlogs = changed;
+    }
+}

@@ -1,0 +1,234 @@
+package dev.hopmail.core.host;
+
+import dev.hopmail.api.Connector;
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Node;
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.parcel.Pieces;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.WorkingCopy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the agents that its depot seats on it. It keeps nothing that only it has, so it may die at any moment. */
+public final class Host implements Node {
+    private static final int TURN_WINDOW = 4_096;
+    private static final long BACKLOG_BYTES = 8 << 20;
+
+    private final Env env;
+    private final Tether tether;
+    private final Scheduler scheduler;
+    private final Performer performer;
+    private final Long2ObjectHashMap<Guest> guests = new Long2ObjectHashMap<>();
+    private final Map<Long, List<byte[]>> loading = new HashMap<>();
+    private @Nullable Link uplink;
+    private long term;
+    private long turnsSent;
+    private long turnsApplied;
+    private boolean hold;
+    private volatile boolean inSession;
+    private volatile int agents;
+    private final CompletableFuture<Void> ready = new CompletableFuture<>();
+
+    /**
+     * Makes a host.
+     *
+     * @param seeds the addresses of any servers, which tell it where its depot is
+     * @param handlers runs agents' code, which may block
+     */
+    public Host(
+            Env env,
+            String name,
+            List<String> seeds,
+            Code code,
+            Map<String, Connector> connectors,
+            Executor handlers,
+            Tuning tuning) {
+        this.env = env;
+        this.scheduler = new Scheduler(new Workshop(env, name, code, connectors), handlers, new Front(), tuning);
+        this.tether = new Tether(env, seeds, code, this::lost, scheduler::release);
+        this.performer = new Performer(env, connectors, this::send);
+    }
+
+    /** Completes when its first session begins. */
+    public CompletableFuture<Void> ready() {
+        return ready;
+    }
+
+    /** Whether it is in session with its depot's leader. From any thread. */
+    public boolean inSession() {
+        return inSession;
+    }
+
+    /** How many agents it runs. From any thread. */
+    public int agents() {
+        return agents;
+    }
+
+    @Override
+    public void start() {
+        tether.start();
+        env.every(HostFrame.Beat.INTERVAL_NANOS, scheduler::checkHandlers);
+    }
+
+    @Override
+    public void receive(Link link, Frame frame) {
+        tether.heard(link, frame);
+        if (frame instanceof DepotFrame.Welcome welcome && welcome.term() >= term) {
+            offer(link, welcome.term());
+        } else if (frame instanceof DepotFrame fromLeader && link.equals(uplink)) {
+            obey(fromLeader);
+        }
+    }
+
+    /** Stops every agent and offers the copies at rest. The leader keeps those whose every turn committed. */
+    private void offer(Link link, long newTerm) {
+        uplink = link;
+        term = newTerm;
+        inSession = false;
+        turnsSent = 0;
+        turnsApplied = 0;
+        hold = false;
+        loading.clear();
+        Map<Long, Long> turns = new TreeMap<>();
+        for (Guest guest : List.copyOf(guests.values())) {
+            if (guest.busy) {
+                drop(guest);
+            } else {
+                guest.inbox.clear();
+                guest.backlogs = Map.of();
+                turns.put(guest.attachment, guest.turns);
+            }
+        }
+        link.send(new HostFrame.Offer(newTerm, turns));
+    }
+
+    private void obey(DepotFrame frame) {
+        switch (frame) {
+            case DepotFrame.Deliver(long attachment, Entry entry) -> {
+                Guest guest = guests.get(attachment);
+                if (guest != null) {
+                    guest.inbox.add(entry);
+                    scheduler.wake(guest);
+                }
+            }
+            case DepotFrame.Pulse pulse -> {
+                turnsApplied = Math.max(turnsApplied, pulse.turns());
+                hold = pulse.hold();
+                scheduler.release();
+            }
+            case DepotFrame.Keep keep -> keep(new HashSet<>(keep.attachments()));
+            case DepotFrame.Load load -> load(load);
+            case DepotFrame.Evict(long attachment) -> {
+                loading.remove(attachment);
+                Guest guest = guests.get(attachment);
+                if (guest != null) {
+                    drop(guest);
+                }
+            }
+            case DepotFrame.Backlog backlog -> {
+                Guest guest = guests.get(backlog.attachment());
+                if (guest != null) {
+                    guest.noteBacklog(backlog);
+                    scheduler.wake(guest);
+                }
+            }
+            case DepotFrame.Go go -> scheduler.go(go);
+            case DepotFrame.Perform order -> performer.perform(order);
+            case DepotFrame.Welcome _, DepotFrame.Redistricted _ -> {}
+        }
+    }
+
+    private void keep(Set<Long> kept) {
+        for (Guest guest : List.copyOf(guests.values())) {
+            if (kept.contains(guest.attachment)) {
+                scheduler.wake(guest);
+            } else {
+                drop(guest);
+            }
+        }
+        inSession = true;
+        ready.complete(null);
+    }
+
+    private void load(DepotFrame.Load load) {
+        List<byte[]> pieces = loading.computeIfAbsent(load.attachment(), _ -> new ArrayList<>(1));
+        pieces.add(load.bytes());
+        if (load.last()) {
+            loading.remove(load.attachment());
+            Guest guest =
+                    new Guest(load.attachment(), Codec.of(WorkingCopy.class).decode(Pieces.join(pieces)));
+            Invariant.check(guests.put(guest.attachment, guest) == null, "an attachment is loaded at most once");
+            scheduler.wake(guest);
+        }
+    }
+
+    private void drop(Guest guest) {
+        guest.dropped = true;
+        guests.remove(guest.attachment);
+        scheduler.dropped(guest);
+    }
+
+    /** Out of session a frame is lost, and the next offer or release makes up for it. */
+    private void send(HostFrame frame) {
+        if (uplink != null && inSession) {
+            uplink.send(frame);
+            turnsSent += frame instanceof HostFrame.Turned ? 1 : 0;
+        }
+    }
+
+    @Override
+    public void closed(Link link) {
+        tether.closed(link);
+    }
+
+    private void lost(Link link) {
+        if (link.equals(uplink)) {
+            uplink = null;
+            inSession = false;
+        }
+    }
+
+    @Override
+    public void flush() {
+        agents = guests.size();
+        if (inSession) {
+            scheduler.dispatch(tether.codePending());
+        }
+    }
+
+    private final class Front implements Scheduler.Desk {
+        @Override
+        public void send(HostFrame frame) {
+            Host.this.send(frame);
+        }
+
+        @Override
+        public boolean takesNewLoad() {
+            return !hold
+                    && turnsSent - turnsApplied < TURN_WINDOW
+                    && uplink != null
+                    && uplink.backlogBytes() < BACKLOG_BYTES;
+        }
+
+        @Override
+        public void drop(Guest guest) {
+            Host.this.drop(guest);
+        }
+    }
+}

@@ -1,0 +1,381 @@
+package dev.hopmail.core.host;
+
+import dev.hopmail.api.Agent;
+import dev.hopmail.api.Arrival;
+import dev.hopmail.api.Connector;
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Message;
+import dev.hopmail.api.OutboxFullException;
+import dev.hopmail.api.Outcome;
+import dev.hopmail.api.Payload;
+import dev.hopmail.api.StateKey;
+import dev.hopmail.api.Timer;
+import dev.hopmail.api.Turn;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.Spawn;
+import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.Memory;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Turn} that a handler gets. It changes the working copy at once and lists what it did for the depot. A
+ * handler that throws leaves the copy half changed, so the host drops it and the depot loads a new one.
+ */
+final class LiveTurn implements Turn {
+    private static final int ACTION_BYTES = 32;
+    // Below this many actions, sends are not counted by receiver: so few cannot matter to a cap.
+    private static final int UNCOUNTED_ACTIONS = 64;
+
+    private final Guest guest;
+    private final Workshop workshop;
+    private final Memory memory;
+    private final long micros;
+    private final Map<String, DepotFrame.Backlog> backlogs;
+    private final List<Action> actions = new ArrayList<>(6);
+    // Kept only while an outbox could turn out to be full, so that waiting for room needs no reload.
+    private final @Nullable List<Action> undo;
+    private @Nullable Map<String, Integer> sent;
+    private Entry.@Nullable Letter letter;
+    private @Nullable String hop;
+    private long bytes;
+    private int effects;
+    private boolean retire;
+    private boolean timersChanged;
+    private boolean over;
+
+    LiveTurn(Guest guest, Workshop workshop) {
+        this.guest = guest;
+        this.workshop = workshop;
+        this.memory = guest.memory;
+        this.micros = workshop.env().micros();
+        this.backlogs = guest.backlogs;
+        this.undo = backlogs.isEmpty() ? null : new ArrayList<>();
+    }
+
+    HostFrame.Turned run(Agent agent, Step step) {
+        try {
+            switch (step) {
+                case Step.Arrive(Arrival arrival) -> {
+                    agent.onArrival(this, arrival);
+                    guest.arrival = null;
+                }
+                case Step.Fire(Action.SetTimer timer) -> {
+                    change(new Action.CancelTimer(timer.name()));
+                    agent.onTimer(this, new Timer(timer.name(), instant(timer.dueMicros()), timer.payload()));
+                }
+                case Step.Handle(Entry entry) -> handle(agent, entry);
+            }
+        } finally {
+            over = true;
+        }
+        if (retire) {
+            actions.add(new Action.Retire());
+            guest.retiring = true;
+            memory.cancelAll();
+        }
+        if (hop != null) {
+            actions.add(new Action.Hop(hop));
+        }
+        if (timersChanged || retire) {
+            guest.findNextTimer();
+        }
+        guest.effects += effects;
+        guest.unfinishedEffects += effects;
+        return new HostFrame.Turned(guest.attachment, ++guest.turns, step.input(), actions);
+    }
+
+    private void handle(Agent agent, Entry entry) {
+        switch (entry) {
+            case Entry.Letter mail -> {
+                letter = mail;
+                Duration age = Duration.of(Math.max(0, micros - mail.sentMicros()), ChronoUnit.MICROS);
+                agent.onMessage(this, new Message(mail.sender(), mail.payload(), age, mail.traceparent()));
+            }
+            case Entry.HopFailed notice -> agent.onHopFailed(this, notice.failure());
+            case Entry.Returned notice -> agent.onUndeliverable(this, notice.undeliverable());
+            case Entry.EffectEnded notice -> {
+                agent.onOutcome(this, notice.outcome());
+                if (notice.outcome().status() != Outcome.Status.UNKNOWN && guest.unfinishedEffects > 0) {
+                    guest.unfinishedEffects--;
+                }
+            }
+        }
+    }
+
+    /** Puts the working copy back as it was, and says whether it could. */
+    boolean rollBack() {
+        if (undo == null) {
+            return false;
+        }
+        undo.reversed().forEach(memory::apply);
+        guest.findNextTimer();
+        return true;
+    }
+
+    private void record(Action action, long size) {
+        if (over) {
+            throw new IllegalStateException("this turn is over; use a turn only inside the handler that was given it");
+        }
+        require(
+                bytes + size + ACTION_BYTES <= Limits.TURN_BYTES,
+                "the bytes that one turn writes and sends",
+                Limits.TURN_BYTES);
+        bytes += size + ACTION_BYTES;
+        actions.add(action);
+    }
+
+    private void change(Action action) {
+        if (undo != null) {
+            undo.add(inverse(action));
+        }
+        timersChanged |= action instanceof Action.SetTimer || action instanceof Action.CancelTimer;
+        memory.apply(action);
+    }
+
+    private Action inverse(Action action) {
+        return switch (action) {
+            case Action.Patch patch ->
+                new Action.Patch(
+                        patch.key(),
+                        patch.offset(),
+                        read(StateKey.bytes(patch.key()), patch.offset(), patch.bytes().length));
+            case Action.Put put -> restoreValue(put.key());
+            case Action.Remove remove -> restoreValue(remove.key());
+            case Action.SetTimer timer -> restoreTimer(timer.name());
+            case Action.CancelTimer cancel -> restoreTimer(cancel.name());
+            default -> throw new IllegalStateException("changes no memory: " + action);
+        };
+    }
+
+    private Action restoreValue(String key) {
+        byte[] old = memory.values().get(key);
+        return old == null ? new Action.Remove(key) : new Action.Put(key, old.clone());
+    }
+
+    private Action restoreTimer(String name) {
+        Action.SetTimer old = memory.timers().get(name);
+        return old == null ? new Action.CancelTimer(name) : old;
+    }
+
+    private void write(Action action, long size, long growth) {
+        require(
+                growth <= 0 || memory.bytes() + growth <= Limits.STATE_BYTES,
+                "the bytes of an agent's state",
+                Limits.STATE_BYTES);
+        record(action, size);
+        change(action);
+    }
+
+    private static void require(boolean within, String what, int limit) {
+        if (!within) {
+            throw new IllegalArgumentException(what + " would be over the limit of " + limit);
+        }
+    }
+
+    private static Instant instant(long micros) {
+        return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+    }
+
+    private static long micros(Instant instant) {
+        long seconds = Math.clamp(instant.getEpochSecond(), 1, Long.MAX_VALUE / 4_000_000);
+        return seconds * 1_000_000 + Math.ceilDiv(instant.getNano(), 1000);
+    }
+
+    @Override
+    public String self() {
+        return guest.name;
+    }
+
+    @Override
+    public String host() {
+        return workshop.host();
+    }
+
+    @Override
+    public long incarnation() {
+        return guest.incarnation;
+    }
+
+    @Override
+    public Instant now() {
+        return instant(micros);
+    }
+
+    @Override
+    public <T> Optional<T> get(StateKey<T> key) {
+        byte[] value = memory.values().get(key.name());
+        return value == null ? Optional.empty() : Optional.ofNullable(key.decode(value));
+    }
+
+    @Override
+    public <T> void set(StateKey<T> key, T value) {
+        byte[] old = memory.values().get(key.name());
+        String name = old == null ? Limits.checkText("a key's", key.name()) : key.name();
+        byte[] encoded = key.encode(value);
+        write(
+                new Action.Put(name, encoded),
+                Memory.size(name, encoded),
+                Memory.size(name, encoded) - Memory.size(name, old));
+    }
+
+    @Override
+    public void remove(StateKey<?> key) {
+        if (memory.values().containsKey(key.name())) {
+            write(new Action.Remove(key.name()), key.name().length(), 0);
+        }
+    }
+
+    @Override
+    public Set<String> keys() {
+        return Collections.unmodifiableSet(new TreeSet<>(memory.values().keySet()));
+    }
+
+    @Override
+    public byte[] read(StateKey<byte[]> key, int offset, int length) {
+        return Arrays.copyOfRange(range(key, offset, length), offset, offset + length);
+    }
+
+    @Override
+    public void patch(StateKey<byte[]> key, int offset, byte[] patch) {
+        range(key, offset, patch.length);
+        write(
+                new Action.Patch(key.name(), offset, patch.clone()),
+                patch.length + (long) key.name().length(),
+                0);
+    }
+
+    private byte[] range(StateKey<byte[]> key, int offset, int length) {
+        byte[] value = memory.values().get(key.name());
+        if (value == null) {
+            throw new IllegalArgumentException("the key " + key.name() + " has no value; set it first");
+        }
+        Objects.checkFromIndexSize(offset, length, value.length);
+        return value;
+    }
+
+    @Override
+    public void send(String agent, Object message) {
+        post(agent, message, null);
+    }
+
+    @Override
+    public void create(String name, String type, String host, Object firstMessage) {
+        post(name, firstMessage, new Spawn(Limits.checkText("a type's", type), Limits.checkText("a host's", host)));
+    }
+
+    private void post(String receiver, Object message, @Nullable Spawn spawn) {
+        Limits.checkName("an agent's", receiver);
+        Payload payload = payload(message);
+        DepotFrame.Backlog backlog = backlogs.get(receiver);
+        if (backlog != null || actions.size() >= UNCOUNTED_ACTIONS) {
+            sent = sent == null ? new HashMap<>() : sent;
+            int count = sent.merge(receiver, 1, Integer::sum);
+            require(count <= Limits.OUTBOX_MESSAGES, "one turn's messages to " + receiver, Limits.OUTBOX_MESSAGES);
+            if (backlog != null
+                    && (backlog.messages() + count > Limits.OUTBOX_MESSAGES || backlog.bytes() >= Limits.QUEUE_BYTES)) {
+                throw new OutboxFullException(receiver);
+            }
+        }
+        record(
+                new Action.Send(receiver, payload, letter == null ? null : letter.traceparent(), spawn),
+                payload.bytes().length + (long) receiver.length());
+    }
+
+    /** A copy if the caller could still change it, since it is encoded later on another thread. */
+    private static Payload payload(Object message) {
+        Payload payload = Limits.checkSize(Payload.of(message));
+        return message instanceof Payload
+                ? new Payload(payload.kind(), payload.bytes().clone())
+                : payload;
+    }
+
+    @Override
+    public void reply(Object message) {
+        if (letter == null) {
+            throw new IllegalStateException("only a turn that handles a message can reply");
+        }
+        if (letter.fromOutside()) {
+            Payload payload = payload(message);
+            record(new Action.Reply(payload), payload.bytes().length);
+        } else {
+            send(letter.sender(), message);
+        }
+    }
+
+    @Override
+    public void setTimer(String name, Instant due, Object value) {
+        Limits.checkText("a timer's", name);
+        if (guest.retiring) {
+            return;
+        }
+        Action.SetTimer old = memory.timers().get(name);
+        require(old != null || memory.timers().size() < Limits.TIMERS, "an agent's timers", Limits.TIMERS);
+        Payload payload = Payload.EMPTY.equals(value) ? Payload.EMPTY : payload(value);
+        long size = Memory.size(name, payload.bytes());
+        write(
+                new Action.SetTimer(name, micros(due), payload),
+                size,
+                size - (old == null ? 0 : Memory.size(name, old.payload().bytes())));
+    }
+
+    @Override
+    public void cancelTimer(String name) {
+        if (memory.timers().containsKey(name)) {
+            write(new Action.CancelTimer(name), name.length(), 0);
+        }
+    }
+
+    @Override
+    public void hop(String host) {
+        hop = Limits.checkText("a host's", host);
+    }
+
+    @Override
+    public String effect(Effect effect) {
+        Connector connector = workshop.connectors().get(effect.connector());
+        if (connector == null) {
+            throw new IllegalArgumentException(
+                    "host " + workshop.host() + " has no connector named " + effect.connector() + "; it has "
+                            + new TreeSet<>(workshop.connectors().keySet()));
+        }
+        require(guest.unfinishedEffects + effects < Limits.EFFECTS, "an agent's unfinished effects", Limits.EFFECTS);
+        Payload command = payload(effect.command());
+        Instant deadline = effect.deadline();
+        String device = Limits.checkText("a device's", effect.device());
+        record(
+                new Action.Act(
+                        effect.connector(),
+                        device,
+                        command,
+                        deadline == null ? 0 : micros(deadline),
+                        !connector.storesIds()),
+                command.bytes().length + (long) device.length());
+        return Action.Act.id(guest.name, guest.effects + ++effects);
+    }
+
+    @Override
+    public void retire() {
+        retire = true;
+    }
+
+    @Override
+    public void note(byte[] note) {
+        record(new Action.Note(note.clone()), note.length);
+    }
+}

@@ -1,0 +1,200 @@
+package dev.hopmail.core.host;
+
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.Input;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+
+/** Decides which guests run which turns next. Turns do not wait for each other's commits, as nothing escapes before one. */
+final class Scheduler implements Job.Listener {
+    private static final int JOB_STEPS = 64;
+    private static final long OUTBOX_WAIT_NANOS = 50_000_000;
+
+    /** The scheduler's view of its host. */
+    interface Desk {
+        void send(HostFrame frame);
+
+        /** Whether timers may fire. Under overload they wait while mail is still handled. */
+        boolean takesNewLoad();
+
+        void drop(Guest guest);
+    }
+
+    private final Workshop workshop;
+    private final Executor handlers;
+    private final Desk host;
+    private final long handlerNanos;
+    private final Alarms alarms;
+    private final ArrayDeque<Guest> runnable = new ArrayDeque<>();
+    private final Set<Guest> heldBack = new LinkedHashSet<>();
+    private final Set<Job> jobs = new LinkedHashSet<>();
+    // Suspected killers take turns, so that a host's death points at one of them. The first has been announced.
+    private final ArrayDeque<Job> careful = new ArrayDeque<>();
+
+    Scheduler(Workshop workshop, Executor handlers, Desk host, Tuning tuning) {
+        this.workshop = workshop;
+        this.handlers = handlers;
+        this.host = host;
+        this.handlerNanos = tuning.handlerMillis() * 1_000_000L;
+        this.alarms = new Alarms(workshop.env());
+    }
+
+    /** The guest may have something to do. */
+    void wake(Guest guest) {
+        if (!guest.queued && !guest.busy) {
+            guest.queued = true;
+            runnable.add(guest);
+        }
+    }
+
+    /** Whatever held guests back may have passed. */
+    void release() {
+        heldBack.forEach(this::wake);
+        heldBack.clear();
+    }
+
+    /** Starts a job for each guest that has work. {@code codePending} holds back those that have not run here yet. */
+    void dispatch(boolean codePending) {
+        long micros = workshop.env().micros();
+        alarms.ring(micros, this::wake);
+        boolean timers = !runnable.isEmpty() && host.takesNewLoad();
+        while (!runnable.isEmpty()) {
+            Guest guest = runnable.remove();
+            guest.queued = false;
+            if (codePending && guest.instance == null) {
+                heldBack.add(guest);
+            } else if (!guest.dropped) {
+                start(guest, plan(guest, micros, timers));
+            }
+        }
+        alarms.scheduleWake(micros);
+    }
+
+    private List<Step> plan(Guest guest, long micros, boolean timers) {
+        List<Step> steps = new ArrayList<>(2);
+        int limit = guest.careful ? 1 : JOB_STEPS;
+        if (guest.arrival != null) {
+            steps.add(new Step.Arrive(guest.arrival));
+        }
+        Action.SetTimer timer = guest.nextTimer;
+        if (timer != null && timer.dueMicros() > micros) {
+            alarms.set(guest, timer.dueMicros());
+        } else if (timer != null && (!timers || !guest.backlogs.isEmpty())) {
+            heldBack.add(guest);
+        } else if (timer != null && steps.size() < limit && (!guest.careful || guest.inbox.isEmpty())) {
+            steps.add(new Step.Fire(timer));
+        }
+        while (steps.size() < limit && !guest.inbox.isEmpty()) {
+            steps.add(new Step.Handle(guest.inbox.remove()));
+        }
+        return steps;
+    }
+
+    private void start(Guest guest, List<Step> steps) {
+        if (steps.isEmpty()) {
+            return;
+        }
+        guest.busy = true;
+        Job job = new Job(guest, steps, workshop, this);
+        if (!guest.careful) {
+            run(job);
+        } else if (careful.add(job) && careful.size() == 1) {
+            announce();
+        }
+    }
+
+    private void run(Job job) {
+        jobs.add(job);
+        handlers.execute(job.task);
+    }
+
+    private void announce() {
+        while (!careful.isEmpty() && careful.getFirst().guest.dropped) {
+            careful.remove();
+        }
+        Job job = careful.peek();
+        if (job != null) {
+            host.send(new HostFrame.Starting(
+                    job.guest.attachment, job.steps.getFirst().input()));
+        }
+    }
+
+    void go(DepotFrame.Go go) {
+        Job job = careful.peek();
+        if (job != null && job.guest.attachment == go.attachment() && !jobs.contains(job)) {
+            job.guest.careful = go.careful();
+            run(job);
+        }
+    }
+
+    void dropped(Guest guest) {
+        heldBack.remove(guest);
+        Job job = careful.peek();
+        if (job != null && job.guest == guest && !jobs.contains(job)) {
+            announce();
+        }
+    }
+
+    @Override
+    public void turned(Guest guest, HostFrame.Turned turn) {
+        if (!guest.dropped) {
+            host.send(turn);
+        }
+    }
+
+    @Override
+    public void finished(Job job, List<Step> left) {
+        Guest guest = job.guest;
+        end(job);
+        if (left.isEmpty()) {
+            guest.busy = false;
+            wake(guest);
+            return;
+        }
+        for (Step step : left.reversed()) {
+            if (step instanceof Step.Handle handle) {
+                guest.inbox.addFirst(handle.entry());
+            }
+        }
+        workshop.env().schedule(OUTBOX_WAIT_NANOS, () -> {
+            guest.busy = false;
+            wake(guest);
+        });
+    }
+
+    @Override
+    public void failed(Job job, Input input, String error) {
+        if (!job.guest.dropped) {
+            host.send(new HostFrame.Failed(job.guest.attachment, input, error));
+            host.drop(job.guest);
+        }
+        end(job);
+    }
+
+    private void end(Job job) {
+        jobs.remove(job);
+        if (careful.peek() == job) {
+            careful.remove();
+            announce();
+        }
+    }
+
+    /** Fails the turns of handlers that hang, and interrupts them. */
+    void checkHandlers() {
+        long now = workshop.env().nanos();
+        for (Job job : List.copyOf(jobs)) {
+            Step step = job.hung(now, handlerNanos);
+            if (step != null) {
+                failed(job, step.input(), "the handler ran for over " + handlerNanos / 1_000_000 + " ms");
+                job.task.cancel(true);
+            }
+        }
+    }
+}

@@ -1,0 +1,199 @@
+package dev.hopmail.core.host;
+
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.District;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A host's links to the members of its depot. Whichever leads sends a welcome, which makes its link the uplink. */
+final class Tether {
+    private static final int SILENT_BEATS = 7;
+    private static final long REDIAL_NANOS = 50_000_000;
+    private static final long MAX_REDIAL_NANOS = 800_000_000;
+    private static final Logger LOG = LoggerFactory.getLogger(Tether.class);
+
+    private static final class Line {
+        final ClusterMap.Server server;
+
+        @Nullable
+        Link link;
+
+        int silentBeats;
+        int failures;
+
+        Line(ClusterMap.Server server) {
+            this.server = server;
+        }
+    }
+
+    private final Env env;
+    private final List<String> seeds;
+    private final Code code;
+    private final Consumer<Link> onLost;
+    private final Runnable onCodeReady;
+    private final List<Line> lines = new ArrayList<>();
+    private @Nullable District district;
+    private @Nullable Link seed;
+    private int seedBeats;
+    private int lonelyBeats;
+    private boolean codePending;
+    private boolean hasCode;
+    private String complaint = "";
+
+    Tether(Env env, List<String> seeds, Code code, Consumer<Link> onLost, Runnable onCodeReady) {
+        this.env = env;
+        this.seeds = seeds;
+        this.code = code;
+        this.onLost = onLost;
+        this.onCodeReady = onCodeReady;
+    }
+
+    void start() {
+        askSeed();
+        // From a random phase, so that a fleet that starts together does not beat together.
+        env.schedule(
+                env.random().nextLong(HostFrame.Beat.INTERVAL_NANOS),
+                () -> env.every(HostFrame.Beat.INTERVAL_NANOS, this::beat));
+    }
+
+    private void askSeed() {
+        if (seed != null) {
+            seed.close();
+        }
+        seedBeats = 0;
+        seed = env.connect("", seeds.get(env.random().nextInt(seeds.size())), Link.STEWARD);
+        seed.send(new CallFrame.Call(1, new ServerRequest.FindDistrict(), null));
+    }
+
+    /** Takes any frame that concerns the links themselves. */
+    void heard(Link link, Frame frame) {
+        if (frame instanceof CallFrame.Return answer && link.equals(seed)) {
+            link.close();
+            seed = null;
+            if (answer.answer() instanceof ServerAnswer.YourDistrict yours) {
+                adopt(yours.district());
+            } else if (answer.answer() instanceof ServerAnswer.Refused refused && !complaint.equals(refused.detail())) {
+                complaint = refused.detail();
+                LOG.warn("The cluster does not take this host yet: {}", complaint);
+            }
+            return;
+        }
+        for (Line line : lines) {
+            if (link.equals(line.link)) {
+                line.silentBeats = 0;
+                line.failures = 0;
+                lonelyBeats = 0;
+            }
+        }
+        if (frame instanceof DepotFrame.Redistricted update) {
+            adopt(update.district());
+        }
+    }
+
+    private void adopt(District newer) {
+        District older = district;
+        if (older != null && newer.version() <= older.version()) {
+            return;
+        }
+        district = newer;
+        if (older == null || older.bundle() != newer.bundle()) {
+            codePending = true;
+            code.require(newer.bundle(), () -> env.execute(() -> codeReady(newer.bundle())));
+        }
+        matchLines();
+    }
+
+    private void codeReady(long bundle) {
+        if (district != null && district.bundle() == bundle) {
+            codePending = false;
+            hasCode = true;
+            matchLines();
+            onCodeReady.run();
+        }
+    }
+
+    /** Whether a newer bundle is being fetched. */
+    boolean codePending() {
+        return codePending;
+    }
+
+    private void matchLines() {
+        if (district == null || !hasCode) {
+            return;
+        }
+        List<ClusterMap.Server> members = district.members();
+        for (Line line : List.copyOf(lines)) {
+            if (!members.contains(line.server)) {
+                lines.remove(line);
+                hangUp(line);
+            }
+        }
+        for (ClusterMap.Server server : members) {
+            if (lines.stream().noneMatch(line -> line.server.equals(server))) {
+                lines.add(new Line(server));
+                dial(lines.getLast());
+            }
+        }
+    }
+
+    private void dial(Line line) {
+        if (line.link == null && district != null && lines.contains(line)) {
+            line.silentBeats = 0;
+            line.link = env.connect(line.server.name(), line.server.address(), district.depot());
+            line.link.send(new HostFrame.Beat(env.micros(), district.version()));
+        }
+    }
+
+    private void hangUp(Line line) {
+        Link link = line.link;
+        line.link = null;
+        if (link != null) {
+            link.close();
+            onLost.accept(link);
+        }
+    }
+
+    private void redial(Line line) {
+        hangUp(line);
+        long most = Math.min(REDIAL_NANOS << Math.min(line.failures++, 8), MAX_REDIAL_NANOS);
+        env.schedule(env.random().nextLong(most / 4, most), () -> dial(line));
+    }
+
+    void closed(Link link) {
+        if (link.equals(seed)) {
+            seed = null;
+        }
+        for (Line line : lines) {
+            if (link.equals(line.link)) {
+                redial(line);
+            }
+        }
+    }
+
+    private void beat() {
+        for (Line line : lines) {
+            if (line.link != null && ++line.silentBeats > SILENT_BEATS) {
+                redial(line);
+            } else if (line.link != null && district != null) {
+                line.link.send(new HostFrame.Beat(env.micros(), district.version()));
+            }
+        }
+        // The depot may have moved to other servers while this host was cut off.
+        boolean lost = district == null || ++lonelyBeats % (2 * SILENT_BEATS) == 0;
+        if (lost && (seed == null || ++seedBeats > SILENT_BEATS || district != null)) {
+            askSeed();
+        }
+    }
+}

@@ -1,0 +1,8 @@
+package dev.hopmail.core.host;
+
+import dev.hopmail.api.Connector;
+import dev.hopmail.core.node.Env;
+import java.util.Map;
+
+/** What a turn needs from its host. Safe on any thread. */
+record Workshop(Env env, String host, Code code, Map<String, Connector> connectors) {}

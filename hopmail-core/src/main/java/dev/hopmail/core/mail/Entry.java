@@ -1,0 +1,54 @@
+package dev.hopmail.core.mail;
+
+import dev.hopmail.api.HopFailure;
+import dev.hopmail.api.Outcome;
+import dev.hopmail.api.Payload;
+import dev.hopmail.api.Undeliverable;
+import dev.hopmail.core.codec.Tag;
+import org.jspecify.annotations.Nullable;
+
+/** Something that waits in a mailbox. Its sender and number identify it there. */
+public sealed interface Entry {
+    String sender();
+
+    long seq();
+
+    default int bytes() {
+        return 0;
+    }
+
+    /** A message. {@code seq} is its sender's number, or the mailbox's own for an outside sender. */
+    @Tag(1)
+    record Letter(
+            String sender,
+            long seq,
+            long sentMicros,
+            Payload payload,
+            @Nullable String traceparent) implements Entry {
+        @Override
+        public int bytes() {
+            return payload.bytes().length;
+        }
+
+        public boolean fromOutside() {
+            return sender.charAt(0) == '@';
+        }
+    }
+
+    /** Word from Hopmail itself, numbered by the mailbox. No cap turns it away. */
+    sealed interface Notice extends Entry {
+        @Override
+        default String sender() {
+            return "";
+        }
+    }
+
+    @Tag(2)
+    record HopFailed(long seq, HopFailure failure) implements Notice {}
+
+    @Tag(3)
+    record EffectEnded(long seq, Outcome outcome) implements Notice {}
+
+    @Tag(4)
+    record Returned(long seq, Undeliverable undeliverable) implements Notice {}
+}

@@ -1,0 +1,101 @@
+package dev.hopmail.core.mail;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.agrona.collections.Object2LongHashMap;
+
+/** The last number saved from each recent sender. They travel with the mailbox, or a retry after a hop would act twice. */
+public final class Lanes {
+    /** Stands for no previous mail, and for an unknown lane. Real numbers are positive. */
+    public static final long NONE = 0;
+
+    public static final long UNVOUCHED = -1;
+
+    /** What to do with arriving mail. */
+    public enum Verdict {
+        REPEAT,
+        EARLY,
+        DOUBT,
+        NEXT
+    }
+
+    /** The lanes as they travel. */
+    public record Image(Map<String, Long> last, long floor, long sweeps) {}
+
+    private final Object2LongHashMap<String> last = new Object2LongHashMap<>(NONE);
+    // At least the last number of every forgotten lane. Unknown mail at or below it may be a repeat.
+    private long floor;
+    // Rises whenever a lane is forgotten, which voids every earlier vouching.
+    private long sweeps;
+
+    public Lanes(Image image) {
+        image.last().forEach((sender, seq) -> last.put(sender, seq.longValue()));
+        floor = image.floor();
+        sweeps = image.sweeps();
+    }
+
+    /** Sorted, so that every member encodes a parcel to the same bytes. */
+    public Image image() {
+        Map<String, Long> sorted = new TreeMap<>();
+        last.forEachLong(sorted::put);
+        return new Image(sorted, floor, sweeps);
+    }
+
+    /**
+     * Judges one transmission.
+     *
+     * @param prev the sender's previous unacknowledged number to this agent
+     * @param vouched the count of sweeps with which the sender vouched for it
+     */
+    public Verdict judge(String sender, long seq, long prev, long vouched) {
+        long saved = last(sender);
+        if (seq <= saved) {
+            return Verdict.REPEAT;
+        }
+        if (prev > saved) {
+            return Verdict.EARLY;
+        }
+        if (saved == NONE && seq <= floor && vouched != sweeps) {
+            return Verdict.DOUBT;
+        }
+        return Verdict.NEXT;
+    }
+
+    public void advance(String sender, long seq) {
+        last.put(sender, seq);
+    }
+
+    /** Forgets a lane if its sender has settled all of it, and says whether it did. */
+    public boolean forget(String sender, long mark) {
+        long saved = last(sender);
+        if (saved == NONE || saved > mark) {
+            return false;
+        }
+        last.removeKey(sender);
+        floor = Math.max(floor, saved);
+        sweeps++;
+        return true;
+    }
+
+    /** Numbers are drawn from clocks, so a lane's last number tells how long it has been idle. */
+    public void forEachIdle(long sinceMicros, Consumer<String> action) {
+        last.forEachLong((sender, seq) -> {
+            if (seq < sinceMicros) {
+                action.accept(sender);
+            }
+        });
+    }
+
+    public long last(String sender) {
+        return last.getValue(sender);
+    }
+
+    public long sweeps() {
+        return sweeps;
+    }
+
+    public int size() {
+        return last.size();
+    }
+}

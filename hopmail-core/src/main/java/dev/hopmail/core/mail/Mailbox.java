@@ -1,0 +1,80 @@
+package dev.hopmail.core.mail;
+
+import dev.hopmail.api.Limits;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An agent's saved and unhandled mail, oldest first. */
+public final class Mailbox {
+    /** A mailbox as it travels. */
+    public record Image(List<Entry> entries, long numbered, boolean closed) {}
+
+    private final ArrayDeque<Entry> entries = new ArrayDeque<>(2);
+    private long numbered;
+    private boolean closed;
+    private long bytes;
+    private long taken;
+
+    public Mailbox(Image image) {
+        image.entries().forEach(this::add);
+        numbered = image.numbered();
+        closed = image.closed();
+    }
+
+    public Image image() {
+        return new Image(List.copyOf(entries), numbered, closed);
+    }
+
+    /** A number for an entry that has no sender's number. */
+    public long nextNumber() {
+        return ++numbered;
+    }
+
+    public void add(Entry entry) {
+        entries.add(entry);
+        bytes += entry.bytes();
+    }
+
+    public @Nullable Entry head() {
+        return entries.peek();
+    }
+
+    public Entry take() {
+        Entry entry = entries.remove();
+        bytes -= entry.bytes();
+        taken++;
+        return entry;
+    }
+
+    /** Entries taken since this copy was made, which tells a reader when its turn has come. */
+    public long taken() {
+        return taken;
+    }
+
+    public boolean full() {
+        return entries.size() >= Limits.MAILBOX_MESSAGES || bytes >= Limits.QUEUE_BYTES;
+    }
+
+    public void close() {
+        closed = true;
+    }
+
+    public boolean closed() {
+        return closed;
+    }
+
+    public Collection<Entry> entries() {
+        return Collections.unmodifiableCollection(entries);
+    }
+
+    public int size() {
+        return entries.size();
+    }
+
+    public long bytes() {
+        return bytes;
+    }
+}

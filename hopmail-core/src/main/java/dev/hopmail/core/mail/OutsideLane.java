@@ -1,0 +1,125 @@
+package dev.hopmail.core.mail;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One outside sender's lane to one agent. It stays until it is closed. */
+public final class OutsideLane {
+    private static final long REPLY_BYTES = 8 << 20;
+
+    /** How far a remembered message has come. The order is part of the disk format. */
+    public enum Stage {
+        WAITING,
+        HANDLED,
+        /** Handled, with a reply that was dropped to make room. */
+        FORGOTTEN
+    }
+
+    /**
+     * One remembered message.
+     *
+     * @param entry its number in the mailbox, which unlike the lane's number is never used again
+     */
+    public record Slot(
+            long entry, long digest, Stage stage, @Nullable Payload reply) {}
+
+    /**
+     * A lane as it travels.
+     *
+     * @param token the opener's random number, by which a repeated opening is known
+     * @param window the latest messages, ending with number {@code last}
+     */
+    public record Image(long epoch, long token, long last, List<Slot> window) {}
+
+    private final List<Slot> window;
+    private long epoch;
+    private long token;
+    private long last;
+
+    public OutsideLane(Image image) {
+        epoch = image.epoch();
+        token = image.token();
+        last = image.last();
+        window = new ArrayList<>(image.window());
+    }
+
+    public Image image() {
+        return new Image(epoch, token, last, List.copyOf(window));
+    }
+
+    public static long digest(Payload payload) {
+        try {
+            MessageDigest sha = MessageDigest.getInstance("SHA-256");
+            sha.update(payload.kind().getBytes(StandardCharsets.UTF_8));
+            sha.update((byte) 0xFF);
+            return ByteBuffer.wrap(sha.digest(payload.bytes())).getLong();
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    public void reopen(long newEpoch, long newToken) {
+        epoch = newEpoch;
+        token = newToken;
+    }
+
+    public void append(long entry, long digest) {
+        last++;
+        window.add(new Slot(entry, digest, Stage.WAITING, null));
+        // A slot stays until its message is handled, so that a backlog does not cost its sender the reply.
+        while (window.size() > Limits.LANE_WINDOW && window.getFirst().stage() != Stage.WAITING) {
+            window.removeFirst();
+        }
+    }
+
+    /** Records that an entry's turn committed. */
+    public void handled(long entry, @Nullable Payload reply) {
+        for (int i = 0; i < window.size() && window.get(i).entry() <= entry; i++) {
+            if (window.get(i).entry() == entry) {
+                window.set(i, new Slot(entry, window.get(i).digest(), Stage.HANDLED, reply));
+                if (reply != null) {
+                    forgetOldReplies(i);
+                }
+                return;
+            }
+        }
+    }
+
+    private void forgetOldReplies(int newest) {
+        long bytes = 0;
+        for (int i = newest; i >= 0; i--) {
+            Slot slot = window.get(i);
+            Payload reply = slot.reply();
+            bytes += reply == null ? 0 : reply.bytes().length;
+            if (reply != null && bytes > REPLY_BYTES) {
+                window.set(i, new Slot(slot.entry(), slot.digest(), Stage.FORGOTTEN, null));
+            }
+        }
+    }
+
+    /** That message, if it is saved and still remembered. */
+    public @Nullable Slot slot(long number) {
+        return number > last || number <= last - window.size()
+                ? null
+                : window.get((int) (window.size() - 1 - (last - number)));
+    }
+
+    public long epoch() {
+        return epoch;
+    }
+
+    public long token() {
+        return token;
+    }
+
+    public long last() {
+        return last;
+    }
+}

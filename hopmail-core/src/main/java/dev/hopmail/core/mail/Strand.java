@@ -1,0 +1,94 @@
+package dev.hopmail.core.mail;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The part of an outbox that is for one receiver, oldest first. */
+public final class Strand {
+    private static final int BACKLOG_MESSAGES = 1_000;
+    private static final int BACKLOG_BYTES = 4 << 20;
+
+    private final String receiver;
+    private final List<Outbox.Outgoing> queue = new ArrayList<>(1);
+    private long bytes;
+    private long settled;
+
+    /** The leader's record of what it has transmitted. Not replicated. */
+    public @Nullable Object progress;
+
+    Strand(String receiver) {
+        this.receiver = receiver;
+    }
+
+    void add(Outbox.Outgoing outgoing) {
+        queue.add(outgoing);
+        bytes += outgoing.letter().bytes();
+    }
+
+    void removeThrough(long seq) {
+        int count = 0;
+        while (count < queue.size() && seq(count) <= seq) {
+            bytes -= queue.get(count++).letter().bytes();
+        }
+        if (count == queue.size()) {
+            queue.clear();
+        } else {
+            queue.subList(0, count).clear();
+        }
+        settled += count;
+    }
+
+    List<Outbox.Outgoing> removeFrom(long seq) {
+        int index = indexOf(seq);
+        List<Outbox.Outgoing> tail = queue.subList(index < 0 ? queue.size() : index, queue.size());
+        List<Outbox.Outgoing> removed = List.copyOf(tail);
+        removed.forEach(outgoing -> bytes -= outgoing.letter().bytes());
+        tail.clear();
+        return removed;
+    }
+
+    List<Outbox.Outgoing> copy() {
+        return List.copyOf(queue);
+    }
+
+    /** The position of that number, or -1. */
+    public int indexOf(long seq) {
+        for (int i = 0; i < queue.size() && seq(i) <= seq; i++) {
+            if (seq(i) == seq) {
+                return i;
+            }
+        }
+        return -1;
+    }
+
+    public String receiver() {
+        return receiver;
+    }
+
+    public Outbox.Outgoing get(int index) {
+        return queue.get(index);
+    }
+
+    public long seq(int index) {
+        return queue.get(index).letter().seq();
+    }
+
+    public int size() {
+        return queue.size();
+    }
+
+    public long bytes() {
+        return bytes;
+    }
+
+    /** Messages removed from the front since this copy was made. */
+    public long settled() {
+        return settled;
+    }
+
+    /** Past the soft cap, at which the sender's timers wait. */
+    public boolean backlogged() {
+        return queue.size() >= BACKLOG_MESSAGES || bytes >= BACKLOG_BYTES;
+    }
+}

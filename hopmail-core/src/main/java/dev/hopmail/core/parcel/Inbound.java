@@ -1,0 +1,82 @@
+package dev.hopmail.core.parcel;
+
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.node.Invariant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated receiving ends of a depot's channels. It never refuses a parcel, and never takes one twice. */
+public final class Inbound {
+    /** Which of one channel's numbers have landed: all up to {@code low}, and a set, as small parcels overtake big ones. */
+    public record Landed(int source, long low, List<Long> above) {}
+
+    /** The first pieces of a parcel. */
+    public record Partial(Parcel.Id id, int count, List<byte[]> pieces) {}
+
+    private static final class Channel {
+        long low;
+        final Set<Long> above = new TreeSet<>();
+    }
+
+    private final Map<Integer, Channel> channels = new TreeMap<>();
+    private final Map<Parcel.Id, Partial> partials = new LinkedHashMap<>();
+
+    /** As {@link ParcelFrame.Have#pieces}. */
+    public int have(Parcel.Id id) {
+        Channel channel = channels.get(id.group());
+        if (channel != null && (id.number() <= channel.low || channel.above.contains(id.number()))) {
+            return ParcelFrame.Have.ALL;
+        }
+        Partial partial = partials.get(id);
+        return partial == null ? 0 : partial.pieces().size();
+    }
+
+    /** Takes a piece if it is the next, and gives the cargo if that completes it. */
+    public @Nullable Cargo add(int source, ParcelFrame.Piece piece) {
+        Parcel.Id id = new Parcel.Id(source, piece.number());
+        if (piece.index() != have(id)) {
+            return null;
+        }
+        Partial partial = partials.computeIfAbsent(id, _ -> new Partial(id, piece.count(), new ArrayList<>(1)));
+        Invariant.check(partial.count() == piece.count(), "a parcel is always cut into the same pieces");
+        partial.pieces().add(piece.bytes());
+        if (partial.pieces().size() < partial.count()) {
+            return null;
+        }
+        partials.remove(id);
+        Channel channel = channels.computeIfAbsent(source, _ -> new Channel());
+        channel.above.add(piece.number());
+        while (channel.above.remove(channel.low + 1)) {
+            channel.low++;
+        }
+        return Codec.of(Cargo.class).decode(Pieces.join(partial.pieces()));
+    }
+
+    public List<Landed> landed() {
+        List<Landed> all = new ArrayList<>();
+        channels.forEach((source, channel) -> all.add(new Landed(source, channel.low, List.copyOf(channel.above))));
+        return all;
+    }
+
+    public List<Partial> partials() {
+        return partials.values().stream()
+                .map(partial -> new Partial(partial.id(), partial.count(), List.copyOf(partial.pieces())))
+                .toList();
+    }
+
+    public void restore(Landed landed) {
+        Channel channel = channels.computeIfAbsent(landed.source(), _ -> new Channel());
+        channel.low = landed.low();
+        channel.above.addAll(landed.above());
+    }
+
+    public void restore(Partial partial) {
+        partials.put(partial.id(), new Partial(partial.id(), partial.count(), new ArrayList<>(partial.pieces())));
+    }
+}

@@ -1,0 +1,39 @@
+package dev.hopmail.core.parcel;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The replicated sending ends of a group's channels. A parcel stays until its target has committed it. */
+public final class Outbound {
+    private final Map<Integer, Long> issued = new TreeMap<>();
+    private final Map<Parcel.Id, Parcel> parcels = new LinkedHashMap<>();
+
+    public Parcel put(int target, Cargo cargo) {
+        Parcel parcel = new Parcel(new Parcel.Id(target, issued.merge(target, 1L, Long::sum)), cargo);
+        parcels.put(parcel.id(), parcel);
+        return parcel;
+    }
+
+    public void landed(Parcel.Id id) {
+        parcels.remove(id);
+    }
+
+    public Collection<Parcel> parcels() {
+        return parcels.values();
+    }
+
+    /** The last number used on each channel, for a snapshot. */
+    public Map<Integer, Long> issued() {
+        return new TreeMap<>(issued);
+    }
+
+    public void restore(Map<Integer, Long> numbers) {
+        issued.putAll(numbers);
+    }
+
+    public void restore(Parcel parcel) {
+        parcels.put(parcel.id(), parcel);
+    }
+}

@@ -1,0 +1,23 @@
+package dev.hopmail.core.parcel;
+
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Observer;
+import org.jspecify.annotations.Nullable;
+
+/** A parcel's journey. */
+public sealed interface ParcelFrame extends Frame {
+    /**
+     * One piece.
+     *
+     * @param hop on the first piece of a hop that was asked for, for observers
+     */
+    @Tag(50)
+    record Piece(long number, int index, int count, byte[] bytes, Observer.@Nullable Hop hop) implements ParcelFrame {}
+
+    /** The target has committed this many pieces, or the whole parcel. */
+    @Tag(51)
+    record Have(long number, int pieces) implements ParcelFrame {
+        public static final int ALL = -1;
+    }
+}

@@ -1,0 +1,38 @@
+package dev.hopmail.core.parcel;
+
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.Out;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/** An encoded value, cut up so that a large one shares its link and its log with mail. */
+public final class Pieces {
+    private final Out encoded;
+    private final int pieceBytes;
+
+    public <T> Pieces(Class<T> type, T value, long weight, int pieceBytes) {
+        this.encoded = new Out((int) weight + 512);
+        this.pieceBytes = pieceBytes;
+        Codec.of(type).write(encoded, value);
+    }
+
+    public int count() {
+        return Math.ceilDiv(encoded.size(), pieceBytes);
+    }
+
+    public byte[] get(int index) {
+        return Arrays.copyOfRange(
+                encoded.array(), index * pieceBytes, Math.min(encoded.size(), (index + 1) * pieceBytes));
+    }
+
+    public static byte[] join(List<byte[]> pieces) {
+        if (pieces.size() == 1) {
+            return pieces.getFirst();
+        }
+        ByteBuffer whole = ByteBuffer.allocate(
+                pieces.stream().mapToInt(piece -> piece.length).sum());
+        pieces.forEach(whole::put);
+        return whole.array();
+    }
+}

@@ -1,0 +1,98 @@
+package dev.hopmail.core.route;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Where clients' requests enter a leader, and where their answers leave it. */
+public final class Desk {
+    private final Seat<?> seat;
+    // Random, so that an answer meant for an earlier leader's client reaches nobody.
+    private final Map<Link, Long> sessions = new HashMap<>();
+    private final Map<Long, Link> links = new HashMap<>();
+
+    public Desk(Seat<?> seat) {
+        this.seat = seat;
+    }
+
+    /** Checks a request and wraps it, or refuses it and gives null. */
+    public @Nullable Envelope admit(Link link, long id, Identity caller, AgentRequest.ToAgent request) {
+        ServerAnswer.Refused refusal = refusal(caller, request);
+        if (refusal != null) {
+            link.send(CallFrame.Return.of(id, refusal));
+            return null;
+        }
+        return Envelope.of(request.agent(), request.seek(), new Body.Query(ticket(link, id, caller), request.op()));
+    }
+
+    private static ServerAnswer.@Nullable Refused refusal(Identity caller, AgentRequest.ToAgent request) {
+        try {
+            Limits.checkName("an agent's", request.agent());
+            if (request.op() instanceof AgentRequest.LaneOp op) {
+                if (!caller.owns(Limits.checkName("a sender's", op.sender()))) {
+                    return new ServerAnswer.Refused(
+                            Problem.DENIED,
+                            "%1$s may send as %1$s or %1$s/NAME, not as %2$s".formatted(caller.name(), op.sender()));
+                }
+            }
+            if (request.op() instanceof AgentRequest.Post post) {
+                Limits.checkSize(post.payload());
+                if (post.number() < 1) {
+                    throw new IllegalArgumentException("a lane's numbers start at 1, not " + post.number());
+                }
+                if (post.traceparent() != null && post.traceparent().length() > Limits.NAME_CHARS) {
+                    throw new IllegalArgumentException("the traceparent is over " + Limits.NAME_CHARS + " characters");
+                }
+            }
+            return null;
+        } catch (IllegalArgumentException e) {
+            return new ServerAnswer.Refused(Problem.INVALID, String.valueOf(e.getMessage()));
+        }
+    }
+
+    public Ticket ticket(Link link, long id, Identity caller) {
+        long session = sessions.computeIfAbsent(link, _ -> {
+            long drawn = seat.env().random().nextLong();
+            links.put(drawn, link);
+            return drawn;
+        });
+        return new Ticket(seat.group(), session, id, caller.name());
+    }
+
+    public void answer(Ticket ticket, Answer answer, Place place) {
+        RouteFrame.Relay relay = new RouteFrame.Relay(
+                ticket.session(), new CallFrame.Return(ticket.call(), answer, place.depot(), place.incarnation()));
+        if (ticket.group() == seat.group()) {
+            relay(relay);
+        } else {
+            seat.send(ticket.group(), relay);
+        }
+    }
+
+    public void refuse(Ticket ticket, Problem problem, String detail) {
+        answer(ticket, new ServerAnswer.Refused(problem, detail), Place.UNKNOWN);
+    }
+
+    public void relay(RouteFrame.Relay relay) {
+        Link link = links.get(relay.session());
+        if (link != null) {
+            link.send(relay.answer());
+        }
+    }
+
+    public void closed(Link link) {
+        Long session = sessions.remove(link);
+        if (session != null) {
+            links.remove(session);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package dev.hopmail.core.route;
+
+import dev.hopmail.core.codec.Tag;
+
+/**
+ * Carries something to the depot where an agent is resident. Forwarding commits nothing, and may drop, repeat or reorder.
+ *
+ * @param seek the incarnation that the last sender believes is at the receiving depot
+ * @param legs trips between depots and homes so far
+ * @param forwards pointers followed since the start or the home
+ * @param missed whether it has failed to find the agent by pointers before
+ */
+@Tag(42)
+public record Envelope(String to, long seek, Via via, int legs, int forwards, boolean missed, Body body)
+        implements RouteFrame {
+    /** After this many it is dropped, and its sender tries again. */
+    public static final int MAX_LEGS = 12;
+
+    /** What sent it on its last leg. */
+    public enum Via {
+        HINT,
+        POINTER,
+        HOME
+    }
+
+    public static Envelope of(String to, long seek, Body body) {
+        return new Envelope(to, seek, Via.HINT, 0, 0, false, body);
+    }
+
+    public Envelope byHint(long incarnation) {
+        return new Envelope(to, incarnation, Via.HINT, legs + 1, forwards, missed, body);
+    }
+
+    public Envelope byPointer(long incarnation) {
+        return new Envelope(to, incarnation, Via.POINTER, legs + 1, forwards + 1, missed, body);
+    }
+
+    public Envelope toHome() {
+        return new Envelope(to, seek, via, legs + 1, 0, missed || forwards > 0, body);
+    }
+
+    public Envelope byHome(long incarnation) {
+        return new Envelope(to, incarnation, Via.HOME, legs + 1, 0, missed, body);
+    }
+}

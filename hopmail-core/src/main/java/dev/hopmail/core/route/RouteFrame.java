@@ -1,0 +1,30 @@
+package dev.hopmail.core.route;
+
+import dev.hopmail.client.Lane;
+import dev.hopmail.client.Location;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.node.Frame;
+import java.util.List;
+
+/** What leaders say to each other to find agents. */
+public sealed interface RouteFrame extends Frame
+        permits Envelope, RouteFrame.Relay, RouteFrame.Report, RouteFrame.Retired, RouteFrame.Recorded {
+    /** An answer, for the leader that the client called. */
+    @Tag(43)
+    record Relay(long session, CallFrame.Return answer) implements RouteFrame {}
+
+    /** Tells a home where an agent is. */
+    @Tag(44)
+    record Report(String agent, Location location) implements RouteFrame {}
+
+    /** Tells a home that an agent has ended, with how its outside lanes stood. */
+    @Tag(45)
+    record Retired(String agent, List<Lane> lanes) implements RouteFrame {}
+
+    /** The home has committed at least this incarnation. {@link #RETIRED} acknowledges a retirement. */
+    @Tag(46)
+    record Recorded(String agent, long incarnation) implements RouteFrame {
+        public static final long RETIRED = Long.MAX_VALUE;
+    }
+}

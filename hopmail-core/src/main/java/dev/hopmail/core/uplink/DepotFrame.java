@@ -1,0 +1,57 @@
+package dev.hopmail.core.uplink;
+
+import dev.hopmail.core.cluster.District;
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.node.Frame;
+import java.util.List;
+
+/** From a member of a depot to a host. */
+public sealed interface DepotFrame extends Frame {
+    /**
+     * A sign of life. From the leader it also paces the host.
+     *
+     * @param turns how many of this session's turns have been applied or rejected
+     * @param hold the depot is overloaded, so timers must wait
+     */
+    @Tag(80)
+    record Pulse(long turns, boolean hold) implements DepotFrame {}
+
+    @Tag(81)
+    record Redistricted(District district) implements DepotFrame {}
+
+    /** This member leads, so this link is the uplink. The host stops its agents and makes an offer. */
+    @Tag(82)
+    record Welcome(long term) implements DepotFrame {}
+
+    /** The copies that match the committed state. The host drops the rest, and mail starts again from each mailbox's head. */
+    @Tag(83)
+    record Keep(List<Long> attachments) implements DepotFrame {}
+
+    /** One piece of a {@link WorkingCopy}. An attachment is loaded at most once, ever. */
+    @Tag(84)
+    record Load(long attachment, boolean last, byte[] bytes) implements DepotFrame {}
+
+    @Tag(85)
+    record Deliver(long attachment, Entry entry) implements DepotFrame {}
+
+    @Tag(86)
+    record Evict(long attachment) implements DepotFrame {}
+
+    /** The announced turn may run. {@code careful} says whether the next must be announced too. */
+    @Tag(87)
+    record Go(long attachment, boolean careful) implements DepotFrame {}
+
+    /** How much waits for one receiver, while that is past the soft cap; then zeros. */
+    @Tag(88)
+    record Backlog(long attachment, String receiver, int messages, long bytes) implements DepotFrame {}
+
+    /**
+     * Releases a committed effect.
+     *
+     * @param recall it may have been released before and must not be again, so only say what is known of it
+     */
+    @Tag(89)
+    record Perform(String agent, long incarnation, long number, Action.Act effect, boolean recall)
+            implements DepotFrame {}
+}
