@@ -1,0 +1,88 @@
+package dev.hopmail.runtime;
+
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.runtime.net.Addresses;
+import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.net.NodeLoop;
+import dev.hopmail.runtime.tls.Credentials;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects to a cluster.
+ *
+ * {@snippet :
+ * try (Client client = Hopmail.connect(List.of("10.0.0.7:7400"), Path.of("credentials/dispatch"))) {
+ *     client.create("relay-7", "Relay").join();
+ * }
+ * }
+ */
+public final class Hopmail {
+    public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+    private Hopmail() {}
+
+    public static ClientNode connect(List<String> seeds, Path credentials) {
+        return connect(seeds, credentials, DEFAULT_TIMEOUT);
+    }
+
+    /**
+     * Returns once a server has answered.
+     *
+     * @param seeds the addresses of some of the servers
+     * @param credentials a folder that the cluster issued for this client
+     * @param timeout how long each call is retried
+     * @throws HopmailException with each seed's cause, as soon as all of them have failed
+     */
+    public static ClientNode connect(List<String> seeds, Path credentials, Duration timeout) {
+        Addresses.checkSeeds(seeds);
+        Network network = new Network(Credentials.load(credentials));
+        CompletableFuture<Void> answered = new CompletableFuture<>();
+        Map<String, String> causes = new TreeMap<>();
+        network.onDialFailure((address, cause) -> {
+            causes.put(address, address + ": " + cause);
+            if (!answered.isDone() && causes.keySet().containsAll(seeds)) {
+                answered.completeExceptionally(new HopmailException(
+                        Problem.TIMEOUT, "no server could be reached. " + String.join("; ", causes.values())));
+            }
+        });
+        ClientNode client = start(network.loop("hopmail-client"), seeds, timeout, null);
+        var _ = client.topology()
+                .handle((_, failure) ->
+                        failure == null ? answered.complete(null) : answered.completeExceptionally(failure));
+        try {
+            answered.join();
+        } catch (CompletionException e) {
+            client.close();
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+        return client;
+    }
+
+    /**
+     * A client on a network that the caller owns. It returns at once, and dials when it is first used.
+     *
+     * @param onBehalfOf the client for which a server's gateway acts
+     */
+    public static ClientNode client(
+            Network network, List<String> seeds, Duration timeout, @Nullable Identity onBehalfOf) {
+        Addresses.checkSeeds(seeds);
+        return start(network.loop("hopmail-client"), seeds, timeout, onBehalfOf);
+    }
+
+    private static ClientNode start(
+            NodeLoop loop, List<String> seeds, Duration timeout, @Nullable Identity onBehalfOf) {
+        ClientNode client = new ClientNode(loop, seeds, timeout, onBehalfOf, loop::close);
+        loop.start(client);
+        return client;
+    }
+}

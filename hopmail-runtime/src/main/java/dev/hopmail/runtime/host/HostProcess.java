@@ -1,0 +1,84 @@
+package dev.hopmail.runtime.host;
+
+import dev.hopmail.api.Connector;
+import dev.hopmail.core.host.Code;
+import dev.hopmail.core.host.Host;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.runtime.net.Addresses;
+import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.net.NodeLoop;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A running host. It takes its name from its credentials. */
+public final class HostProcess implements AutoCloseable {
+    private final NodeLoop loop;
+    private final HandlerPool handlers;
+    private final Host host;
+    private final @Nullable HealthEndpoint health;
+
+    private HostProcess(
+            Network network,
+            List<String> seeds,
+            Code code,
+            Map<String, Connector> connectors,
+            @Nullable String healthAddress,
+            Tuning tuning) {
+        Identity identity = network.credentials().identity();
+        if (identity.role() != Identity.Role.HOST) {
+            throw new IllegalArgumentException(network.credentials().folder() + " holds the credentials of "
+                    + identity.name() + ", which is not a host");
+        }
+        Addresses.checkSeeds(seeds);
+        loop = network.loop(identity.name());
+        handlers = new HandlerPool(loop);
+        host = new Host(loop, identity.name(), seeds, code, connectors, handlers, tuning);
+        CompletableFuture<Void> ready = host.ready();
+        health = healthAddress == null ? null : new HealthEndpoint(healthAddress, ready::isDone);
+        var _ = ready.thenRun(network.faults()::ready);
+        loop.start(host);
+    }
+
+    /** Starts a host with the default tuning. The health endpoint is served only if it has an address. */
+    public static HostProcess start(
+            Network network,
+            List<String> seeds,
+            Code code,
+            Map<String, Connector> connectors,
+            @Nullable String healthAddress) {
+        return start(network, seeds, code, connectors, healthAddress, Tuning.DEFAULT);
+    }
+
+    public static HostProcess start(
+            Network network,
+            List<String> seeds,
+            Code code,
+            Map<String, Connector> connectors,
+            @Nullable String healthAddress,
+            Tuning tuning) {
+        return new HostProcess(network, seeds, code, connectors, healthAddress, tuning);
+    }
+
+    /** Completes once its depot has first accepted it. */
+    public CompletableFuture<Void> ready() {
+        return host.ready();
+    }
+
+    /** How many agents it runs now. */
+    public int agents() {
+        return host.agents();
+    }
+
+    /** Stops at once. Its depot treats that as a failure, and seats its agents elsewhere. */
+    @Override
+    public void close() {
+        loop.close();
+        handlers.close();
+        if (health != null) {
+            health.close();
+        }
+    }
+}
