@@ -1,5 +1,6 @@
 package dev.hopmail.cli;
 
+import java.nio.file.FileAlreadyExistsException;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.runtime.cluster.Durations;
 import java.io.IOException;
@@ -68,7 +69,7 @@ public final class Failures {
         return switch (unwrap(failure)) {
             case NoSuchFileException missing -> missing.getFile() + " does not exist";
             case AccessDeniedException denied -> "no permission to use " + denied.getFile();
-            case java.nio.file.FileAlreadyExistsException exists -> exists.getFile() + " exists already";
+            case FileAlreadyExistsException exists -> exists.getFile() + " exists already";
             case Throwable other -> Objects.requireNonNullElse(other.getMessage(), other.toString());
         };
     }

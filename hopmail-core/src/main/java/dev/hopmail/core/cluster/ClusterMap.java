@@ -85,7 +85,15 @@ public record ClusterMap(
         return new ClusterMap(cluster, version, servers, groups, hosts, agentTypes, bundle, retiring, revoked, seconds);
     }
 
-    /** Where a newcomer can ask for the map. */
+    /** The servers and hosts of each machine. */
+public Map<String, List<String>> namesByMachine() {
+ Map<String, List<String>> names = new LinkedHashMap<>();
+ servers.forEach(server -> names.computeIfAbsent(server.machine(), _ -> new ArrayList<>()).add(server.name()));
+ hosts.forEach(host -> names.computeIfAbsent(host.machine(), _ -> new ArrayList<>()).add(host.name()));
+ return names;
+}
+
+/** Where a newcomer can ask for the map. */
     public List<String> seeds() {
         return servers.stream().map(Server::address).toList();
     }

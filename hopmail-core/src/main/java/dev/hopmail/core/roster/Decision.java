@@ -34,11 +34,4 @@ final class Decision {
     void audit(String action, String subject, String detail) {
         records.add(new RosterRecord.Audited(new AuditEntry(micros, caller, action, subject, detail)));
     }
-
-    /** Names a few, so that an entry about a whole region stays short. */
-    static String summary(List<String> names) {
-        return names.size() <= 5
-                ? String.join(", ", names)
-                : String.join(", ", names.subList(0, 4)) + " and " + (names.size() - 4) + " more";
-    }
 }

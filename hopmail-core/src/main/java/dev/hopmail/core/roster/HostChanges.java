@@ -65,7 +65,7 @@ final class HostChanges {
         depots.forEach(
                 depot -> decision.audit("add district", depot.label(), "on " + String.join(", ", depot.members())));
         decision.audit(
-                "add hosts", Decision.summary(fresh.stream().map(Host::name).toList()), "");
+                "add hosts", Names.summary(fresh.stream().map(Host::name).toList()), "");
     }
 
     private boolean isNew(Host host) {
@@ -121,7 +121,7 @@ final class HostChanges {
         decision.records.add(RosterRecord.Edited.ofRevoked(
                 leaving.stream().map(RosterState::revocationOfHost).toList()));
         decision.records.add(new RosterRecord.Stopping(leaving, false));
-        decision.audit("remove hosts", Decision.summary(leaving), "");
+        decision.audit("remove hosts", Names.summary(leaving), "");
     }
 
     /** An operator's drain, which outlasts the hosts' restarts. */
@@ -162,7 +162,7 @@ final class HostChanges {
                     hosts.stream().map(host -> host.withDraining(draining)).toList()));
             decision.audit(
                     draining ? "drain" : "undo drain",
-                    Decision.summary(hosts.stream().map(Host::name).toList()),
+                    Names.summary(hosts.stream().map(Host::name).toList()),
                     why);
         }
     }

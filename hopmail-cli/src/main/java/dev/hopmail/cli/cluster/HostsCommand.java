@@ -1,0 +1,69 @@
+package dev.hopmail.cli.cluster;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.runtime.operate.Operator;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "hosts", description = "Add or remove hosts, and add districts.", subcommands = {HostsCommand.Add.class, HostsCommand.Remove.class})
+public final class HostsCommand {
+    private HostsCommand() {}
+
+    @Command(name = "add", description = "Add hosts, by default to the smallest district of their region.")
+    static final class Add extends OperatorCommand {
+        @Parameters(paramLabel = "NAME", arity = "1..*", description = "Names that the cluster has never had.")
+        private List<String> names = List.of();
+
+        @Option(names = "--region", required = true, paramLabel = "NAME", description = "Their region.")
+        private String region = "";
+
+        @Option(names = "--machine", paramLabel = "NAME", description = "Their machine. In a trial cluster, by default this one.")
+        private @Nullable String machine;
+
+        @Option(names = "--depot", paramLabel = "ID", description = "Put them in that depot's district.")
+        private int depot;
+
+        @Option(names = "--new-district", description = "Put them in a new district, with a depot of its own.")
+        private boolean newDistrict;
+
+        @Override
+        int run(Operator operator) throws IOException {
+            ClusterMap before = operator.map();
+            if (machine == null && !before.trial()) {
+                throw new IllegalArgumentException("give the hosts' --machine");
+            }
+            if (newDistrict && depot != 0) {
+                throw new IllegalArgumentException("give --depot or --new-district, not both");
+            }
+            String on = machine == null ? before.servers().getFirst().machine() : machine;
+            operator.addHosts(names.stream().map(name -> new ClusterMap.Host(name, region.strip(), on, depot, false)).toList(), newDistrict);
+            ClusterMap map = operator.map();
+            String next = enrol(map, Identity.Role.HOST, names, on);
+            List<ClusterMap.Host> added = map.hosts().stream().filter(host -> names.contains(host.name())).toList();
+            List<String> depots = added.stream().map(host -> "depot " + host.depot()).distinct().toList();
+            output.print(added, "Added " + Names.summary(names) + " to " + Names.summary(depots) + ". " + next);
+            return 0;
+        }
+    }
+
+    @Command(name = "remove", description = "Remove drained hosts for good, and revoke their identities.")
+    static final class Remove extends OperatorCommand {
+        @Parameters(paramLabel = "HOST", arity = "1..*", description = "Hosts that \"hopmail drain\" has emptied.")
+        private List<String> names = List.of();
+
+        @Override
+        int run(Operator operator) throws IOException {
+            operator.removeHosts(names);
+            refreshFolder(operator.map());
+            output.print(Map.of("removed", names), "Removed " + Names.summary(names) + ".");
+            return 0;
+        }
+    }
+}

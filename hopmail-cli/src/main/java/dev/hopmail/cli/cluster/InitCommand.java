@@ -1,0 +1,73 @@
+package dev.hopmail.cli.cluster;
+
+import dev.hopmail.cli.FolderOption;
+import dev.hopmail.cli.Output;
+import dev.hopmail.cli.Table;
+import dev.hopmail.connectors.Connectors;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.runtime.cluster.ClusterFile;
+import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.cluster.Kit;
+import dev.hopmail.runtime.cluster.MachinesFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import dev.hopmail.runtime.host.BuiltInCode;
+
+@Command(name = "init", description = "Plan a cluster from a list of machines, and make a folder with credentials for each.")
+public final class InitCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "MACHINES", description = "A TOML file that lists the machines.")
+    private Path machines = Path.of("");
+
+    @Mixin
+    private final FolderOption folder = new FolderOption();
+
+    @Mixin
+    private final Output output = new Output();
+
+    @Option(names = "--dry-run", description = "Print the plan and write nothing.")
+    private boolean dryRun;
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterFile file = MachinesFile.plan(machines, List.copyOf(new BuiltInCode().types()));
+        Connectors.open(file.connectors());
+        ClusterMap map = file.map();
+        Path kits = folder.folder().path().resolve("machines");
+        if (!dryRun) {
+            ClusterFolder here = ClusterFolder.create(folder.folder().path(), map, file.connectors());
+            for (Map.Entry<String, List<String>> machine : map.namesByMachine().entrySet()) {
+                Kit.pack(here, file, machine.getValue()).unpack(ClusterFolder.open(kits.resolve(machine.getKey())));
+            }
+        }
+        output.print(map, () -> describe(map, kits));
+        return 0;
+    }
+
+    private void describe(ClusterMap map, Path kits) {
+        Topology topology = new Topology(map);
+        Table table = new Table("SERVER", "MACHINE", "REGION", "ADDRESS", "GROUPS", "LEADS");
+        for (ClusterMap.Server server : map.servers()) {
+            long groups = map.groups().stream().filter(group -> group.runsOn(server.name())).count();
+            long leads = map.groups().stream().filter(group -> group.members().getFirst().equals(server.name())).count();
+            table.row(server.name(), server.machine(), server.region(), server.address(), groups == 0 ? "spare" : groups, leads);
+        }
+        table.print(output.out());
+        output.line(map.hosts().size() + " hosts in " + topology.depots().size() + " districts, and " + topology.homes().size()
+                + " homes, in groups of " + topology.members(ClusterMap.ROSTER).size() + ".");
+        if (map.trial()) {
+            output.line("This is a trial: it is all on one machine, and cannot survive losing that.");
+        }
+        if (!dryRun) {
+            output.line("Copy " + kits.resolve("NAME") + " to each machine, and there run: hopmail start --dir THAT_FOLDER");
+            output.line("Keep " + folder.folder().path() + " safe. Its authority can admit anyone.");
+        }
+    }
+}

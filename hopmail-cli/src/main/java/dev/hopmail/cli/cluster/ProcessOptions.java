@@ -1,0 +1,85 @@
+package dev.hopmail.cli.cluster;
+
+import java.lang.reflect.RecordComponent;
+import dev.hopmail.cli.FolderOption;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Tuning;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import dev.hopmail.runtime.fault.ControlChannel;
+import dev.hopmail.runtime.fault.Faults;
+import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.tls.Credentials;
+
+/** What {@code hopmail server} and {@code hopmail host} share. */
+final class ProcessOptions {
+    @Parameters(index = "0", paramLabel = "NAME", description = "Its name in the cluster.")
+    String name = "";
+
+    @Mixin
+    final FolderOption folder = new FolderOption();
+
+    @Option(names = "--credentials", paramLabel = "FOLDER", description = "Default: credentials/NAME in the cluster's folder.")
+    private @Nullable Path credentials;
+
+    @Option(names = "--tuning", paramLabel = "KEY=VALUE", description = "Changes a timeout or a size, such as hostSilenceMillis=3000.")
+    private Map<String, Integer> tuning = Map.of();
+
+    @Option(names = "--supervised", hidden = true, description = "Reports to the parent process, and ends with it.")
+    private boolean supervised;
+
+    @Option(names = "--testing", hidden = true, description = "As --supervised, and also takes faults from the parent.")
+    private boolean testing;
+
+    /** The process's place on the network, under the identity that its name and role call for. */
+    Network network(Identity.Role role) {
+        Path path = credentials != null ? credentials : folder.folder().credentials(name);
+        String kind = role.name().toLowerCase(Locale.ROOT);
+        if (!Files.isDirectory(path)) {
+            throw new IllegalArgumentException("there are no credentials for " + kind + " " + name + " in " + path + "; check the name and --dir, or use \"hopmail join\"");
+        }
+        Credentials own = Credentials.load(path);
+        if (!own.identity().equals(new Identity(role, name))) {
+            throw new IllegalArgumentException("the credentials in " + path + " are those of "
+                    + own.identity().role().name().toLowerCase(Locale.ROOT) + " " + own.identity().name() + ", not of " + kind + " " + name);
+        }
+        return new Network(own, testing || supervised ? ControlChannel.open(testing) : Faults.none());
+    }
+
+    Tuning tuning() {
+        if (tuning.isEmpty()) {
+            return Tuning.DEFAULT;
+        }
+        RecordComponent[] parts = Tuning.class.getRecordComponents();
+        List<String> keys = Arrays.stream(parts).map(RecordComponent::getName).toList();
+        tuning.forEach((key, value) -> {
+            if (!keys.contains(key) || value < 0) {
+                throw new IllegalArgumentException("--tuning takes a number from 0 up for any of " + String.join(", ", keys) + ", not " + key + "=" + value);
+            }
+        });
+        try {
+            Object[] values = new Object[parts.length];
+            for (int i = 0; i < parts.length; i++) {
+                values[i] = tuning.containsKey(keys.get(i)) ? tuning.get(keys.get(i)) : parts[i].getAccessor().invoke(Tuning.DEFAULT);
+            }
+            return (Tuning) Tuning.class.getConstructors()[0].newInstance(values);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("cannot build a Tuning", e);
+        }
+    }
+
+    /** Blocks until the process is ended from outside. */
+    static int serveForever() throws InterruptedException {
+        new CountDownLatch(1).await();
+        return 0;
+    }
+}

@@ -1,0 +1,71 @@
+package dev.hopmail.cli.cluster;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.runtime.cluster.ClusterFolder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import dev.hopmail.runtime.fault.TraceWriter;
+import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.server.ServerProcess;
+
+@Command(name = "server", description = "Run one server, with its share of the depots, homes and roster.")
+public final class ServerCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
+    /** EX_TEMPFAIL, which service managers take as a reason to restart. */
+    private static final int RESTART_STATUS = 75;
+
+    @Mixin
+    private final ProcessOptions process = new ProcessOptions();
+
+    @Option(names = "--data", paramLabel = "FOLDER", description = "Where it keeps its logs. Default: data/NAME in the cluster's folder.")
+    private @Nullable Path data;
+
+    @Option(names = "--listen", paramLabel = "ADDRESS", description = "Such as 0.0.0.0:7400. Default: its address in the cluster file.")
+    private @Nullable String listen;
+
+    @Option(names = "--http", paramLabel = "ADDRESS", description = "Where it serves the HTTP API and console, or off. Default: the port after its own.")
+    private @Nullable String http;
+
+    @Option(names = "--restartable", description = "Says that a service manager restarts it, so that \"hopmail servers restart\" may end it.")
+    private boolean restartable;
+
+    @Option(names = "--trace", paramLabel = "FOLDER", hidden = true, description = "Records each committed turn, for the bench.")
+    private @Nullable Path trace;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ClusterFolder folder = process.folder.folder();
+        ClusterMap seed = folder.map();
+        ClusterMap.Server self = new Topology(seed).server(process.name);
+        if (self == null) {
+            throw new IllegalArgumentException(folder.clusterFile() + " has no server named " + process.name + ", only "
+                    + Names.summary(seed.servers().stream().map(ClusterMap.Server::name).toList()));
+        }
+        String address = listen == null ? self.address() : Names.checkAddress(listen);
+        Tuning tuning = process.tuning();
+        Network network = process.network(Identity.Role.SERVER);
+        Observer observer = network.faults().observer(trace == null ? Observer.NONE : new TraceWriter(trace));
+        // There is no orderly shutdown: all that was acknowledged is synced, and one way to stop is one way to test.
+        Runnable exit = () -> {
+            LOG.info("an operator asked for a restart");
+            Runtime.getRuntime().halt(RESTART_STATUS);
+        };
+        ServerProcess.start(network, new ServerProcess.Settings(
+                seed, data == null ? folder.data(process.name) : data, address, observer, tuning, restartable ? exit : null));
+        //GATEWAY
+        network.faults().ready();
+        return ProcessOptions.serveForever();
+    }
+}

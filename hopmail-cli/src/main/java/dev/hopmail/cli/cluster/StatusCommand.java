@@ -1,0 +1,95 @@
+package dev.hopmail.cli.cluster;
+
+import dev.hopmail.cli.Table;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.runtime.operate.ClusterStatus;
+import dev.hopmail.runtime.operate.Operator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", description = "Show servers, groups, hosts and alerts. Exits with 1 unless all is well.")
+public final class StatusCommand extends OperatorCommand {
+    /** Longer lists show only what needs attention. */
+    private static final int ROWS = 30;
+
+    @Option(names = "--all", description = "List every group, host and alert, however many.")
+    private boolean all;
+
+    @Override
+    int run(Operator operator) {
+        ClusterStatus status = operator.status();
+        output.print(status, () -> {
+            summarise(status);
+            servers(status);
+            groups(status);
+            hosts(status);
+            alerts(status);
+        });
+        return status.healthy() ? 0 : 1;
+    }
+
+    private void summarise(ClusterStatus status) {
+        long stalled = status.groups().stream().filter(group -> !group.waitingFor().isEmpty()).count();
+        String health = status.healthy() ? "healthy" : stalled > 0 ? "STALLED in " + stalled + " of " + status.groups().size() + " groups" : "DEGRADED";
+        output.line("Cluster " + status.cluster() + " is " + health + ": "
+                + status.servers().stream().filter(ClusterStatus.Server::up).count() + " of " + status.servers().size() + " servers and "
+                + status.hosts().stream().filter(ClusterStatus.Host::up).count() + " of " + status.hosts().size() + " hosts up, "
+                + status.hosts().stream().mapToLong(ClusterStatus.Host::agents).sum() + " agents"
+                + (status.bundle() == 0 ? "." : ", code version " + status.bundle() + "."));
+        if (status.trial()) {
+            output.line("It is a trial, all on one machine.");
+        }
+    }
+
+    private void servers(ClusterStatus status) {
+        Table table = new Table("SERVER", "STATE", "REGION", "ADDRESS", "GROUPS", "LEADS");
+        for (ClusterStatus.Server server : status.servers()) {
+            String role = server.retiring() ? ", leaving" : server.groups() == 0 ? ", spare" : "";
+            table.row(server.name(), (server.up() ? "up" : "DOWN") + role, server.region(), server.address(), server.groups(), server.leads());
+        }
+        print(table);
+    }
+
+    private void groups(ClusterStatus status) {
+        list(status.groups(), group -> !group.healthy(), "groups", new Table("GROUP", "LEADER", "MEMBERS", "AGENTS", "STATE"), group -> new Object[] {
+            group.name(), group.leader().isEmpty() ? "NONE" : group.leader(), String.join(" ", group.members().keySet()),
+            group.id() == ClusterMap.ROSTER || group.leader().isEmpty() ? "" : group.agents(), group.healthy() ? "ok" : group.trouble()
+        });
+    }
+
+    private void hosts(ClusterStatus status) {
+        list(status.hosts(), host -> !host.up() || host.draining(), "hosts", new Table("HOST", "STATE", "REGION", "DEPOT", "AGENTS"), host -> new Object[] {
+            host.name(), state(host), host.region(), host.depot(), host.known() ? host.agents() : ""
+        });
+    }
+
+    private static String state(ClusterStatus.Host host) {
+        if (!host.known()) {
+            return "unknown";
+        }
+        return (host.up() ? "up" : "DOWN") + (!host.draining() ? "" : host.agents() == 0 ? ", drained" : ", draining");
+    }
+
+    private void alerts(ClusterStatus status) {
+        list(status.alerts(), _ -> true, "alerts", new Table("ALERT", "ABOUT", "DETAIL"), alert -> new Object[] {alert.kind(), alert.subject(), alert.detail()});
+    }
+
+    private <T> void list(List<T> items, Predicate<T> notable, String what, Table table, Function<T, Object[]> row) {
+        List<T> shown = all || items.size() <= ROWS ? items : items.stream().filter(notable).limit(ROWS).toList();
+        shown.forEach(item -> table.row(row.apply(item)));
+        if (!shown.isEmpty()) {
+            print(table);
+        }
+        if (shown.size() < items.size()) {
+            output.line("(" + items.stream().filter(notable).count() + " of " + items.size() + " " + what + " need attention; --all lists them all)");
+        }
+    }
+
+    private void print(Table table) {
+        output.line("");
+        table.print(output.out());
+    }
+}

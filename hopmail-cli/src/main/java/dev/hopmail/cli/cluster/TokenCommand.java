@@ -1,0 +1,53 @@
+package dev.hopmail.cli.cluster;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.cluster.Kit;
+import dev.hopmail.runtime.operate.JoinToken;
+import dev.hopmail.runtime.operate.Operator;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "token", description = "Make a single-use token with which \"hopmail join\" fetches fresh credentials. Needs the folder with the authority.")
+public final class TokenCommand extends OperatorCommand {
+    @Parameters(paramLabel = "NAME", description = "Servers, hosts or clients that the token is for.")
+    private List<String> names = List.of();
+
+    @Option(names = "--machine", paramLabel = "NAME", description = "Make it for all of that machine's servers and hosts.")
+    private @Nullable String machine;
+
+    @Option(names = "--valid", paramLabel = "TIME", description = "Default: 1h.")
+    private Duration valid = Duration.ofHours(1);
+
+    @Override
+    int run(Operator operator) throws IOException {
+        ClusterMap map = operator.map();
+        Set<String> wanted = new LinkedHashSet<>(names);
+        if (machine != null) {
+            List<String> onMachine = map.namesByMachine().get(machine);
+            if (onMachine == null) {
+                throw new IllegalArgumentException("the cluster has nothing on a machine named " + machine + "; first use \"hopmail hosts add\" or \"hopmail servers add\"");
+            }
+            wanted.addAll(onMachine);
+        }
+        if (wanted.isEmpty()) {
+            throw new IllegalArgumentException("name whom the token is for, or a machine with --machine");
+        }
+        refreshFolder(map);
+        ClusterFolder folder = connection.folder();
+        Topology topology = new Topology(map);
+        wanted.stream().map(name -> folder.identity(topology, name)).toList().forEach(folder::issue);
+        String token = JoinToken.issue(operator, folder.authority(), Kit.pack(folder, folder.read(), wanted), valid);
+        output.print(Map.of("token", token, "names", wanted, "validSeconds", valid.toSeconds()), token);
+        return 0;
+    }
+}

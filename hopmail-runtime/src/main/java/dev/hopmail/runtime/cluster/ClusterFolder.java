@@ -1,0 +1,182 @@
+package dev.hopmail.runtime.cluster;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Identity;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import dev.hopmail.runtime.tls.Authority;
+import dev.hopmail.runtime.tls.Credentials;
+
+/**
+ * The folder that holds all that one machine knows of a cluster.
+ *
+ * <pre>
+ * cluster.toml       servers, groups, hosts and connectors
+ * authority/         the key that signs credentials; only where the cluster was made
+ * credentials/NAME/  one identity's certificate and key
+ * data/SERVER/       a server's logs and last map
+ * logs/NAME.log      what a supervised process printed
+ * </pre>
+ */
+public final class ClusterFolder {
+    public static final String ADMIN = "admin";
+    static final String CLUSTER_FILE = "cluster.toml";
+    static final String CREDENTIALS = "credentials";
+
+    private final Path path;
+
+    private ClusterFolder(Path path) {
+        this.path = path.toAbsolutePath().normalize();
+    }
+
+    /** Reads nothing yet. */
+    public static ClusterFolder open(Path path) {
+        return new ClusterFolder(path);
+    }
+
+    public static ClusterFolder create(Path path, ClusterMap map) throws IOException {
+        return create(path, map, Map.of());
+    }
+
+    /** Makes a new cluster's authority, and credentials for {@link #ADMIN} and for every server and host. */
+    public static ClusterFolder create(Path path, ClusterMap map, Map<String, String> connectors) throws IOException {
+        ClusterFolder folder = new ClusterFolder(path);
+        if (folder.exists()) {
+            throw new IllegalArgumentException(path + " holds a cluster already; choose another folder");
+        }
+        ClusterFile file = new ClusterFile(map, connectors);
+        PrivateFiles.folder(path);
+        // An authority without a cluster file is what an interrupted attempt leaves.
+        Authority authority = folder.hasAuthority() ? folder.authority() : Authority.create(folder.authorityPath(), map.cluster());
+        map.servers().forEach(server -> folder.issue(authority, new Identity(Identity.Role.SERVER, server.name()), List.of(server.address())));
+        map.hosts().parallelStream().forEach(host -> folder.issue(authority, new Identity(Identity.Role.HOST, host.name()), List.of()));
+        folder.issue(authority, new Identity(Identity.Role.ADMIN, ADMIN), List.of());
+        folder.write(file);
+        return folder;
+    }
+
+    public Path path() {
+        return path;
+    }
+
+    public Path clusterFile() {
+        return path.resolve(CLUSTER_FILE);
+    }
+
+    public boolean exists() {
+        return Files.exists(clusterFile());
+    }
+
+    public ClusterFile read() {
+        if (!exists()) {
+            throw new IllegalArgumentException("there is no cluster in " + path + "; start one with \"hopmail up\", or name its folder with --dir");
+        }
+        try {
+            return ClusterFile.read(clusterFile());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The map in the cluster file, which may be behind the roster's. */
+    public ClusterMap map() {
+        return read().map();
+    }
+
+    public void write(ClusterFile file) throws IOException {
+        PrivateFiles.replace(clusterFile(), file.toToml().getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Brings the cluster file up to date with the roster. */
+    public void refresh(ClusterMap current) throws IOException {
+        write(new ClusterFile(current, read().connectors()));
+    }
+
+    public Path credentials(String name) {
+        return path.resolve(CREDENTIALS).resolve(Names.check("identity", name));
+    }
+
+    public boolean hasCredentials(String name) {
+        return Files.exists(credentials(name).resolve(Credentials.CERTIFICATE_FILE));
+    }
+
+    /** The names that this folder has credentials for, sorted. */
+    public List<String> credentialNames() throws IOException {
+        if (!Files.isDirectory(path.resolve(CREDENTIALS))) {
+            return List.of();
+        }
+        try (Stream<Path> folders = Files.list(path.resolve(CREDENTIALS))) {
+            return folders.filter(folder -> Files.exists(folder.resolve(Credentials.CERTIFICATE_FILE)))
+                    .map(folder -> String.valueOf(folder.getFileName()))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** Whom those credentials name, even if they have expired. */
+public Identity identity(String name) {
+ if (!hasCredentials(name)) { throw new IllegalArgumentException(path + " knows no server, host or client named " + name); }
+ Path file = credentials(name).resolve(Credentials.CERTIFICATE_FILE);
+ try (InputStream pem = Files.newInputStream(file)) {
+   return Credentials.identityOf((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem));
+ } catch (IOException | GeneralSecurityException e) { throw new IllegalArgumentException("cannot read " + file + ": " + e.getMessage(), e); }
+}
+
+/** The server or host of that name, or else the client that this folder has credentials for. */
+public Identity identity(Topology topology, String name) {
+ if (topology.server(name) != null) { return new Identity(Identity.Role.SERVER, name); }
+ return topology.host(name) != null ? new Identity(Identity.Role.HOST, name) : identity(name);
+}
+
+public Path data(String server) {
+        return path.resolve("data").resolve(Names.check("server", server));
+    }
+
+    public Path log(String name) {
+        return path.resolve("logs").resolve(name + ".log");
+    }
+
+    private Path authorityPath() {
+        return path.resolve("authority");
+    }
+
+    public boolean hasAuthority() {
+        return Files.isDirectory(authorityPath());
+    }
+
+    public Authority authority() {
+        if (!hasAuthority()) {
+            throw new IllegalArgumentException(path + " has no authority to sign credentials; use the folder that \"hopmail init\" made");
+        }
+        return Authority.load(authorityPath());
+    }
+
+    /** Issues or renews credentials, and returns their folder. A server must be in the cluster file. */
+    public Path issue(Identity identity) {
+        List<String> addresses = List.of();
+        if (identity.role() == Identity.Role.SERVER) {
+            ClusterMap.Server server = new Topology(map()).server(identity.name());
+            if (server == null) {
+                throw new IllegalArgumentException(clusterFile() + " has no server named " + identity.name());
+            }
+            addresses = List.of(server.address());
+        }
+        return issue(authority(), identity, addresses);
+    }
+
+    private Path issue(Authority authority, Identity identity, List<String> addresses) {
+        Path folder = credentials(identity.name());
+        authority.issue(identity, addresses, folder);
+        return folder;
+    }
+}

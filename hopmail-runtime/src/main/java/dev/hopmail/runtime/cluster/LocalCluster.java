@@ -1,0 +1,217 @@
+package dev.hopmail.runtime.cluster;
+
+import java.io.RandomAccessFile;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.Planner;
+import dev.hopmail.core.node.Identity;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import dev.hopmail.runtime.Hopmail;
+import dev.hopmail.runtime.fault.Puppet;
+import dev.hopmail.runtime.operate.Operator;
+
+/**
+ * This machine's share of a cluster, as real child processes that die with this one. It restarts nothing by itself;
+ * {@link Supervisor} does. Safe for any thread.
+ */
+public final class LocalCluster implements AutoCloseable {
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    /** A start that takes longer is waiting for the network and not for a core, so the next may begin. */
+    private static final long START_SLOT_SECONDS = 3;
+
+    private final Launch launch;
+    private final Map<String, Puppet> servers = new LinkedHashMap<>();
+    private final Map<String, Puppet> hosts = new LinkedHashMap<>();
+    private final Semaphore startSlots = new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors()));
+    private boolean whole;
+    private boolean closed;
+
+    LocalCluster(Launch launch) {
+        this.launch = launch;
+        reread();
+    }
+
+    public static Launch of(ClusterFolder folder) {
+        return new Launch(folder);
+    }
+
+    public ClusterFolder folder() {
+        return launch.folder;
+    }
+
+    /** Follows the cluster file: kills the processes that it no longer has, and returns the new ones, not started. */
+    public synchronized List<Puppet> reread() {
+        ClusterFile file = launch.folder.read();
+        ClusterMap map = file.map();
+        List<Puppet> added = new ArrayList<>();
+        follow(servers, map.servers().stream().filter(server -> launch.runs(server.name(), server.machine())).map(ClusterMap.Server::name), launch::server, added);
+        follow(hosts, map.hosts().stream().filter(host -> launch.runs(host.name(), host.machine())).map(ClusterMap.Host::name), name -> launch.host(name, file), added);
+        whole = servers.size() == map.servers().size();
+        return added;
+    }
+
+    private static void follow(Map<String, Puppet> running, Stream<String> wanted, Function<String, Puppet> make, List<Puppet> added) {
+        Set<String> names = wanted.collect(Collectors.toCollection(LinkedHashSet::new));
+        running.values().stream().filter(process -> !names.contains(process.name())).forEach(Puppet::kill);
+        running.keySet().retainAll(names);
+        for (String name : names) {
+            if (!running.containsKey(name)) {
+                added.add(make.apply(name));
+                running.put(name, added.getLast());
+            }
+        }
+    }
+
+    public synchronized List<Puppet> servers() {
+        return List.copyOf(servers.values());
+    }
+
+    public synchronized List<Puppet> hosts() {
+        return List.copyOf(hosts.values());
+    }
+
+    public synchronized List<Puppet> processes() {
+        return Stream.concat(servers.values().stream(), hosts.values().stream()).toList();
+    }
+
+    public synchronized Puppet process(String name) {
+        Puppet process = servers.getOrDefault(name, hosts.get(name));
+        if (process == null) {
+            throw new IllegalArgumentException("this machine runs no process named " + name);
+        }
+        return process;
+    }
+
+    /**
+     * Starts whatever is not running, and returns once each process serves. If all servers are here, it also waits until
+     * every member is verified, after which any minority may fail.
+     */
+    public void start() throws IOException {
+        long deadline = System.nanoTime() + START_TIMEOUT.plusSeconds(hosts().size()).toNanos();
+        startPaced(servers());
+        awaitReady(servers(), deadline);
+        startPaced(hosts());
+        awaitReady(hosts(), deadline);
+        if (hasEveryServer() && folder().hasCredentials(ClusterFolder.ADMIN)) {
+            try (ClientNode client = connect()) {
+                new Operator(client).awaitGroupsHealthy(Duration.ofNanos(deadline - System.nanoTime()));
+            }
+        }
+    }
+
+    private synchronized boolean hasEveryServer() {
+        return whole;
+    }
+
+    /** Starts about one process for each core at a time, so that those already serving keep their share of the CPU. */
+    public void startPaced(List<Puppet> processes) {
+        for (Puppet process : processes) {
+            startSlots.acquireUninterruptibly();
+            synchronized (this) {
+                if (closed) {
+                    startSlots.release();
+                    return;
+                }
+                process.start();
+            }
+            var _ = process.ready().copy().orTimeout(START_SLOT_SECONDS, TimeUnit.SECONDS).whenComplete((_, _) -> startSlots.release());
+        }
+    }
+
+    void awaitReady(List<Puppet> processes, long deadlineNanos) throws IOException {
+        for (Puppet process : processes) {
+            try {
+                process.ready().copy().orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS).join();
+            } catch (CompletionException e) {
+                String what = e.getCause() instanceof TimeoutException ? " was not ready in time: " : " could not start: ";
+                throw new IOException(process.name() + what + lastWords(process), e);
+            }
+        }
+    }
+
+    /** The cause that a process gave as it ended, and where to read more. */
+    static String lastWords(Puppet process) {
+        try (RandomAccessFile log = new RandomAccessFile(process.log().toFile(), "r")) {
+            byte[] tail = new byte[(int) Math.min(log.length(), 16 << 10)];
+            log.seek(log.length() - tail.length);
+            log.readFully(tail);
+            List<String> lines = new String(tail, StandardCharsets.UTF_8).lines().filter(line -> !line.isBlank() && !line.startsWith("\t")).toList();
+            return (lines.isEmpty() ? "it printed nothing" : lines.getLast().replaceFirst("^hopmail: ", "")) + " (see " + process.log() + ")";
+        } catch (IOException e) {
+            return "its log cannot be read: " + e.getMessage();
+        }
+    }
+
+    /** A new client with the administrator's credentials, for the caller to close. */
+    public ClientNode connect() {
+        return Hopmail.connect(folder().map().seeds(), folder().credentials(ClusterFolder.ADMIN), Duration.ofSeconds(30));
+    }
+
+    /** Adds a spare to a trial cluster, starts it, and returns its name. */
+    public String addServer(String region) throws IOException {
+        try (ClientNode client = connect()) {
+            String name = Names.nextServer(new Operator(client).map());
+            addServer(new ClusterMap.Server(name, Ports.free(1).getFirst(), region, Planner.LOCAL_MACHINE));
+            return name;
+        }
+    }
+
+    /** Adds a spare on this machine and starts it. The folder needs the authority. */
+    public void addServer(ClusterMap.Server server) throws IOException {
+        try (ClientNode client = connect()) {
+            Operator operator = new Operator(client);
+            operator.addServer(server);
+            folder().refresh(operator.map());
+        }
+        folder().issue(new Identity(Identity.Role.SERVER, server.name()));
+        reread();
+        List<Puppet> spare = List.of(process(server.name()));
+        startPaced(spare);
+        awaitReady(spare, System.nanoTime() + START_TIMEOUT.toNanos());
+    }
+
+    /** Asks hosts and then servers to stop, and kills those that take longer than that. Starts nothing afterwards. */
+    public void stop(Duration patience) {
+        synchronized (this) {
+            closed = true;
+        }
+        for (List<Puppet> tier : List.of(hosts(), servers())) {
+            List<Puppet> running = tier.stream().filter(Puppet::running).toList();
+            running.forEach(Puppet::stop);
+            CompletableFuture.allOf(running.stream().map(Puppet::exited).toArray(CompletableFuture<?>[]::new))
+                    .completeOnTimeout(null, patience.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        }
+        killAll();
+    }
+
+    /** Kills every process. {@link #start} brings them back. */
+    public void killAll() {
+        processes().parallelStream().forEach(Puppet::kill);
+    }
+
+    /** Kills every process, for good. Their data stays. */
+    @Override
+    public void close() {
+        synchronized (this) {
+            closed = true;
+        }
+        killAll();
+    }
+}

@@ -1,0 +1,228 @@
+package dev.hopmail.runtime.operate;
+
+import java.util.concurrent.locks.LockSupport;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.StewardRequest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * An operator's actions on a cluster. Each blocks, so never call one on the client's own thread, and each fails with a
+ * {@link HopmailException}. All are safe to repeat.
+ */
+public final class Operator {
+    private static final Duration POLL = Duration.ofMillis(200);
+    private static final long PING_SECONDS = 2;
+
+    private final ClientNode client;
+
+    public Operator(ClientNode client) {
+        this.client = client;
+    }
+
+    /** The roster's map. It needs the roster to have a majority. */
+    public ClusterMap map() {
+        return ((ServerAnswer.CurrentMap) ask(new RosterRequest.ReadMap())).map();
+    }
+
+    /** Works while the roster or any other group is stalled. */
+    public ClusterStatus status() {
+        ClusterMap map = await(client.topology()).map();
+        Set<String> busy = new HashSet<>();
+        map.groups().forEach(group -> busy.addAll(group.members()));
+        Map<String, CompletableFuture<Boolean>> pings = new HashMap<>();
+        map.servers().stream().map(ClusterMap.Server::name).filter(name -> !busy.contains(name))
+                .forEach(name -> pings.put(name, boot(name).thenApply(Optional::isPresent)));
+        List<ServerAnswer.MemberStatus> accounts = await(client.status());
+        pings.values().removeIf(ping -> !ping.join());
+        return ClusterStatus.of(map, accounts, pings.keySet());
+    }
+
+    /** The server's current boot, or none if it does not answer soon. */
+    private CompletableFuture<Optional<Long>> boot(String server) {
+        return client.callMember(server, Link.STEWARD, new StewardRequest.GetBoot())
+                .thenApply(answer -> Optional.of(((RosterAnswer.Boot) answer).boot()))
+                .exceptionally(_ -> Optional.empty())
+                .completeOnTimeout(Optional.empty(), PING_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** The hosts of a region. */
+    public List<String> hostsOf(String region) {
+        List<ClusterMap.Host> hosts = map().hosts();
+        List<String> names = hosts.stream().filter(host -> host.region().equals(region)).map(ClusterMap.Host::name).toList();
+        if (names.isEmpty()) {
+            throw new HopmailException(Problem.INVALID, "no host is in a region named " + region + "; the regions are "
+                    + hosts.stream().map(ClusterMap.Host::region).distinct().collect(Collectors.joining(", ")));
+        }
+        return names;
+    }
+
+    /** Starts moving agents off those hosts, or lets the hosts take agents again. */
+    public void drain(List<String> hosts, boolean draining) {
+        ask(new RosterRequest.Drain(hosts, draining));
+    }
+
+    /** The progress of every host that is draining. */
+    public DrainProgress drainProgress() {
+        ClusterStatus status = status();
+        return status.drainProgress(status.hosts().stream().filter(ClusterStatus.Host::draining).map(ClusterStatus.Host::name).toList());
+    }
+
+    public DrainProgress awaitDrained(List<String> hosts, Duration timeout, Consumer<DrainProgress> progress) {
+        // A depot may hear of the drain a moment after the steward that answered, so one empty reading is not enough.
+        AtomicInteger emptyReadings = new AtomicInteger();
+        return poll(timeout, () -> status().drainProgress(hosts), now -> {
+            progress.accept(now);
+            return emptyReadings.updateAndGet(count -> now.done() ? count + 1 : 0) >= 2;
+        }, last -> last.agents() + " agents are still on " + (last.hosts() - last.empty()) + " hosts; the drain goes on");
+    }
+
+    public void addServer(ClusterMap.Server server) {
+        ask(new RosterRequest.AddServer(server));
+    }
+
+    /**
+     * Starts moving a server's groups away.
+     *
+     * @param heir the server that takes them all, or empty to spread them
+     */
+    public void removeServer(String name, String heir) {
+        ask(new RosterRequest.RemoveServer(name, heir));
+    }
+
+    public ClusterMap awaitRemoved(String name, Duration timeout) {
+        return awaitRemoved(name, timeout, _ -> {});
+    }
+
+    /** Waits until the server has left the map, telling {@code progress} how many groups it still has. */
+    public ClusterMap awaitRemoved(String name, Duration timeout, Consumer<Long> progress) {
+        Function<ClusterMap, Long> left = map -> map.groups().stream().filter(group -> group.runsOn(name)).count();
+        return poll(timeout, this::map, map -> {
+            progress.accept(left.apply(map));
+            return new Topology(map).server(name) == null;
+        }, map -> name + " still has " + left.apply(map) + " groups; the move goes on, and \"hopmail status\" shows what it waits for");
+    }
+
+    /** As {@link RosterRequest.AddHosts}. */
+    public void addHosts(List<ClusterMap.Host> hosts, boolean newDistrict) {
+        ask(new RosterRequest.AddHosts(hosts, newDistrict));
+    }
+
+    /** Removes hosts that have been drained. */
+    public void removeHosts(List<String> hosts) {
+        DrainProgress progress = status().drainProgress(hosts);
+        if (!progress.done()) {
+            throw new HopmailException(Problem.CONFLICT, (progress.hosts() - progress.empty()) + " of those hosts may still run agents; first drain them with: hopmail drain");
+        }
+        ask(new RosterRequest.RemoveHosts(hosts));
+    }
+
+    /** Bars an identity for good, and ends its links. */
+    public void revoke(Identity identity) {
+        ask(new RosterRequest.Revoke(ClusterMap.revocationOf(identity)));
+    }
+
+    /**
+     * Overrides the restart rule for that server's unverified members of stalled groups, and returns those groups. If its
+     * disk is in fact old, acknowledged mail can be lost.
+     */
+    public List<String> trustDisk(String server) {
+        ClusterStatus status = status();
+        if (status.servers().stream().noneMatch(known -> known.name().equals(server) && known.up())) {
+            throw new HopmailException(Problem.INVALID, "no running server is named " + server);
+        }
+        List<ClusterStatus.Group> stalled = status.groups().stream()
+                .filter(group -> group.members().get(server) == ClusterStatus.State.UNVERIFIED && !group.waitingFor().isEmpty())
+                .toList();
+        stalled.stream().map(group -> client.callMember(server, group.id(), new ServerRequest.TrustDisk())).toList().forEach(Operator::await);
+        List<String> names = stalled.stream().map(ClusterStatus.Group::name).toList();
+        if (!names.isEmpty()) {
+            try {
+                ask(new RosterRequest.Note("trust disk", server, String.join(", ", names)));
+            } catch (HopmailException e) {
+                throw new HopmailException(e.problem(), server + "'s disk is now trusted, but the audit trail lacks it: " + e.getMessage());
+            }
+        }
+        return names;
+    }
+
+    /** Waits until every group has a leader, and all its members are verified and caught up. */
+    public void awaitGroupsHealthy(Duration timeout) {
+        poll(timeout, () -> status().unwell(), List::isEmpty,
+                unwell -> unwell.size() + " groups are not whole, such as " + unwell.getFirst().name() + ": " + unwell.getFirst().trouble());
+    }
+
+    /** Restarts servers one at a time, each only once every group is whole again. */
+    public void restart(List<String> servers, Duration timeoutEach, Consumer<String> progress) {
+        Topology topology = new Topology(map());
+        for (String server : servers) {
+            if (topology.server(server) == null) {
+                throw new HopmailException(Problem.INVALID, "there is no server named " + server);
+            }
+        }
+        awaitGroupsHealthy(timeoutEach);
+        for (String server : servers) {
+            Optional<Long> before = boot(server).join();
+            if (before.isEmpty()) {
+                throw new HopmailException(Problem.CONFLICT, server + " does not answer");
+            }
+            progress.accept("restarting " + server);
+            await(client.callMember(server, Link.STEWARD, new StewardRequest.Restart(before.get())));
+            poll(timeoutEach, () -> boot(server).join(), now -> now.isPresent() && !now.equals(before), _ -> server + " has not come back");
+            awaitGroupsHealthy(timeoutEach);
+            ask(new RosterRequest.Note("restart", server, ""));
+            progress.accept(server + " is back, and verified in every group");
+        }
+    }
+
+    Answer ask(Request request) {
+        return await(client.call(ClusterMap.ROSTER, request));
+    }
+
+    private static <T> T poll(Duration timeout, Supplier<T> read, Predicate<T> done, Function<T, String> complaint) {
+        long deadline = System.nanoTime() + timeout.toNanos();
+        while (true) {
+            T value = read.get();
+            if (done.test(value)) {
+                return value;
+            }
+            if (System.nanoTime() - deadline > 0 || Thread.currentThread().isInterrupted()) {
+                throw new HopmailException(Problem.TIMEOUT, "after " + timeout.toSeconds() + " s, " + complaint.apply(value));
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+    }
+
+    static <T> T await(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof HopmailException refusal ? refusal : e;
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package dev.hopmail.runtime.operate;
+
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.roster.StewardCaller;
+import dev.hopmail.core.roster.StewardRequest;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.net.NodeLoop;
+import java.util.function.IntSupplier;
+
+/** A host's own drain as it is shut down, and the end of that drain when it starts again. */
+public final class ShutdownDrain {
+    private static final Logger LOG = LoggerFactory.getLogger(ShutdownDrain.class);
+    private static final Duration POLL = Duration.ofMillis(50);
+    /** Stopping without a drain only delays agents, so an absent roster is not waited for long. */
+    private static final Duration ASK_TIMEOUT = Duration.ofSeconds(5);
+
+    private final Network network;
+    private final List<String> seeds;
+    private final IntSupplier agents;
+    private Runnable cancelUndo = () -> {};
+
+    public ShutdownDrain(Network network, List<String> seeds, IntSupplier agents) {
+        this.network = network;
+        this.seeds = seeds;
+        this.agents = agents;
+    }
+
+    /** Ends the drain of this host's last shutdown, if there was one, whenever the roster can be reached. */
+    public synchronized void undoEarlier() {
+        NodeLoop loop = network.loop("undrain");
+        cancelUndo = loop::close;
+        var _ = ask(loop, false, Duration.ofDays(365));
+    }
+
+    /** Asks to be drained, and returns once no agent is here or the time is up. */
+    public synchronized void drain(Duration timeout) {
+        cancelUndo.run();
+        long deadline = System.nanoTime() + timeout.toNanos();
+        try {
+            if (agents.getAsInt() > 0) {
+                LOG.info("handing {} agents to other hosts before stopping", agents.getAsInt());
+                Operator.await(ask(network.loop("drain"), true, Collections.min(List.of(timeout, ASK_TIMEOUT))));
+            }
+            while (agents.getAsInt() > 0 && System.nanoTime() - deadline < 0) {
+                Thread.sleep(POLL);
+            }
+            LOG.info("stopping with {} agents", agents.getAsInt());
+        } catch (HopmailException e) {
+            LOG.warn("stopping without a drain, so its depot will recover the agents: {}", e.getMessage());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private CompletableFuture<Answer> ask(NodeLoop loop, boolean stopping, Duration timeout) {
+        StewardCaller caller = new StewardCaller(loop, seeds);
+        loop.start(caller);
+        return caller.call(new StewardRequest.Stopping(stopping), timeout).whenComplete((_, _) -> loop.close());
+    }
+}

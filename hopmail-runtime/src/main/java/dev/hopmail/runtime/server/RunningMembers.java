@@ -1,0 +1,80 @@
+package dev.hopmail.runtime.server;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.group.Member;
+import dev.hopmail.core.log.LogStatus;
+import dev.hopmail.core.log.ReplicatedLog;
+import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.roster.Members;
+import dev.hopmail.core.roster.Roster;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import dev.hopmail.core.depot.Depot;
+import dev.hopmail.core.home.Home;
+import dev.hopmail.core.log.Raft;
+import dev.hopmail.runtime.disk.FileStorage;
+import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.net.NodeLoop;
+
+/** A server's members, each on a thread of its own, over the server's one store. */
+final class RunningMembers implements Members {
+    private final String server;
+    private final Network network;
+    private final FileStorage storage;
+    private final Observer observer;
+    private final Tuning tuning;
+    private final Map<Integer, Running> running = new HashMap<>();
+
+    private record Running(NodeLoop loop, Member<?> member) {}
+
+    RunningMembers(String server, Network network, FileStorage storage, Observer observer, Tuning tuning) {
+        this.server = server;
+        this.network = network;
+        this.storage = storage;
+        this.observer = observer;
+        this.tuning = tuning;
+    }
+
+    @Override
+    public void start(ClusterMap.Group group, Topology topology) {
+        NodeLoop loop = network.loop(group.label().replace(' ', '-'), group.id(), NodeLoop.SERVER_PACE);
+        ReplicatedLog.Factory log = Raft.factory(storage.group(group.id()), server, group.founders());
+        Member<?> member = switch (group.kind()) {
+            case ROSTER -> new Member<>(loop, group.id(), server, topology, log, Roster::new, observer, tuning);
+            case HOME -> new Member<>(loop, group.id(), server, topology, log, Home::new, observer, tuning);
+            case DEPOT -> new Member<>(loop, group.id(), server, topology, log, Depot::new, observer, tuning);
+        };
+        running.put(group.id(), new Running(loop, member));
+        loop.start(member);
+    }
+
+    @Override
+    public void update(Topology topology) {
+        network.revoke(topology.map().revokedIdentities());
+        running.values().forEach(each -> each.loop().execute(() -> each.member().update(topology)));
+    }
+
+    @Override
+    public void stop(int group) {
+        Objects.requireNonNull(running.remove(group)).loop().close();
+        storage.delete(group);
+    }
+
+    @Override
+    public void deleteStrays() {
+        List.copyOf(storage.groups()).stream().filter(group -> !running.containsKey(group)).forEach(storage::delete);
+    }
+
+    @Override
+    public void status(int group, Consumer<LogStatus> answer) {
+        Running each = running.get(group);
+        if (each != null) {
+            each.loop().execute(() -> answer.accept(each.member().status().log()));
+        }
+    }
+}
