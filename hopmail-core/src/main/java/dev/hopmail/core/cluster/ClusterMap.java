@@ -1,5 +1,8 @@
 package dev.hopmail.core.cluster;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.hopmail.core.node.Identity;
 import java.util.Arrays;
 import java.util.List;

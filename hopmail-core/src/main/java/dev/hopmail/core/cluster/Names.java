@@ -1,5 +1,8 @@
 package dev.hopmail.core.cluster;
 
+import dev.hopmail.core.node.Identity;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.regex.Pattern;
 
 /** What the parts of a cluster may be called. Each check returns its argument. */

@@ -1,5 +1,7 @@
 package dev.hopmail.runtime.cluster;
 
+import java.io.InputStream;
+import java.security.GeneralSecurityException;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Topology;

@@ -1,0 +1,177 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.node.Tuning;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** A roster's leader whose records commit at once, on a clock that the test moves. */
+final class LoneLeader implements Seat<RosterRecord>, Env {
+    final Roster roster;
+    private final Topology seed;
+    private final Map<String, Wire> stewards = new TreeMap<>();
+    private final ArrayDeque<Runnable> due = new ArrayDeque<>();
+    private final List<Runnable> timers = new ArrayList<>();
+    private long nanos;
+
+    /** A link that keeps what is sent over it. */
+    record Wire(Identity peer, List<Frame> sent) implements Link {
+        @Override
+        public int peerGroup() {
+            return STEWARD;
+        }
+
+        @Override
+        public void send(Frame frame) {
+            sent.add(frame);
+        }
+
+        @Override
+        public long backlogBytes() {
+            return 0;
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    LoneLeader(ClusterMap map) {
+        seed = new Topology(map);
+        roster = new Roster(this);
+        roster.lead();
+        commit();
+        map.servers().forEach(server -> up(server.name()));
+    }
+
+    private void commit() {
+        while (!due.isEmpty()) {
+            due.remove().run();
+        }
+    }
+
+    void up(String server) {
+        stewards.put(server, new Wire(new Identity(Identity.Role.SERVER, server), new ArrayList<>()));
+        beat(server, List.of(), version());
+    }
+
+    void down(String server) {
+        roster.closed(stewards.remove(server));
+    }
+
+    void beat(String server, List<Integer> settled, long have) {
+        roster.receive(stewards.get(server), new RosterFrame.Watch(have, settled));
+        commit();
+    }
+
+    long mapsSentTo(String server) {
+        return stewards.get(server).sent().stream().filter(frame -> frame instanceof RosterFrame.Pulse pulse && pulse.map() != null).count();
+    }
+
+    /** Lets time pass, with every steward that is up beating. */
+    void pass(int seconds) {
+        for (int i = 0; i < seconds; i++) {
+            nanos += 1_000_000_000;
+            due.addAll(timers);
+            timers.clear();
+            roster.tick();
+            commit();
+            stewards.keySet().forEach(server -> beat(server, List.of(), version()));
+        }
+    }
+
+    long version() {
+        return map().version();
+    }
+
+    ClusterMap map() {
+        return ((ServerAnswer.CurrentMap) ask(new RosterRequest.ReadMap())).map();
+    }
+
+    Answer ask(Request request) {
+        Wire wire = new Wire(new Identity(Identity.Role.ADMIN, "admin"), new ArrayList<>());
+        roster.call(wire, 1, wire.peer(), request);
+        return answerOn(wire);
+    }
+
+    Answer relay(String host, StewardRequest request) {
+        Wire wire = new Wire(new Identity(Identity.Role.SERVER, "server-0"), new ArrayList<>());
+        roster.receive(wire, new RosterFrame.Relay(1, new Identity(Identity.Role.HOST, host), request));
+        return answerOn(wire);
+    }
+
+    private Answer answerOn(Wire wire) {
+        commit();
+        if (wire.sent().isEmpty()) {
+            pass(2);
+        }
+        return ((CallFrame.Return) wire.sent().getFirst()).answer();
+    }
+
+    @Override
+    public void propose(RosterRecord record) {
+        Codec<RosterRecord> codec = Codec.of(RosterRecord.class);
+        due.add(() -> roster.apply(codec.decode(codec.encode(record)), micros()));
+    }
+
+    @Override
+    public void proposeLazily(RosterRecord record) {
+        propose(record);
+    }
+
+    @Override
+    public void afterCommit(Runnable action) {
+        due.add(action);
+    }
+
+    @Override
+    public void confirm(Runnable action) {
+        due.add(action);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        due.add(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        timers.add(task);
+    }
+
+    @Override public long nanos() { return nanos; }
+    @Override public long micros() { return nanos / 1_000; }
+    @Override public RandomGenerator random() { return new SplittableRandom(1); }
+    @Override public Link connect(String server, String address, int group) { throw new AssertionError("the roster dials nobody"); }
+    @Override public int group() { return ClusterMap.ROSTER; }
+    @Override public String server() { return "server-0"; }
+    @Override public Env env() { return this; }
+    @Override public Topology topology() { return seed; }
+    @Override public Observer observer() { return Observer.NONE; }
+    @Override public Tuning tuning() { return Tuning.DEFAULT; }
+    @Override public boolean leading() { return true; }
+    @Override public boolean elected() { return true; }
+    @Override public long term() { return 1; }
+    @Override public boolean overloaded() { return false; }
+    @Override public void send(int group, Frame frame) { throw new AssertionError("the roster writes to no other group"); }
+    @Override public boolean reachable(int group) { return false; }
+    @Override public boolean reportedDown(int depot, String host) { return false; }
+    @Override public void count(Counter counter) {}
+}

@@ -1,0 +1,230 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Layout;
+import dev.hopmail.core.cluster.Machine;
+import dev.hopmail.core.cluster.Planner;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Identity;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.hopmail.core.cluster.ClusterMap.Group;
+import dev.hopmail.core.cluster.ClusterMap.Host;
+import dev.hopmail.core.cluster.ClusterMap.Server;
+
+class RosterTest {
+    private static final Answer DONE = new ServerAnswer.Done();
+
+    private final LoneLeader leader = new LoneLeader(Planner.across(
+                    "grid",
+                    List.of(
+                            new Machine("a", "a", "north", 0, 1),
+                            new Machine("b", "b", "east", 0, 1),
+                            new Machine("c", "c", "west", 0, 1),
+                            new Machine("x", "x", "north", 2, 0),
+                            new Machine("y", "y", "east", 2, 0)),
+                    7400,
+                    Layout.DEFAULT,
+                    List.of("BuiltIn"))
+            .replacingAfter(60));
+
+    private void addSpare(String name, String region, String machine) {
+        assertThat(leader.ask(new RosterRequest.AddServer(new Server(name, name + ":7400", region, machine)))).isEqualTo(DONE);
+        leader.up(name);
+    }
+
+    private static String refusal(Answer answer) {
+        return ((ServerAnswer.Refused) answer).detail();
+    }
+
+    private List<Integer> allGroups() {
+        return leader.map().groups().stream().map(Group::id).toList();
+    }
+
+    private boolean draining(String host) {
+        return new Topology(leader.map()).host(host).draining();
+    }
+
+    @Test
+    void aReplacedServerLeavesOnlyOnceEveryGroupHasMoved() {
+        addSpare("spare", "north", "d");
+        long before = leader.version();
+        Request replace = new RosterRequest.RemoveServer("server-0", "spare");
+        assertThat(leader.ask(replace)).isEqualTo(DONE);
+
+        assertThat(leader.map().groups()).allSatisfy(group -> {
+            assertThat(group.members()).containsExactlyInAnyOrder("spare", "server-1", "server-2");
+            assertThat(group.leaving()).containsExactly("server-0");
+            assertThat(group.founders()).contains("server-0").doesNotContain("spare");
+        });
+
+        leader.beat("server-1", allGroups(), before);
+        assertThat(leader.map().groups()).as("a report under an older map is ignored").allMatch(group -> group.runsOn("server-0"));
+        leader.beat("server-1", allGroups().subList(1, allGroups().size()), leader.version());
+        assertThat(leader.map().retiring()).containsExactly("server-0");
+
+        leader.beat("server-1", List.of(ClusterMap.ROSTER), leader.version());
+        assertThat(leader.map().servers()).extracting(Server::name).containsExactly("server-1", "server-2", "spare");
+        assertThat(leader.map().revokedIdentities()).containsExactly(new Identity(Identity.Role.SERVER, "server-0"));
+        assertThat(leader.ask(replace)).as("a repeat").isEqualTo(DONE);
+        assertThat(refusal(leader.ask(new RosterRequest.AddServer(new Server("server-0", "a:7400", "north", "a"))))).contains("choose a new name");
+    }
+
+    @Test
+    void refusesMovesThatAreUnsafeOrCannotFinish() {
+        addSpare("sameMachine", "north", "b");
+        addSpare("sameRegion", "east", "e");
+        addSpare("besideHosts", "north", "x");
+        addSpare("stopped", "north", "f");
+        leader.down("stopped");
+        ClusterMap before = leader.map();
+
+        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "sameMachine")))).contains("on one machine");
+        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "sameRegion")))).contains("in region east");
+        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "besideHosts")))).contains("also runs hosts");
+        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "stopped")))).contains("not running");
+        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "server-1")))).contains("no other running server");
+        assertThat(refusal(leader.ask(new RosterRequest.AddHosts(List.of(new Host("h", "north", "a", 0, false)), false)))).contains("also runs hosts");
+        assertThat(leader.map()).isEqualTo(before);
+    }
+
+    @Test
+    void aSuitableSpareReplacesAServerThatStaysDown() {
+        addSpare("wrongRegion", "east", "e");
+        leader.down("server-0");
+        leader.pass(100);
+        assertThat(leader.map().retiring()).isEmpty();
+
+        addSpare("spare", "south", "d");
+        leader.pass(2);
+        assertThat(leader.map().retiring()).containsExactly("server-0");
+        assertThat(leader.map().groups()).allMatch(group -> group.members().contains("spare"));
+    }
+
+    @Test
+    void nothingIsReplacedEarlyOrWhileAnotherMemberIsDown() {
+        addSpare("spare", "north", "d");
+        leader.down("server-0");
+        leader.pass(55);
+        assertThat(leader.map().retiring()).isEmpty();
+
+        leader.down("server-1");
+        leader.pass(100);
+        assertThat(leader.map().retiring()).isEmpty();
+    }
+
+    @Test
+    void hostsJoinTheirRegionsSmallestDistrictOrANewOne() {
+        Request add = new RosterRequest.AddHosts(List.of(new Host("h1", "east", "y", 0, false), new Host("h2", "west", "z", 0, false)), false);
+        int depots = new Topology(leader.map()).depots().size();
+
+        assertThat(leader.ask(add)).isEqualTo(DONE);
+        assertThat(leader.ask(add)).as("a repeat").isEqualTo(DONE);
+
+        Topology topology = new Topology(leader.map());
+        assertThat(topology.depots()).hasSize(depots + 1);
+        assertThat(topology.host("h1").depot()).isEqualTo(topology.host("host-2").depot());
+        assertThat(topology.members(topology.host("h2").depot())).startsWith("server-2");
+    }
+
+    @Test
+    void aRestartEndsAHostsOwnDrainButNotAnOperators() {
+        leader.relay("host-0", new StewardRequest.Stopping(true));
+        leader.relay("host-1", new StewardRequest.Stopping(true));
+        leader.ask(new RosterRequest.Drain(List.of("host-1", "host-2"), true));
+        leader.relay("host-2", new StewardRequest.Stopping(true));
+        assertThat(draining("host-0")).isTrue();
+        assertThat(refusal(leader.ask(new RosterRequest.Drain(List.of("host-3"), true)))).contains("nowhere to go");
+
+        Stream.of("host-0", "host-1", "host-2").forEach(host -> leader.relay(host, new StewardRequest.Stopping(false)));
+
+        assertThat(leader.map().hosts()).extracting(Host::draining).containsExactly(false, true, true, false);
+    }
+
+    @Test
+    void aTokenWorksOnceAndExpires() {
+        leader.ask(new RosterRequest.PutToken("join-1", "host-0", new byte[] {7}, 10));
+        leader.ask(new RosterRequest.PutToken("join-2", "host-1", new byte[] {8}, 10));
+
+        assertThat(((RosterAnswer.Joined) leader.relay("join-1", new StewardRequest.Redeem(5))).sealed()).containsExactly(7);
+        assertThat(leader.relay("join-1", new StewardRequest.Redeem(5))).as("a repeat").isInstanceOf(RosterAnswer.Joined.class);
+        assertThat(refusal(leader.relay("join-1", new StewardRequest.Redeem(6)))).contains("has been used");
+        leader.pass(11);
+        assertThat(refusal(leader.relay("join-2", new StewardRequest.Redeem(5)))).contains("expired");
+    }
+
+    private Answer deploy(int number, int piecesToSend) throws NoSuchAlgorithmException {
+        byte[] jar = jar(number);
+        String sha256 = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
+        for (int i = 0; i < piecesToSend; i++) {
+            int from = i * Bundle.PIECE_BYTES;
+            leader.ask(new RosterRequest.PutPiece(sha256, i, Arrays.copyOfRange(jar, from, Math.min(jar.length, from + Bundle.PIECE_BYTES))));
+        }
+        return leader.ask(new RosterRequest.Deploy(sha256, jar.length, "app.jar", List.of("Type" + number)));
+    }
+
+    private static byte[] jar(int number) {
+        byte[] jar = new byte[Bundle.PIECE_BYTES + 10];
+        new SplittableRandom(number).nextBytes(jar);
+        return jar;
+    }
+
+    @Test
+    void bundlesAreCheckedVersionedAndRolledBack() throws NoSuchAlgorithmException {
+        assertThat(refusal(deploy(1, 1))).contains("do not make up");
+        for (int number = 1; number <= 7; number++) {
+            deploy(number, 2);
+        }
+        assertThat(leader.map().agentTypes()).containsExactly("BuiltIn", "Type7");
+
+        RosterAnswer.Bundles back = (RosterAnswer.Bundles) leader.ask(new RosterRequest.Activate(3));
+
+        assertThat(back.bundles()).extracting(Bundle::version).containsExactly(3L, 4L, 5L, 6L, 7L);
+        assertThat(List.of(back.active(), back.previous())).containsExactly(3L, 7L);
+        assertThat(leader.map().agentTypes()).containsExactly("BuiltIn", "Type3");
+        assertThat(refusal(leader.ask(new RosterRequest.Activate(2)))).contains("not among the stored");
+    }
+
+    @Test
+    void aSnapshotRestoresEverything() throws NoSuchAlgorithmException {
+        deploy(1, 2);
+        deploy(2, 1);
+        leader.ask(new RosterRequest.PutToken("join-1", "host-0", new byte[] {7}, 10));
+        leader.relay("host-0", new StewardRequest.Stopping(true));
+        ClusterMap map = leader.map();
+        Answer audit = leader.ask(new ServerRequest.GetAudit());
+
+        Iterator<byte[]> chunks = leader.roster.snapshot();
+        leader.roster.clear();
+        chunks.forEachRemaining(leader.roster::restore);
+
+        assertThat(leader.map()).isEqualTo(map);
+        assertThat(leader.ask(new ServerRequest.GetAudit())).isEqualTo(audit);
+        assertThat(((RosterAnswer.Piece) leader.relay("host-1", new StewardRequest.FetchPiece(1, 0))).bytes()).isEqualTo(Arrays.copyOf(jar(1), Bundle.PIECE_BYTES));
+        assertThat(leader.relay("join-1", new StewardRequest.Redeem(5))).isInstanceOf(RosterAnswer.Joined.class);
+        leader.relay("host-0", new StewardRequest.Stopping(false));
+        assertThat(draining("host-0")).isFalse();
+    }
+
+    @Test
+    void aBurstOfChangesCostsEachStewardOneMap() {
+        for (int i = 0; i < 100; i++) {
+            leader.ask(new RosterRequest.Drain(List.of("host-0"), i % 2 == 0));
+        }
+        leader.pass(30);
+
+        assertThat(leader.mapsSentTo("server-1")).isEqualTo(1);
+    }
+}
