@@ -50,7 +50,7 @@ public final class HostCommand implements Callable<Integer> {
         Tuning tuning = process.tuning();
         Map<String, Connector> devices = Connectors.open(settings);
         Network network = process.network(Identity.Role.HOST);
-        HostProcess host = HostProcess.start(network, servers, new BuiltInCode(), devices, health, tuning);
+        HostProcess host = HostProcess.start(network, servers, BundleCode.over(new BuiltInCode(), network, servers), devices, health, tuning);
         ShutdownDrain drain = new ShutdownDrain(network, servers, host::agents);
         drain.undoEarlier();
         if (drainTimeout.isPositive()) {

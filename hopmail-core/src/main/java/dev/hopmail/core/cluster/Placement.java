@@ -30,7 +30,8 @@ public final class Placement {
         trial = map.trial();
         for (Server server : map.servers()) {
             servers.put(server.name(), server);
-            if (!map.retiring().contains(server.name())) {
+            // A region's last server can leave without a successor there only once its hosts have gone too.
+if (!map.retiring().contains(server.name()) || map.hosts().stream().anyMatch(host -> host.region().equals(server.region()))) {
                 regions.add(server.region());
             }
         }

@@ -1,0 +1,202 @@
+package dev.hopmail.cli.cluster;
+
+import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Layout;
+import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.Planner;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.cluster.Launch;
+import dev.hopmail.runtime.cluster.LocalCluster;
+import dev.hopmail.runtime.cluster.Ports;
+import dev.hopmail.runtime.operate.Operator;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.hopmail.runtime.fault.Puppet;
+
+/** Real servers and hosts, killed, moved and misconfigured. */
+@Timeout(300)
+class ProcessesTest {
+    private static final List<String> HOSTS = List.of("host-0", "host-1", "host-2");
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path temp;
+
+    private ClusterMap plan(Layout layout) throws IOException {
+        return Planner.local(List.of(1, 1, 1), Ports.free(layout.leastServers()), layout, List.of("Tally"));
+    }
+
+    private Launch launch(ClusterMap map) throws IOException {
+        return LocalCluster.of(ClusterFolder.create(temp.resolve("cluster"), map)).classPath(Tally.listedIn(temp)).serverArguments("--http", "off");
+    }
+
+    private static void delete(Path folder) throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
+            files.sorted(Comparator.reverseOrder()).map(Path::toFile).forEach(File::delete);
+        }
+    }
+
+    @Test
+    void cuttingThePowerToEverythingLosesNothingAcknowledged() throws Exception {
+        try (LocalCluster cluster = launch(plan(Layout.DEFAULT)).testing().build()) {
+            cluster.start();
+            Load load;
+            try (ClientNode client = cluster.connect()) {
+                load = new Load(client, HOSTS);
+                load.awaitMore(30);
+                cluster.processes().stream().map(Puppet::powerCut).toList().forEach(CompletableFuture::join);
+                load.stop();
+            }
+            assertThat(cluster.processes()).noneMatch(Puppet::running);
+
+            cluster.start();
+
+            try (ClientNode client = cluster.connect()) {
+                load.check(client);
+            }
+        }
+    }
+
+    @Test
+    void everyServerCanBeReplacedUnderLoadAndAWipedOneFindsItsWayBack() throws Exception {
+        try (LocalCluster cluster = launch(plan(Layout.DEFAULT)).build()) {
+            cluster.start();
+            try (ClientNode client = cluster.connect()) {
+                Operator operator = new Operator(client);
+                Load load = new Load(client, HOSTS);
+                cluster.process("server-0").kill();
+                for (int i = 0; i < 3; i++) {
+                    operator.removeServer("server-" + i, cluster.addServer("region-" + i));
+                    operator.awaitRemoved("server-" + i, PATIENCE);
+                    cluster.process("server-" + i).kill();
+                    load.awaitMore(10);
+                }
+                assertThat(operator.map().groups()).allSatisfy(group -> assertThat(group.members()).containsOnly("server-3", "server-4", "server-5"));
+
+                // Its cluster file is from before the last move, and it has no map of its own.
+                Puppet wiped = cluster.process("server-5");
+                wiped.kill();
+                delete(cluster.folder().data("server-5"));
+                wiped.start();
+                operator.awaitGroupsHealthy(PATIENCE);
+                cluster.process("server-3").kill();
+                load.awaitMore(10);
+
+                load.awaitStopped();
+                load.check(client);
+            }
+        }
+    }
+
+    @Test
+    void aSpareTakesOverByItself() throws Exception {
+        try (LocalCluster cluster = launch(plan(Layout.DEFAULT.withSpares(1)).replacingAfter(10)).build()) {
+            cluster.start();
+            try (ClientNode client = cluster.connect()) {
+                Operator operator = new Operator(client);
+                Load load = new Load(client, HOSTS);
+                cluster.process("server-0").kill();
+
+                assertThat(operator.awaitRemoved("server-0", PATIENCE).groups()).allMatch(group -> group.members().contains("server-3"));
+
+                operator.awaitGroupsHealthy(PATIENCE);
+                load.awaitStopped();
+                load.check(client);
+            }
+        }
+    }
+
+    @Test
+    void statusNamesWhomAStalledGroupWaitsForAndTrustDiskEndsTheWait() throws Exception {
+        try (LocalCluster cluster = launch(plan(Layout.DEFAULT)).build()) {
+            Path folder = cluster.folder().path();
+            cluster.start();
+            cluster.process("server-2").kill();
+            Puppet restarted = cluster.process("server-1");
+            restarted.kill();
+            restarted.start();
+            restarted.ready().join();
+
+            try (ClientNode client = cluster.connect()) {
+                Operator operator = new Operator(client);
+                while (!operator.status().groups().stream().allMatch(group -> group.waitingFor().contains("server-2"))) {
+                    Thread.sleep(100);
+                }
+                Run status = Run.in(folder, "status");
+                assertThat(status.status()).isEqualTo(1);
+                assertThat(status.out()).contains("STALLED", "server-1 is unverified", "server-2 is down");
+                assertThat(Run.in(folder, "trust-disk", "server-1").failed()).contains("--yes");
+
+                Run.in(folder, "trust-disk", "server-1", "--yes").succeeded();
+
+                client.create("after", "Tally").join();
+                assertThat(client.audit().join()).extracting(AuditEntry::action).contains("trust disk");
+            }
+        }
+    }
+
+    @Test
+    void aHostHandsItsAgentsOverOnSigtermAndTakesAgentsAgainAfterARestart() throws Exception {
+        try (LocalCluster cluster = launch(plan(Layout.DEFAULT)).build()) {
+            cluster.start();
+            try (ClientNode client = cluster.connect()) {
+                Operator operator = new Operator(client);
+                client.create("resident", "Tally", "host-1", null).join();
+                client.sender(ClusterFolder.ADMIN).ask("resident", new Tally.Next(1, "")).join();
+                Puppet host = cluster.process("host-1");
+
+                host.stop();
+                host.exited().join();
+
+                assertThat(Files.readString(host.log())).contains("handing 1 agents", "stopping with 0 agents");
+                assertThat(client.read("resident").join().location().host()).isNotEqualTo("host-1");
+                cluster.start();
+                while (new Topology(operator.map()).host("host-1").draining()) {
+                    Thread.sleep(50);
+                }
+            }
+        }
+    }
+
+    @Test
+    void aPortInUseIsNamed() throws Exception {
+        ClusterMap map = plan(Layout.DEFAULT);
+        String address = map.servers().getFirst().address();
+        try (ServerSocket _ = new ServerSocket(Names.portOf(address), 1, InetAddress.getLoopbackAddress());
+                LocalCluster cluster = launch(map).build()) {
+            assertThatThrownBy(cluster::start).hasMessageContaining("server-0 could not start").hasMessageContaining(address).hasMessageContaining("in use");
+        }
+    }
+
+    @Test
+    void aDataFolderThatIsHeldOrIsAnotherServersIsRefused() throws Exception {
+        try (LocalCluster cluster = launch(plan(Layout.DEFAULT)).build()) {
+            Path folder = cluster.folder().path();
+            String data = cluster.folder().data("server-0").toString();
+            Puppet holder = cluster.process("server-0");
+            holder.start();
+            holder.ready().join();
+
+            assertThat(Run.in(folder, "server", "server-1", "--data", data).failed()).contains(data, "another process");
+            holder.kill();
+            assertThat(Run.in(folder, "server", "server-1", "--data", data).failed()).contains("belongs to server-0");
+        }
+    }
+}
