@@ -1,8 +1,11 @@
 package dev.hopmail.cli;
 
+import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.runtime.Hopmail;
 import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -11,18 +14,23 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import dev.hopmail.runtime.Hopmail;
-import dev.hopmail.runtime.tls.Credentials;
 
 /** A mixin for commands that talk to a cluster. With no options it finds the one that {@code hopmail up} made. */
 public final class Connection {
     @Mixin
     private final FolderOption folder = new FolderOption();
 
-    @Option(names = "--seeds", split = ",", paramLabel = "ADDRESS", description = "Servers to ask first. Default: those in the folder's cluster file.")
+    @Option(
+            names = "--seeds",
+            split = ",",
+            paramLabel = "ADDRESS",
+            description = "Servers to ask first. Default: those in the folder's cluster file.")
     private List<String> seeds = List.of();
 
-    @Option(names = "--credentials", paramLabel = "FOLDER", description = "Whom to act as. Default: admin, or else the only client in the cluster's folder.")
+    @Option(
+            names = "--credentials",
+            paramLabel = "FOLDER",
+            description = "Whom to act as. Default: admin, or else the only client in the cluster's folder.")
     private @Nullable Path credentials;
 
     @Option(names = "--timeout", paramLabel = "TIME", description = "How long to try each call. Default: 10s.")
@@ -38,7 +46,9 @@ public final class Connection {
     }
 
     public List<String> seeds() {
-        return seeds.isEmpty() ? folder().map().seeds() : seeds.stream().map(seed -> Names.checkAddress(seed.strip())).toList();
+        return seeds.isEmpty()
+                ? folder().map().seeds()
+                : seeds.stream().map(seed -> Names.checkAddress(seed.strip())).toList();
     }
 
     public Path credentials() {
@@ -50,10 +60,13 @@ public final class Connection {
             return here.credentials(ClusterFolder.ADMIN);
         }
         try {
-            List<Path> clients = here.credentialNames().stream().map(here::credentials)
-                    .filter(path -> Credentials.load(path).identity().may(Identity.Role.READ)).toList();
+            List<Path> clients = here.credentialNames().stream()
+                    .map(here::credentials)
+                    .filter(path -> Credentials.load(path).identity().may(Identity.Role.READ))
+                    .toList();
             if (clients.size() != 1) {
-                throw new IllegalArgumentException(here.path() + " has credentials for " + clients.size() + " clients; name some with --credentials");
+                throw new IllegalArgumentException(here.path() + " has credentials for " + clients.size()
+                        + " clients; name some with --credentials");
             }
             return clients.getFirst();
         } catch (IOException e) {

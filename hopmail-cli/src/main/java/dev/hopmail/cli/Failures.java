@@ -1,12 +1,12 @@
 package dev.hopmail.cli;
 
-import java.nio.file.FileAlreadyExistsException;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.runtime.cluster.Durations;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Objects;
@@ -46,7 +46,7 @@ public final class Failures {
 
     private static int report(Throwable failure, PrintWriter err) {
         Throwable cause = unwrap(failure);
-        err.println("hopmail: " + describe(cause));
+        err.println("hopmail: " + Table.printable(describe(cause)));
         if (!(cause instanceof IllegalArgumentException
                 || cause instanceof HopmailException
                 || cause instanceof IOException)) {

@@ -1,5 +1,18 @@
 package dev.hopmail.cli;
 
+import dev.hopmail.cli.cluster.CredentialsCommand;
+import dev.hopmail.cli.cluster.DrainCommand;
+import dev.hopmail.cli.cluster.HostCommand;
+import dev.hopmail.cli.cluster.HostsCommand;
+import dev.hopmail.cli.cluster.InitCommand;
+import dev.hopmail.cli.cluster.JoinCommand;
+import dev.hopmail.cli.cluster.ServerCommand;
+import dev.hopmail.cli.cluster.ServersCommand;
+import dev.hopmail.cli.cluster.StartCommand;
+import dev.hopmail.cli.cluster.StatusCommand;
+import dev.hopmail.cli.cluster.TokenCommand;
+import dev.hopmail.cli.cluster.TrustDiskCommand;
+import dev.hopmail.cli.cluster.UpCommand;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -15,7 +28,21 @@ import picocli.CommandLine.Command;
         synopsisSubcommandLabel = "COMMAND")
 public final class Main {
     /** In the order that help lists them. */
-    private static final List<Class<?>> COMMANDS = List.of(CommandLine.HelpCommand.class);
+    private static final List<Class<?>> COMMANDS = List.of(
+            UpCommand.class,
+            StatusCommand.class,
+            DrainCommand.class,
+            InitCommand.class,
+            StartCommand.class,
+            ServerCommand.class,
+            HostCommand.class,
+            ServersCommand.class,
+            HostsCommand.class,
+            CredentialsCommand.class,
+            TokenCommand.class,
+            JoinCommand.class,
+            TrustDiskCommand.class,
+            CommandLine.HelpCommand.class);
 
     private Main() {}
 

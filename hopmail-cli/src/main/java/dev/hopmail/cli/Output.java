@@ -4,6 +4,7 @@ import java.io.PrintWriter;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A mixin for commands that print tables for people, or JSON for scripts. */
@@ -50,6 +51,7 @@ public final class Output {
 
     /** Loads Jackson only when it is needed. */
     private static final class Json {
-        static final JsonMapper MAPPER = JsonMapper.shared();
+        static final JsonMapper MAPPER =
+                JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
     }
 }

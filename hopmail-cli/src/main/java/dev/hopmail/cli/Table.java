@@ -46,8 +46,9 @@ public final class Table {
         StringBuilder safe = new StringBuilder();
         for (int i = 0; i < text.length(); i++) {
             char next = text.charAt(i);
-            if (Character.isISOControl(next)) {
-                safe.append("\\x").append(HexFormat.of().toHexDigits((byte) next));
+            boolean reversesText = (next >= 0x202A && next <= 0x202E) || (next >= 0x2066 && next <= 0x2069);
+            if (Character.isISOControl(next) || reversesText) {
+                safe.append('\\').append('u').append(HexFormat.of().toHexDigits(next));
             } else {
                 safe.append(next);
             }

@@ -19,7 +19,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import dev.hopmail.runtime.tls.Credentials;
 
 @Command(
         name = "credentials",
@@ -52,17 +51,23 @@ public final class CredentialsCommand {
         @Override
         public Integer call() {
             ClusterFolder here = folder.folder();
-            if (here.hasCredentials(name) || here.map().namesByMachine().values().stream().anyMatch(names -> names.contains(name))) {
-                throw new IllegalArgumentException("the name " + name + " is taken; choose another, or use \"hopmail credentials renew\"");
+            if (here.hasCredentials(name)
+                    || here.map().namesByMachine().values().stream().anyMatch(names -> names.contains(name))) {
+                throw new IllegalArgumentException(
+                        "the name " + name + " is taken; choose another, or use \"hopmail credentials renew\"");
             }
             Path issued = here.issue(new Identity(Identity.Role.valueOf(role.name()), name));
-            output.print(Map.of("name", name, "folder", issued.toString()),
+            output.print(
+                    Map.of("name", name, "folder", issued.toString()),
                     "Issued " + issued + ". Use it with --credentials, or hand it over with: hopmail token " + name);
             return 0;
         }
     }
 
-    @Command(name = "renew", description = "Give identities new keys and certificates. Processes that use this folder pick them up as they run.")
+    @Command(
+            name = "renew",
+            description =
+                    "Give identities new keys and certificates. Processes that use this folder pick them up as they run.")
     static final class Renew implements Callable<Integer> {
         @Parameters(paramLabel = "NAME", description = "Default: every identity in the folder.")
         private List<String> names = List.of();
@@ -76,18 +81,28 @@ public final class CredentialsCommand {
         @Override
         public Integer call() throws IOException {
             ClusterFolder here = folder.folder();
-            Set<String> servers = here.map().servers().stream().map(ClusterMap.Server::name).collect(Collectors.toSet());
-            List<Identity> identities = (names.isEmpty() ? here.credentialNames() : names).stream().map(here::identity)
-                    .filter(identity -> !names.isEmpty() || identity.role() != Identity.Role.SERVER || servers.contains(identity.name()))
-                    .toList();
+            Set<String> servers =
+                    here.map().servers().stream().map(ClusterMap.Server::name).collect(Collectors.toSet());
+            List<Identity> identities = (names.isEmpty() ? here.credentialNames() : names)
+                    .stream()
+                            .map(here::identity)
+                            .filter(identity -> !names.isEmpty()
+                                    || identity.role() != Identity.Role.SERVER
+                                    || servers.contains(identity.name()))
+                            .toList();
             identities.forEach(here::issue);
             List<String> renewed = identities.stream().map(Identity::name).toList();
-            output.print(Map.of("renewed", renewed), "Renewed " + Names.summary(renewed) + ". Other machines get theirs by \"hopmail token\" and \"hopmail join\".");
+            output.print(
+                    Map.of("renewed", renewed),
+                    "Renewed " + Names.summary(renewed)
+                            + ". Other machines get theirs by \"hopmail token\" and \"hopmail join\".");
             return 0;
         }
     }
 
-    @Command(name = "revoke", description = "Bar a client or a host for good, and end its links. A revoked host leaves the cluster.")
+    @Command(
+            name = "revoke",
+            description = "Bar a client or a host for good, and end its links. A revoked host leaves the cluster.")
     static final class Revoke extends OperatorCommand {
         @Parameters(paramLabel = "NAME", description = "The client or host.")
         private String name = "";
@@ -97,10 +112,14 @@ public final class CredentialsCommand {
 
         @Override
         int run(Operator operator) throws IOException {
-            Identity identity = client ? new Identity(Identity.Role.READ, name) : connection.folder().identity(new Topology(operator.map()), name);
+            Identity identity = client
+                    ? new Identity(Identity.Role.READ, name)
+                    : connection.folder().identity(new Topology(operator.map()), name);
             operator.revoke(identity);
             refreshFolder(operator.map());
-            output.print(Map.of("revoked", ClusterMap.revocationOf(identity)), "Revoked " + name + ". The name cannot be used again.");
+            output.print(
+                    Map.of("revoked", ClusterMap.revocationOf(identity)),
+                    "Revoked " + name + ". The name cannot be used again.");
             return 0;
         }
     }

@@ -10,7 +10,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "drain", description = "Move every agent off some hosts or a region, and keep them off until it is undone.")
+@Command(
+        name = "drain",
+        description = "Move every agent off some hosts or a region, and keep them off until it is undone.")
 public final class DrainCommand extends OperatorCommand {
     @Parameters(paramLabel = "HOST", description = "Hosts to drain.")
     private List<String> hosts = List.of();
@@ -21,23 +23,37 @@ public final class DrainCommand extends OperatorCommand {
     @Option(names = "--undo", description = "Let the hosts take agents again.")
     private boolean undo;
 
-    @Option(names = "--wait", paramLabel = "TIME", description = "How long to follow the drain; 0s to return at once. Default: 10m.")
+    @Option(
+            names = "--wait",
+            paramLabel = "TIME",
+            description = "How long to follow the drain; 0s to return at once. Default: 10m.")
     private Duration wait = Duration.ofMinutes(10);
 
     @Override
     int run(Operator operator) {
-        List<String> names = Stream.concat(hosts.stream(), regions.stream().flatMap(region -> operator.hostsOf(region).stream())).distinct().toList();
+        List<String> names = Stream.concat(
+                        hosts.stream(), regions.stream().flatMap(region -> operator.hostsOf(region).stream()))
+                .distinct()
+                .toList();
         if (names.isEmpty()) {
             throw new IllegalArgumentException("name some hosts, or a region with --region");
         }
         operator.drain(names, !undo);
         String these = Names.summary(names);
         if (undo || wait.isZero()) {
-            output.print(Map.of("hosts", names, "draining", !undo), these + (undo ? " can take agents again." : ": draining; \"hopmail status\" shows the progress."));
+            output.print(
+                    Map.of("hosts", names, "draining", !undo),
+                    these + (undo ? " can take agents again." : ": draining; \"hopmail status\" shows the progress."));
             return 0;
         }
-        operator.awaitDrained(names, wait, now -> progress(now.empty() + " of " + now.hosts() + " hosts empty, " + now.agents() + " agents to go"));
-        output.print(Map.of("hosts", names, "draining", true, "safeToSwitchOff", true), "Safe to switch off: " + these + ". End the drain with --undo.");
+        operator.awaitDrained(
+                names,
+                wait,
+                now -> progress(
+                        now.empty() + " of " + now.hosts() + " hosts empty, " + now.agents() + " agents to go"));
+        output.print(
+                Map.of("hosts", names, "draining", true, "safeToSwitchOff", true),
+                "Safe to switch off: " + these + ". End the drain with --undo.");
         return 0;
     }
 }

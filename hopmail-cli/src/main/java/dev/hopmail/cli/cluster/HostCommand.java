@@ -5,7 +5,11 @@ import dev.hopmail.connectors.Connectors;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.runtime.bundle.BundleCode;
 import dev.hopmail.runtime.cluster.ClusterFile;
+import dev.hopmail.runtime.host.BuiltInCode;
+import dev.hopmail.runtime.host.HostProcess;
+import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.operate.ShutdownDrain;
 import java.time.Duration;
 import java.util.HashMap;
@@ -16,31 +20,42 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import dev.hopmail.runtime.host.BuiltInCode;
-import dev.hopmail.runtime.host.HostProcess;
-import dev.hopmail.runtime.net.Network;
 
 @Command(name = "host", description = "Run one host, which runs agents. On SIGTERM it first hands them to other hosts.")
 public final class HostCommand implements Callable<Integer> {
     @Mixin
     private final ProcessOptions process = new ProcessOptions();
 
-    @Option(names = "--seeds", split = ",", paramLabel = "ADDRESS", description = "Servers to ask for its district. With this, the cluster file is not read.")
+    @Option(
+            names = "--seeds",
+            split = ",",
+            paramLabel = "ADDRESS",
+            description = "Servers to ask for its district. With this, the cluster file is not read.")
     private List<String> seeds = List.of();
 
-    @Option(names = "--connector", paramLabel = "NAME.KEY=VALUE", description = "A connector's setting, which wins over the cluster file's.")
+    @Option(
+            names = "--connector",
+            paramLabel = "NAME.KEY=VALUE",
+            description = "A connector's setting, which wins over the cluster file's.")
     private Map<String, String> connectors = Map.of();
 
-    @Option(names = "--health", paramLabel = "ADDRESS", description = "Where it answers health and readiness checks. Default: nowhere.")
+    @Option(
+            names = "--health",
+            paramLabel = "ADDRESS",
+            description = "Where it answers health and readiness checks. Default: nowhere.")
     private @Nullable String health;
 
-    @Option(names = "--drain-timeout", paramLabel = "TIME", description = "How long it may take to hand its agents over; 0s to stop at once. Default: 30s.")
+    @Option(
+            names = "--drain-timeout",
+            paramLabel = "TIME",
+            description = "How long it may take to hand its agents over; 0s to stop at once. Default: 30s.")
     private Duration drainTimeout = Duration.ofSeconds(30);
 
     @Override
     public Integer call() throws InterruptedException {
         Map<String, String> settings = new HashMap<>();
-        List<String> servers = seeds.stream().map(seed -> Names.checkAddress(seed.strip())).toList();
+        List<String> servers =
+                seeds.stream().map(seed -> Names.checkAddress(seed.strip())).toList();
         if (servers.isEmpty()) {
             ClusterFile file = process.folder.folder().read();
             servers = file.map().seeds();
@@ -50,7 +65,8 @@ public final class HostCommand implements Callable<Integer> {
         Tuning tuning = process.tuning();
         Map<String, Connector> devices = Connectors.open(settings);
         Network network = process.network(Identity.Role.HOST);
-        HostProcess host = HostProcess.start(network, servers, BundleCode.over(new BuiltInCode(), network, servers), devices, health, tuning);
+        HostProcess host = HostProcess.start(
+                network, servers, BundleCode.over(new BuiltInCode(), network, servers), devices, health, tuning);
         ShutdownDrain drain = new ShutdownDrain(network, servers, host::agents);
         drain.undoEarlier();
         if (drainTimeout.isPositive()) {

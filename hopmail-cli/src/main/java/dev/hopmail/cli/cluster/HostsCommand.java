@@ -12,7 +12,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "hosts", description = "Add or remove hosts, and add districts.", subcommands = {HostsCommand.Add.class, HostsCommand.Remove.class})
+@Command(
+        name = "hosts",
+        description = "Add or remove hosts, and add districts.",
+        subcommands = {HostsCommand.Add.class, HostsCommand.Remove.class})
 public final class HostsCommand {
     private HostsCommand() {}
 
@@ -24,7 +27,10 @@ public final class HostsCommand {
         @Option(names = "--region", required = true, paramLabel = "NAME", description = "Their region.")
         private String region = "";
 
-        @Option(names = "--machine", paramLabel = "NAME", description = "Their machine. In a trial cluster, by default this one.")
+        @Option(
+                names = "--machine",
+                paramLabel = "NAME",
+                description = "Their machine. In a trial cluster, by default this one.")
         private @Nullable String machine;
 
         @Option(names = "--depot", paramLabel = "ID", description = "Put them in that depot's district.")
@@ -43,11 +49,20 @@ public final class HostsCommand {
                 throw new IllegalArgumentException("give --depot or --new-district, not both");
             }
             String on = machine == null ? before.servers().getFirst().machine() : machine;
-            operator.addHosts(names.stream().map(name -> new ClusterMap.Host(name, region.strip(), on, depot, false)).toList(), newDistrict);
+            operator.addHosts(
+                    names.stream()
+                            .map(name -> new ClusterMap.Host(name, region.strip(), on, depot, false))
+                            .toList(),
+                    newDistrict);
             ClusterMap map = operator.map();
             String next = enrol(map, Identity.Role.HOST, names, on);
-            List<ClusterMap.Host> added = map.hosts().stream().filter(host -> names.contains(host.name())).toList();
-            List<String> depots = added.stream().map(host -> "depot " + host.depot()).distinct().toList();
+            List<ClusterMap.Host> added = map.hosts().stream()
+                    .filter(host -> names.contains(host.name()))
+                    .toList();
+            List<String> depots = added.stream()
+                    .map(host -> "depot " + host.depot())
+                    .distinct()
+                    .toList();
             output.print(added, "Added " + Names.summary(names) + " to " + Names.summary(depots) + ". " + next);
             return 0;
         }

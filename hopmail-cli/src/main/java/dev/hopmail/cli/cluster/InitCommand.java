@@ -10,6 +10,7 @@ import dev.hopmail.runtime.cluster.ClusterFile;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Kit;
 import dev.hopmail.runtime.cluster.MachinesFile;
+import dev.hopmail.runtime.host.BuiltInCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,9 +20,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import dev.hopmail.runtime.host.BuiltInCode;
 
-@Command(name = "init", description = "Plan a cluster from a list of machines, and make a folder with credentials for each.")
+@Command(
+        name = "init",
+        description = "Plan a cluster from a list of machines, and make a folder with credentials for each.")
 public final class InitCommand implements Callable<Integer> {
     @Parameters(paramLabel = "MACHINES", description = "A TOML file that lists the machines.")
     private Path machines = Path.of("");
@@ -55,18 +57,30 @@ public final class InitCommand implements Callable<Integer> {
         Topology topology = new Topology(map);
         Table table = new Table("SERVER", "MACHINE", "REGION", "ADDRESS", "GROUPS", "LEADS");
         for (ClusterMap.Server server : map.servers()) {
-            long groups = map.groups().stream().filter(group -> group.runsOn(server.name())).count();
-            long leads = map.groups().stream().filter(group -> group.members().getFirst().equals(server.name())).count();
-            table.row(server.name(), server.machine(), server.region(), server.address(), groups == 0 ? "spare" : groups, leads);
+            long groups = map.groups().stream()
+                    .filter(group -> group.runsOn(server.name()))
+                    .count();
+            long leads = map.groups().stream()
+                    .filter(group -> group.members().getFirst().equals(server.name()))
+                    .count();
+            table.row(
+                    server.name(),
+                    server.machine(),
+                    server.region(),
+                    server.address(),
+                    groups == 0 ? "spare" : groups,
+                    leads);
         }
         table.print(output.out());
-        output.line(map.hosts().size() + " hosts in " + topology.depots().size() + " districts, and " + topology.homes().size()
-                + " homes, in groups of " + topology.members(ClusterMap.ROSTER).size() + ".");
+        output.line(map.hosts().size() + " hosts in " + topology.depots().size() + " districts, and "
+                + topology.homes().size() + " homes, in groups of "
+                + topology.members(ClusterMap.ROSTER).size() + ".");
         if (map.trial()) {
             output.line("This is a trial: it is all on one machine, and cannot survive losing that.");
         }
         if (!dryRun) {
-            output.line("Copy " + kits.resolve("NAME") + " to each machine, and there run: hopmail start --dir THAT_FOLDER");
+            output.line("Copy " + kits.resolve("NAME")
+                    + " to each machine, and there run: hopmail start --dir THAT_FOLDER");
             output.line("Keep " + folder.folder().path() + " safe. Its authority can admit anyone.");
         }
     }

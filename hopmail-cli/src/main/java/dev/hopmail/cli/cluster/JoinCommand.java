@@ -17,9 +17,13 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "join", description = "Use up a token, and write the cluster file and credentials that it was made for.")
+@Command(
+        name = "join",
+        description = "Use up a token, and write the cluster file and credentials that it was made for.")
 public final class JoinCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "TOKEN", description = "The token, or - to read it from standard input, where other users cannot see it.")
+    @Parameters(
+            paramLabel = "TOKEN",
+            description = "The token, or - to read it from standard input, where other users cannot see it.")
     private String token = "";
 
     @Mixin
@@ -35,10 +39,14 @@ public final class JoinCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         String text = token.equals("-") ? new String(System.in.readNBytes(1 << 16), StandardCharsets.UTF_8) : token;
         ClusterFolder here = folder.folder();
-        List<String> names = List.copyOf(JoinToken.parse(text).redeem(here, timeout).credentials().keySet());
-        boolean runsSomething = !names.stream().allMatch(name -> here.identity(name).may(Identity.Role.READ));
-        output.print(Map.of("names", names, "folder", here.path().toString()),
-                "Joined as " + Names.summary(names) + ". Next: hopmail " + (runsSomething ? "start" : "status") + " --dir " + here.path());
+        List<String> names = List.copyOf(
+                JoinToken.parse(text).redeem(here, timeout).credentials().keySet());
+        boolean runsSomething =
+                !names.stream().allMatch(name -> here.identity(name).may(Identity.Role.READ));
+        output.print(
+                Map.of("names", names, "folder", here.path().toString()),
+                "Joined as " + Names.summary(names) + ". Next: hopmail " + (runsSomething ? "start" : "status")
+                        + " --dir " + here.path());
         return 0;
     }
 }

@@ -2,6 +2,7 @@ package dev.hopmail.cli.cluster;
 
 import dev.hopmail.cli.Connection;
 import dev.hopmail.cli.Output;
+import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.cluster.ClusterFolder;
@@ -49,7 +50,9 @@ abstract class OperatorCommand implements Callable<Integer> {
 
     private boolean isOwnFolder(ClusterMap map) {
         ClusterFolder folder = connection.folder();
-        return folder.exists() && folder.map().cluster().equals(map.cluster()) && !Collections.disjoint(folder.map().seeds(), connection.seeds());
+        return folder.exists()
+                && folder.map().cluster().equals(map.cluster())
+                && !Collections.disjoint(folder.map().seeds(), connection.seeds());
     }
 
     /** Gives new servers or hosts of one machine their credentials, and says how to start them. */
@@ -60,6 +63,7 @@ abstract class OperatorCommand implements Callable<Integer> {
             names.forEach(name -> folder.issue(new Identity(role, name)));
             return "The running \"hopmail up\" or \"hopmail start\" takes it from here.";
         }
-        return "Next run \"hopmail token --machine " + machine + "\", and on that machine \"hopmail join\" and \"hopmail start\".";
+        return "Next run \"hopmail token --machine " + machine
+                + "\", and on that machine \"hopmail join\" and \"hopmail start\".";
     }
 }

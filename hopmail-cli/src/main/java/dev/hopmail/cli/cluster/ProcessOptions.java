@@ -1,9 +1,13 @@
 package dev.hopmail.cli.cluster;
 
-import java.lang.reflect.RecordComponent;
 import dev.hopmail.cli.FolderOption;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.runtime.fault.ControlChannel;
+import dev.hopmail.runtime.fault.Faults;
+import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.tls.Credentials;
+import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -15,10 +19,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import dev.hopmail.runtime.fault.ControlChannel;
-import dev.hopmail.runtime.fault.Faults;
-import dev.hopmail.runtime.net.Network;
-import dev.hopmail.runtime.tls.Credentials;
 
 /** What {@code hopmail server} and {@code hopmail host} share. */
 final class ProcessOptions {
@@ -28,10 +28,16 @@ final class ProcessOptions {
     @Mixin
     final FolderOption folder = new FolderOption();
 
-    @Option(names = "--credentials", paramLabel = "FOLDER", description = "Default: credentials/NAME in the cluster's folder.")
+    @Option(
+            names = "--credentials",
+            paramLabel = "FOLDER",
+            description = "Default: credentials/NAME in the cluster's folder.")
     private @Nullable Path credentials;
 
-    @Option(names = "--tuning", paramLabel = "KEY=VALUE", description = "Changes a timeout or a size, such as hostSilenceMillis=3000.")
+    @Option(
+            names = "--tuning",
+            paramLabel = "KEY=VALUE",
+            description = "Changes a timeout or a size, such as hostSilenceMillis=3000.")
     private Map<String, Integer> tuning = Map.of();
 
     @Option(names = "--supervised", hidden = true, description = "Reports to the parent process, and ends with it.")
@@ -45,12 +51,14 @@ final class ProcessOptions {
         Path path = credentials != null ? credentials : folder.folder().credentials(name);
         String kind = role.name().toLowerCase(Locale.ROOT);
         if (!Files.isDirectory(path)) {
-            throw new IllegalArgumentException("there are no credentials for " + kind + " " + name + " in " + path + "; check the name and --dir, or use \"hopmail join\"");
+            throw new IllegalArgumentException("there are no credentials for " + kind + " " + name + " in " + path
+                    + "; check the name and --dir, or use \"hopmail join\"");
         }
         Credentials own = Credentials.load(path);
         if (!own.identity().equals(new Identity(role, name))) {
             throw new IllegalArgumentException("the credentials in " + path + " are those of "
-                    + own.identity().role().name().toLowerCase(Locale.ROOT) + " " + own.identity().name() + ", not of " + kind + " " + name);
+                    + own.identity().role().name().toLowerCase(Locale.ROOT) + " "
+                    + own.identity().name() + ", not of " + kind + " " + name);
         }
         return new Network(own, testing || supervised ? ControlChannel.open(testing) : Faults.none());
     }
@@ -63,13 +71,15 @@ final class ProcessOptions {
         List<String> keys = Arrays.stream(parts).map(RecordComponent::getName).toList();
         tuning.forEach((key, value) -> {
             if (!keys.contains(key) || value < 0) {
-                throw new IllegalArgumentException("--tuning takes a number from 0 up for any of " + String.join(", ", keys) + ", not " + key + "=" + value);
+                throw new IllegalArgumentException("--tuning takes a number from 0 up for any of "
+                        + String.join(", ", keys) + ", not " + key + "=" + value);
             }
         });
         try {
             Object[] values = new Object[parts.length];
             for (int i = 0; i < parts.length; i++) {
-                values[i] = tuning.containsKey(keys.get(i)) ? tuning.get(keys.get(i)) : parts[i].getAccessor().invoke(Tuning.DEFAULT);
+                values[i] = tuning.getOrDefault(
+                        keys.get(i), (Integer) parts[i].getAccessor().invoke(Tuning.DEFAULT));
             }
             return (Tuning) Tuning.class.getConstructors()[0].newInstance(values);
         } catch (ReflectiveOperationException e) {

@@ -7,6 +7,9 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.fault.TraceWriter;
+import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.server.ServerProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -16,9 +19,6 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import dev.hopmail.runtime.fault.TraceWriter;
-import dev.hopmail.runtime.net.Network;
-import dev.hopmail.runtime.server.ServerProcess;
 
 @Command(name = "server", description = "Run one server, with its share of the depots, homes and roster.")
 public final class ServerCommand implements Callable<Integer> {
@@ -29,19 +29,34 @@ public final class ServerCommand implements Callable<Integer> {
     @Mixin
     private final ProcessOptions process = new ProcessOptions();
 
-    @Option(names = "--data", paramLabel = "FOLDER", description = "Where it keeps its logs. Default: data/NAME in the cluster's folder.")
+    @Option(
+            names = "--data",
+            paramLabel = "FOLDER",
+            description = "Where it keeps its logs. Default: data/NAME in the cluster's folder.")
     private @Nullable Path data;
 
-    @Option(names = "--listen", paramLabel = "ADDRESS", description = "Such as 0.0.0.0:7400. Default: its address in the cluster file.")
+    @Option(
+            names = "--listen",
+            paramLabel = "ADDRESS",
+            description = "Such as 0.0.0.0:7400. Default: its address in the cluster file.")
     private @Nullable String listen;
 
-    @Option(names = "--http", paramLabel = "ADDRESS", description = "Where it serves the HTTP API and console, or off. Default: the port after its own.")
+    @Option(
+            names = "--http",
+            paramLabel = "ADDRESS",
+            description = "Where it serves the HTTP API and console, or off. Default: the port after its own.")
     private @Nullable String http;
 
-    @Option(names = "--restartable", description = "Says that a service manager restarts it, so that \"hopmail servers restart\" may end it.")
+    @Option(
+            names = "--restartable",
+            description = "Says that a service manager restarts it, so that \"hopmail servers restart\" may end it.")
     private boolean restartable;
 
-    @Option(names = "--trace", paramLabel = "FOLDER", hidden = true, description = "Records each committed turn, for the bench.")
+    @Option(
+            names = "--trace",
+            paramLabel = "FOLDER",
+            hidden = true,
+            description = "Records each committed turn, for the bench.")
     private @Nullable Path trace;
 
     @Override
@@ -51,7 +66,8 @@ public final class ServerCommand implements Callable<Integer> {
         ClusterMap.Server self = new Topology(seed).server(process.name);
         if (self == null) {
             throw new IllegalArgumentException(folder.clusterFile() + " has no server named " + process.name + ", only "
-                    + Names.summary(seed.servers().stream().map(ClusterMap.Server::name).toList()));
+                    + Names.summary(
+                            seed.servers().stream().map(ClusterMap.Server::name).toList()));
         }
         String address = listen == null ? self.address() : Names.checkAddress(listen);
         Tuning tuning = process.tuning();
@@ -62,10 +78,24 @@ public final class ServerCommand implements Callable<Integer> {
             LOG.info("an operator asked for a restart");
             Runtime.getRuntime().halt(RESTART_STATUS);
         };
-        ServerProcess.start(network, new ServerProcess.Settings(
-                seed, data == null ? folder.data(process.name) : data, address, observer, tuning, restartable ? exit : null));
-        //GATEWAY
+        ServerProcess.start(
+                network,
+                new ServerProcess.Settings(
+                        seed,
+                        data == null ? folder.data(process.name) : data,
+                        address,
+                        observer,
+                        tuning,
+                        restartable ? exit : null));
+
+        if (!"off".equals(http)) {
+            serveHttp(http == null ? Names.httpAddressOf(address) : http);
+        }
         network.faults().ready();
         return ProcessOptions.serveForever();
+    }
+
+    private static void serveHttp(String address) {
+        LOG.info("this build has no HTTP API to serve on {}", address);
     }
 }

@@ -17,22 +17,36 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "servers",
         description = "Add, replace, remove or restart servers.",
-        subcommands = {ServersCommand.Add.class, ServersCommand.Replace.class, ServersCommand.Remove.class, ServersCommand.Restart.class})
+        subcommands = {
+            ServersCommand.Add.class,
+            ServersCommand.Replace.class,
+            ServersCommand.Remove.class,
+            ServersCommand.Restart.class
+        })
 public final class ServersCommand {
     private ServersCommand() {}
 
     @Command(name = "add", description = "Add a spare server.")
     static final class Add extends OperatorCommand {
-        @Parameters(paramLabel = "NAME", arity = "0..1", description = "One that the cluster has never had. Default: the next number.")
+        @Parameters(
+                paramLabel = "NAME",
+                arity = "0..1",
+                description = "One that the cluster has never had. Default: the next number.")
         private @Nullable String name;
 
         @Option(names = "--region", required = true, paramLabel = "NAME", description = "Its region.")
         private String region = "";
 
-        @Option(names = "--address", paramLabel = "HOST:PORT", description = "Where others reach it. In a trial cluster, by default a free port.")
+        @Option(
+                names = "--address",
+                paramLabel = "HOST:PORT",
+                description = "Where others reach it. In a trial cluster, by default a free port.")
         private @Nullable String address;
 
-        @Option(names = "--machine", paramLabel = "NAME", description = "Its machine. In a trial cluster, by default this one.")
+        @Option(
+                names = "--machine",
+                paramLabel = "NAME",
+                description = "Its machine. In a trial cluster, by default this one.")
         private @Nullable String machine;
 
         @Override
@@ -63,7 +77,8 @@ public final class ServersCommand {
         final int leave(Operator operator, String heir) throws IOException {
             operator.removeServer(name, heir);
             refreshFolder(operator.awaitRemoved(name, wait, left -> progress(left + " groups still to move")));
-            output.print(Map.of("removed", name), name + " has left and its identity is revoked. It is safe to switch off.");
+            output.print(
+                    Map.of("removed", name), name + " has left and its identity is revoked. It is safe to switch off.");
             return 0;
         }
     }
@@ -87,7 +102,9 @@ public final class ServersCommand {
         }
     }
 
-    @Command(name = "restart", description = "Restart servers one at a time, waiting for each to be verified in all its groups.")
+    @Command(
+            name = "restart",
+            description = "Restart servers one at a time, waiting for each to be verified in all its groups.")
     static final class Restart extends OperatorCommand {
         @Parameters(paramLabel = "SERVER", description = "Default: all of them.")
         private List<String> names = List.of();
@@ -97,7 +114,11 @@ public final class ServersCommand {
 
         @Override
         int run(Operator operator) {
-            List<String> servers = names.isEmpty() ? operator.map().servers().stream().map(ClusterMap.Server::name).toList() : names;
+            List<String> servers = names.isEmpty()
+                    ? operator.map().servers().stream()
+                            .map(ClusterMap.Server::name)
+                            .toList()
+                    : names;
             operator.restart(servers, wait, this::progress);
             output.print(Map.of("restarted", servers), "Restarted " + Names.summary(servers) + ".");
             return 0;

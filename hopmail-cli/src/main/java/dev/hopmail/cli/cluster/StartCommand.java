@@ -2,6 +2,7 @@ package dev.hopmail.cli.cluster;
 
 import dev.hopmail.cli.FolderOption;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.runtime.Jvm;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.LocalCluster;
 import dev.hopmail.runtime.cluster.Supervisor;
@@ -17,9 +18,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import dev.hopmail.runtime.Jvm;
 
-@Command(name = "start", description = "Run and supervise this machine's servers and hosts. On SIGTERM it drains the hosts and stops.")
+@Command(
+        name = "start",
+        description = "Run and supervise this machine's servers and hosts. On SIGTERM it drains the hosts and stops.")
 public final class StartCommand implements Callable<Integer> {
     /** A host's default time to drain, and a little more. */
     private static final Duration PATIENCE = Duration.ofSeconds(35);
@@ -31,19 +33,28 @@ public final class StartCommand implements Callable<Integer> {
     @Mixin
     private final FolderOption folder = new FolderOption();
 
-    @Option(names = "--machine", paramLabel = "NAME", description = "Needed only if the folder has several machines' credentials.")
+    @Option(
+            names = "--machine",
+            paramLabel = "NAME",
+            description = "Needed only if the folder has several machines' credentials.")
     private @Nullable String machine;
 
     @Option(names = "--large-hosts", description = "Size hosts' JVMs for thousands of agents each.")
     private boolean largeHosts;
 
-    @Option(names = "--server-jvm", paramLabel = "FLAG", description = "A flag for servers' JVMs, as in --server-jvm=-Xmx8g.")
+    @Option(
+            names = "--server-jvm",
+            paramLabel = "FLAG",
+            description = "A flag for servers' JVMs, as in --server-jvm=-Xmx8g.")
     private String[] serverJvm = {};
 
     @Option(names = "--host-jvm", paramLabel = "FLAG", description = "A flag for hosts' JVMs.")
     private String[] hostJvm = {};
 
-    @Option(names = "--server-arg", paramLabel = "OPTION", description = "An option for each \"hopmail server\", as in --server-arg=--listen=0.0.0.0:7400.")
+    @Option(
+            names = "--server-arg",
+            paramLabel = "OPTION",
+            description = "An option for each \"hopmail server\", as in --server-arg=--listen=0.0.0.0:7400.")
     private String[] serverArguments = {};
 
     @Option(names = "--host-arg", paramLabel = "OPTION", description = "An option for each \"hopmail host\".")
@@ -63,8 +74,9 @@ public final class StartCommand implements Callable<Integer> {
                 .hostArguments(hostArguments)
                 .build();
         try (Supervisor supervisor = new Supervisor(cluster, share, PATIENCE, out::println)) {
-            out.println("Starting " + cluster.servers().size() + " servers and " + cluster.hosts().size() + " hosts on " + share
-                    + ", with logs in " + here.path().resolve("logs"));
+            out.println("Starting " + cluster.servers().size() + " servers and "
+                    + cluster.hosts().size() + " hosts on " + share + ", with logs in "
+                    + here.path().resolve("logs"));
             supervisor.startWithoutWaiting();
             out.println("All started. \"hopmail status\" shows when the cluster is whole.");
             supervisor.run();
@@ -78,7 +90,8 @@ public final class StartCommand implements Callable<Integer> {
                 .map(Map.Entry::getKey)
                 .toList();
         if (possible.isEmpty()) {
-            throw new IllegalArgumentException(here.path() + " has no server's or host's credentials; use \"hopmail join\"");
+            throw new IllegalArgumentException(
+                    here.path() + " has no server's or host's credentials; use \"hopmail join\"");
         }
         if (machine == null ? possible.size() > 1 : !possible.contains(machine)) {
             throw new IllegalArgumentException("say with --machine which of these this is: " + Names.summary(possible));

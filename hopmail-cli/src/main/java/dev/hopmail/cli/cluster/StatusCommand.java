@@ -32,11 +32,19 @@ public final class StatusCommand extends OperatorCommand {
     }
 
     private void summarise(ClusterStatus status) {
-        long stalled = status.groups().stream().filter(group -> !group.waitingFor().isEmpty()).count();
-        String health = status.healthy() ? "healthy" : stalled > 0 ? "STALLED in " + stalled + " of " + status.groups().size() + " groups" : "DEGRADED";
+        long stalled = status.groups().stream()
+                .filter(group -> !group.waitingFor().isEmpty())
+                .count();
+        String health = status.healthy()
+                ? "healthy"
+                : stalled > 0
+                        ? "STALLED in " + stalled + " of " + status.groups().size() + " groups"
+                        : "DEGRADED";
         output.line("Cluster " + status.cluster() + " is " + health + ": "
-                + status.servers().stream().filter(ClusterStatus.Server::up).count() + " of " + status.servers().size() + " servers and "
-                + status.hosts().stream().filter(ClusterStatus.Host::up).count() + " of " + status.hosts().size() + " hosts up, "
+                + status.servers().stream().filter(ClusterStatus.Server::up).count() + " of "
+                + status.servers().size() + " servers and "
+                + status.hosts().stream().filter(ClusterStatus.Host::up).count() + " of "
+                + status.hosts().size() + " hosts up, "
                 + status.hosts().stream().mapToLong(ClusterStatus.Host::agents).sum() + " agents"
                 + (status.bundle() == 0 ? "." : ", code version " + status.bundle() + "."));
         if (status.trial()) {
@@ -48,22 +56,41 @@ public final class StatusCommand extends OperatorCommand {
         Table table = new Table("SERVER", "STATE", "REGION", "ADDRESS", "GROUPS", "LEADS");
         for (ClusterStatus.Server server : status.servers()) {
             String role = server.retiring() ? ", leaving" : server.groups() == 0 ? ", spare" : "";
-            table.row(server.name(), (server.up() ? "up" : "DOWN") + role, server.region(), server.address(), server.groups(), server.leads());
+            table.row(
+                    server.name(),
+                    (server.up() ? "up" : "DOWN") + role,
+                    server.region(),
+                    server.address(),
+                    server.groups(),
+                    server.leads());
         }
         print(table);
     }
 
     private void groups(ClusterStatus status) {
-        list(status.groups(), group -> !group.healthy(), "groups", new Table("GROUP", "LEADER", "MEMBERS", "AGENTS", "STATE"), group -> new Object[] {
-            group.name(), group.leader().isEmpty() ? "NONE" : group.leader(), String.join(" ", group.members().keySet()),
-            group.id() == ClusterMap.ROSTER || group.leader().isEmpty() ? "" : group.agents(), group.healthy() ? "ok" : group.trouble()
-        });
+        list(
+                status.groups(),
+                group -> !group.healthy(),
+                "groups",
+                new Table("GROUP", "LEADER", "MEMBERS", "AGENTS", "STATE"),
+                group -> new Object[] {
+                    group.name(),
+                    group.leader().isEmpty() ? "NONE" : group.leader(),
+                    String.join(" ", group.members().keySet()),
+                    group.id() == ClusterMap.ROSTER || group.leader().isEmpty() ? "" : group.agents(),
+                    group.healthy() ? "ok" : group.trouble()
+                });
     }
 
     private void hosts(ClusterStatus status) {
-        list(status.hosts(), host -> !host.up() || host.draining(), "hosts", new Table("HOST", "STATE", "REGION", "DEPOT", "AGENTS"), host -> new Object[] {
-            host.name(), state(host), host.region(), host.depot(), host.known() ? host.agents() : ""
-        });
+        list(
+                status.hosts(),
+                host -> !host.up() || host.draining(),
+                "hosts",
+                new Table("HOST", "STATE", "REGION", "DEPOT", "AGENTS"),
+                host -> new Object[] {
+                    host.name(), state(host), host.region(), host.depot(), host.known() ? host.agents() : ""
+                });
     }
 
     private static String state(ClusterStatus.Host host) {
@@ -74,17 +101,21 @@ public final class StatusCommand extends OperatorCommand {
     }
 
     private void alerts(ClusterStatus status) {
-        list(status.alerts(), _ -> true, "alerts", new Table("ALERT", "ABOUT", "DETAIL"), alert -> new Object[] {alert.kind(), alert.subject(), alert.detail()});
+        list(status.alerts(), _ -> true, "alerts", new Table("ALERT", "ABOUT", "DETAIL"), alert ->
+                new Object[] {alert.kind(), alert.subject(), alert.detail()});
     }
 
     private <T> void list(List<T> items, Predicate<T> notable, String what, Table table, Function<T, Object[]> row) {
-        List<T> shown = all || items.size() <= ROWS ? items : items.stream().filter(notable).limit(ROWS).toList();
+        List<T> shown = all || items.size() <= ROWS
+                ? items
+                : items.stream().filter(notable).limit(ROWS).toList();
         shown.forEach(item -> table.row(row.apply(item)));
         if (!shown.isEmpty()) {
             print(table);
         }
         if (shown.size() < items.size()) {
-            output.line("(" + items.stream().filter(notable).count() + " of " + items.size() + " " + what + " need attention; --all lists them all)");
+            output.line("(" + items.stream().filter(notable).count() + " of " + items.size() + " " + what
+                    + " need attention; --all lists them all)");
         }
     }
 

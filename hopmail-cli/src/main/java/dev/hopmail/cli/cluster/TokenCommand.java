@@ -17,12 +17,18 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "token", description = "Make a single-use token with which \"hopmail join\" fetches fresh credentials. Needs the folder with the authority.")
+@Command(
+        name = "token",
+        description =
+                "Make a single-use token with which \"hopmail join\" fetches fresh credentials. Needs the folder with the authority.")
 public final class TokenCommand extends OperatorCommand {
     @Parameters(paramLabel = "NAME", description = "Servers, hosts or clients that the token is for.")
     private List<String> names = List.of();
 
-    @Option(names = "--machine", paramLabel = "NAME", description = "Make it for all of that machine's servers and hosts.")
+    @Option(
+            names = "--machine",
+            paramLabel = "NAME",
+            description = "Make it for all of that machine's servers and hosts.")
     private @Nullable String machine;
 
     @Option(names = "--valid", paramLabel = "TIME", description = "Default: 1h.")
@@ -35,7 +41,8 @@ public final class TokenCommand extends OperatorCommand {
         if (machine != null) {
             List<String> onMachine = map.namesByMachine().get(machine);
             if (onMachine == null) {
-                throw new IllegalArgumentException("the cluster has nothing on a machine named " + machine + "; first use \"hopmail hosts add\" or \"hopmail servers add\"");
+                throw new IllegalArgumentException("the cluster has nothing on a machine named " + machine
+                        + "; first use \"hopmail hosts add\" or \"hopmail servers add\"");
             }
             wanted.addAll(onMachine);
         }

@@ -10,7 +10,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "trust-disk",
-        description = "Let stalled groups go on without a member that is gone, on your word that a restarted server's disk is current.")
+        description =
+                "Let stalled groups go on without a member that is gone, on your word that a restarted server's disk is current.")
 public final class TrustDiskCommand extends OperatorCommand {
     @Parameters(paramLabel = "SERVER", description = "The server that status shows as unverified.")
     private String server = "";
@@ -21,12 +22,16 @@ public final class TrustDiskCommand extends OperatorCommand {
     @Override
     int run(Operator operator) {
         if (!confirmed) {
-            throw new IllegalArgumentException("if " + server + "'s disk was restored, replaced or rolled back, this loses acknowledged mail. "
-                    + "Bring the missing server back if you can; otherwise repeat with --yes");
+            throw new IllegalArgumentException(
+                    "if " + server + "'s disk was restored, replaced or rolled back, this loses acknowledged mail. "
+                            + "Bring the missing server back if you can; otherwise repeat with --yes");
         }
         List<String> groups = operator.trustDisk(server);
-        output.print(Map.of("server", server, "groups", groups),
-                groups.isEmpty() ? "No stalled group needs " + server + " verified, so nothing changed." : server + " now counts in " + Names.summary(groups) + ".");
+        output.print(
+                Map.of("server", server, "groups", groups),
+                groups.isEmpty()
+                        ? "No stalled group needs " + server + " verified, so nothing changed."
+                        : server + " now counts in " + Names.summary(groups) + ".");
         return 0;
     }
 }

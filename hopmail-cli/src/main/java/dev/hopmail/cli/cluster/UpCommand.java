@@ -12,6 +12,7 @@ import dev.hopmail.runtime.cluster.LocalCluster;
 import dev.hopmail.runtime.cluster.MachinesFile;
 import dev.hopmail.runtime.cluster.Ports;
 import dev.hopmail.runtime.cluster.Supervisor;
+import dev.hopmail.runtime.host.BuiltInCode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -25,10 +26,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import dev.hopmail.runtime.fault.Puppet;
-import dev.hopmail.runtime.host.BuiltInCode;
 
-@Command(name = "up", description = "Run a whole trial cluster on this machine, until Ctrl-C. Its data stays for the next time.")
+@Command(
+        name = "up",
+        description = "Run a whole trial cluster on this machine, until Ctrl-C. Its data stays for the next time.")
 public final class UpCommand implements Callable<Integer> {
     @Spec
     @SuppressWarnings("NullAway.Init")
@@ -46,7 +47,10 @@ public final class UpCommand implements Callable<Integer> {
     @Option(names = "--servers", paramLabel = "N", description = "Default: the fewest that the other options allow.")
     private int servers;
 
-    @Option(names = "--district-size", paramLabel = "N", description = "The most hosts that share a depot. Default: a district for each region, and three at least.")
+    @Option(
+            names = "--district-size",
+            paramLabel = "N",
+            description = "The most hosts that share a depot. Default: a district for each region, and three at least.")
     private int districtSize;
 
     @Option(names = "--group-size", paramLabel = "N", description = "3 or 5. Default: 3.")
@@ -58,13 +62,22 @@ public final class UpCommand implements Callable<Integer> {
     @Option(names = "--home-servers", paramLabel = "N", description = "Servers that run only homes. Default: none.")
     private int homeServers;
 
-    @Option(names = "--spares", paramLabel = "N", description = "Servers that wait to replace one that stays down. Default: none.")
+    @Option(
+            names = "--spares",
+            paramLabel = "N",
+            description = "Servers that wait to replace one that stays down. Default: none.")
     private int spares;
 
-    @Option(names = "--port", paramLabel = "N", description = "The first of two ports for each server, or 0 for any that are free. Default: 7400.")
+    @Option(
+            names = "--port",
+            paramLabel = "N",
+            description = "The first of two ports for each server, or 0 for any that are free. Default: 7400.")
     private int port = MachinesFile.DEFAULT_PORT;
 
-    @Option(names = "--connector", paramLabel = "NAME.KEY=VALUE", description = "A setting of the hosts' connectors. It is kept in the cluster file.")
+    @Option(
+            names = "--connector",
+            paramLabel = "NAME.KEY=VALUE",
+            description = "A setting of the hosts' connectors. It is kept in the cluster file.")
     private Map<String, String> connectors = Map.of();
 
     @Override
@@ -79,7 +92,8 @@ public final class UpCommand implements Callable<Integer> {
             reuse(here);
         }
         // Ctrl-C reaches the hosts too, and a drain of them all would have nowhere to go.
-        LocalCluster cluster = LocalCluster.of(here).hostArguments("--drain-timeout", "0s").build();
+        LocalCluster cluster =
+                LocalCluster.of(here).hostArguments("--drain-timeout", "0s").build();
         try (Supervisor supervisor = new Supervisor(cluster, Planner.LOCAL_MACHINE, Duration.ZERO, out::println)) {
             out.println((isNew ? "Starting a new trial cluster in " : "Starting the trial cluster in ") + here.path());
             cluster.start();
@@ -92,28 +106,34 @@ public final class UpCommand implements Callable<Integer> {
     private ClusterMap plan() throws IOException {
         int regionCount = regions == 0 ? Math.min(3, hosts) : regions;
         if (hosts < 1 || hosts > 2_000 || regionCount < 1 || regionCount > hosts || servers < 0 || servers > 100) {
-            throw new IllegalArgumentException("a trial cluster has 1 to 2000 hosts, no more regions than hosts, and at most 100 servers");
+            throw new IllegalArgumentException(
+                    "a trial cluster has 1 to 2000 hosts, no more regions than hosts, and at most 100 servers");
         }
         Layout layout = new Layout(districtSize, groupSize, homes, homeServers, spares);
         int count = servers == 0 ? layout.leastServers() : servers;
         List<String> addresses = port == 0 ? Ports.free(count) : Ports.from(port, count);
-        return Planner.local(Planner.split(hosts, regionCount), addresses, layout, List.copyOf(new BuiltInCode().types()));
+        return Planner.local(
+                Planner.split(hosts, regionCount), addresses, layout, List.copyOf(new BuiltInCode().types()));
     }
 
     /** The same command line must work twice, but one that asks for another shape must not be ignored in silence. */
     private void reuse(ClusterFolder here) throws IOException {
         ClusterFile file = here.read();
         if (!file.map().trial()) {
-            throw new IllegalArgumentException(here.path() + " holds a cluster of several machines; run this one's share with \"hopmail start\"");
+            throw new IllegalArgumentException(
+                    here.path() + " holds a cluster of several machines; run this one's share with \"hopmail start\"");
         }
         boolean shaped = command.commandLine().getParseResult().matchedOptions().stream()
                 .anyMatch(option -> !Set.of("--dir", "--connector").contains(option.longestName()));
         if (shaped) {
             ClusterMap asked = plan();
             boolean samePorts = port == 0 || asked.seeds().equals(file.map().seeds());
-            if (!samePorts || !asked.groups().equals(file.map().groups()) || !asked.hosts().equals(file.map().hosts())) {
-                throw new IllegalArgumentException(here.path() + " holds a cluster of another shape or on other ports; run \"hopmail up\" "
-                        + "without those options to keep it, or choose another folder with --dir");
+            if (!samePorts
+                    || !asked.groups().equals(file.map().groups())
+                    || !asked.hosts().equals(file.map().hosts())) {
+                throw new IllegalArgumentException(
+                        here.path() + " holds a cluster of another shape or on other ports; run \"hopmail up\" "
+                                + "without those options to keep it, or choose another folder with --dir");
             }
         }
         if (!connectors.isEmpty()) {
@@ -127,8 +147,15 @@ public final class UpCommand implements Callable<Integer> {
     private static void describe(LocalCluster cluster, PrintWriter out) {
         ClusterMap map = cluster.folder().map();
         Table table = new Table("NAME", "REGION", "PROCESS", "");
-        map.servers().forEach(server -> table.row(server.name(), server.region(), cluster.process(server.name()).pid(), server.address()));
-        map.hosts().forEach(host -> table.row(host.name(), host.region(), cluster.process(host.name()).pid(), "depot " + host.depot()));
+        map.servers()
+                .forEach(server -> table.row(
+                        server.name(),
+                        server.region(),
+                        cluster.process(server.name()).pid(),
+                        server.address()));
+        map.hosts()
+                .forEach(host -> table.row(
+                        host.name(), host.region(), cluster.process(host.name()).pid(), "depot " + host.depot()));
         table.print(out);
         out.println("Ready. It is all on one machine, so it survives the loss of a process but not of this disk.");
         out.println("In another terminal, try \"hopmail status\". Ctrl-C stops it.");

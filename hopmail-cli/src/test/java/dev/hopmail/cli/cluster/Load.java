@@ -1,5 +1,7 @@
 package dev.hopmail.cli.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.hopmail.client.Client;
 import dev.hopmail.client.Sender;
 import dev.hopmail.runtime.cluster.ClusterFolder;
@@ -9,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Sends numbers to hopping {@link Tally} agents without pause, and remembers what was acknowledged. */
 final class Load {
@@ -82,7 +83,9 @@ final class Load {
         for (int i = 0; i < AGENTS; i++) {
             long least = acknowledged[i].get();
             Tally.Count count = client.read(name(i)).join().get(Tally.COUNT).orElseThrow();
-            assertThat(count.outOfStep()).as("%s: numbers lost, doubled or out of order", name(i)).isZero();
+            assertThat(count.outOfStep())
+                    .as("%s: numbers lost, doubled or out of order", name(i))
+                    .isZero();
             assertThat(count.last()).as(name(i)).isBetween(least, sent[i].get());
         }
     }

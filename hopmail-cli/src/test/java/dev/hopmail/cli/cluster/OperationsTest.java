@@ -1,7 +1,12 @@
 package dev.hopmail.cli.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.runtime.Hopmail;
+import dev.hopmail.runtime.Jvm;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Ports;
 import java.io.IOException;
@@ -13,12 +18,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.hopmail.runtime.Hopmail;
-import dev.hopmail.runtime.Jvm;
 
 /** An operator's day, through the commands that docs/operations.md gives. */
 @Timeout(300)
@@ -35,9 +37,11 @@ class OperationsTest {
 
     /** Starts a command that keeps running, and returns once it has printed that. */
     private Process supervise(Path folder, String awaited, String... words) throws IOException, InterruptedException {
-        List<String> arguments = Stream.concat(Stream.of(words), Stream.of("--dir", folder.toString())).toList();
+        List<String> arguments = Stream.concat(Stream.of(words), Stream.of("--dir", folder.toString()))
+                .toList();
         Path log = Files.createTempFile(temp, words[0], ".log");
-        Process process = new ProcessBuilder(Jvm.command(Jvm.Profile.HOST, List.of(), List.of(Tally.listedIn(temp)), Jvm.MAIN_CLASS, arguments))
+        Process process = new ProcessBuilder(Jvm.command(
+                        Jvm.Profile.HOST, List.of(), List.of(Tally.listedIn(temp)), Jvm.MAIN_CLASS, arguments))
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
                 .start();
@@ -79,19 +83,23 @@ class OperationsTest {
             load = new Load(client, List.of("host-0", "host-1", "host-2"));
             assertThat(Run.in(folder, "status").succeeded()).contains("is healthy", "trial");
 
-            Run.in(folder, "hosts", "add", "extra", "--region", "Île", "--new-district").succeeded();
+            Run.in(folder, "hosts", "add", "extra", "--region", "Île", "--new-district")
+                    .succeeded();
             awaitStatus(folder, "healthy: 3 of 3 servers and 4 of 4 hosts");
 
             assertThat(Run.in(folder, "drain", "--region", "nowhere").failed()).contains("region-0");
             assertThat(Run.in(folder, "hosts", "remove", "host-0").failed()).contains("drain");
-            assertThat(Run.in(folder, "drain", "--region", "region-0", "host-1").succeeded()).contains("Safe to switch off");
+            assertThat(Run.in(folder, "drain", "--region", "region-0", "host-1").succeeded())
+                    .contains("Safe to switch off");
             Run.in(folder, "drain", "host-1", "--undo").succeeded();
             Run.in(folder, "hosts", "remove", "host-0").succeeded();
 
             Run.in(folder, "servers", "restart").succeeded();
             load.awaitMore(10);
             load.awaitStopped();
-            assertThat(client.audit().join()).extracting(AuditEntry::action).contains("add district", "drain", "undo drain", "remove hosts", "restart");
+            assertThat(client.audit().join())
+                    .extracting(AuditEntry::action)
+                    .contains("add district", "drain", "undo drain", "remove hosts", "restart");
         }
         stopAndCheckNothingIsLeft(up);
 
@@ -113,7 +121,8 @@ class OperationsTest {
                   { name = "c", address = "127.0.0.3", region = "west" },
                   { name = "edge", region = "north", hosts = 2 },
                 ]
-                """.formatted(Names.portOf(Ports.free(1).getFirst())));
+                """.formatted(
+                        Names.portOf(Ports.free(1).getFirst())));
         assertThat(Run.in(operator, "init", machines.toString()).succeeded()).contains("2 hosts in 2 districts");
         assertThat(Run.in(operator, "start").failed()).contains("--machine");
         for (String machine : List.of("edge", "a", "b", "c")) {
@@ -121,8 +130,11 @@ class OperationsTest {
         }
         awaitStatus(operator, "healthy: 3 of 3 servers and 2 of 2 hosts");
 
-        assertThat(Run.in(operator, "hosts", "add", "risky", "--region", "north", "--machine", "a").failed()).contains("unsafe placement");
-        Run.in(operator, "hosts", "add", "late", "--region", "north", "--machine", "edge-2").succeeded();
+        assertThat(Run.in(operator, "hosts", "add", "risky", "--region", "north", "--machine", "a")
+                        .failed())
+                .contains("unsafe placement");
+        Run.in(operator, "hosts", "add", "late", "--region", "north", "--machine", "edge-2")
+                .succeeded();
         String token = Run.in(operator, "token", "--machine", "edge-2").succeeded();
         Path newcomer = temp.resolve("edge-2");
         assertThat(Run.in(newcomer, "join", token.substring(0, 500)).failed()).contains("cut short");

@@ -1,6 +1,10 @@
 package dev.hopmail.cli.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Names;
@@ -10,6 +14,7 @@ import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Launch;
 import dev.hopmail.runtime.cluster.LocalCluster;
 import dev.hopmail.runtime.cluster.Ports;
+import dev.hopmail.runtime.fault.Puppet;
 import dev.hopmail.runtime.operate.Operator;
 import java.io.File;
 import java.io.IOException;
@@ -23,12 +28,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.hopmail.runtime.fault.Puppet;
 
 /** Real servers and hosts, killed, moved and misconfigured. */
 @Timeout(300)
@@ -44,7 +46,9 @@ class ProcessesTest {
     }
 
     private Launch launch(ClusterMap map) throws IOException {
-        return LocalCluster.of(ClusterFolder.create(temp.resolve("cluster"), map)).classPath(Tally.listedIn(temp)).serverArguments("--http", "off");
+        return LocalCluster.of(ClusterFolder.create(temp.resolve("cluster"), map))
+                .classPath(Tally.listedIn(temp))
+                .serverArguments("--http", "off");
     }
 
     private static void delete(Path folder) throws IOException {
@@ -88,7 +92,9 @@ class ProcessesTest {
                     cluster.process("server-" + i).kill();
                     load.awaitMore(10);
                 }
-                assertThat(operator.map().groups()).allSatisfy(group -> assertThat(group.members()).containsOnly("server-3", "server-4", "server-5"));
+                assertThat(operator.map().groups())
+                        .allSatisfy(
+                                group -> assertThat(group.members()).containsOnly("server-3", "server-4", "server-5"));
 
                 // Its cluster file is from before the last move, and it has no map of its own.
                 Puppet wiped = cluster.process("server-5");
@@ -107,14 +113,16 @@ class ProcessesTest {
 
     @Test
     void aSpareTakesOverByItself() throws Exception {
-        try (LocalCluster cluster = launch(plan(Layout.DEFAULT.withSpares(1)).replacingAfter(10)).build()) {
+        try (LocalCluster cluster =
+                launch(plan(Layout.DEFAULT.withSpares(1)).replacingAfter(10)).build()) {
             cluster.start();
             try (ClientNode client = cluster.connect()) {
                 Operator operator = new Operator(client);
                 Load load = new Load(client, HOSTS);
                 cluster.process("server-0").kill();
 
-                assertThat(operator.awaitRemoved("server-0", PATIENCE).groups()).allMatch(group -> group.members().contains("server-3"));
+                assertThat(operator.awaitRemoved("server-0", PATIENCE).groups())
+                        .allMatch(group -> group.members().contains("server-3"));
 
                 operator.awaitGroupsHealthy(PATIENCE);
                 load.awaitStopped();
@@ -136,7 +144,8 @@ class ProcessesTest {
 
             try (ClientNode client = cluster.connect()) {
                 Operator operator = new Operator(client);
-                while (!operator.status().groups().stream().allMatch(group -> group.waitingFor().contains("server-2"))) {
+                while (!operator.status().groups().stream()
+                        .allMatch(group -> group.waitingFor().contains("server-2"))) {
                     Thread.sleep(100);
                 }
                 Run status = Run.in(folder, "status");
@@ -159,7 +168,9 @@ class ProcessesTest {
             try (ClientNode client = cluster.connect()) {
                 Operator operator = new Operator(client);
                 client.create("resident", "Tally", "host-1", null).join();
-                client.sender(ClusterFolder.ADMIN).ask("resident", new Tally.Next(1, "")).join();
+                client.sender(ClusterFolder.ADMIN)
+                        .ask("resident", new Tally.Next(1, ""))
+                        .join();
                 Puppet host = cluster.process("host-1");
 
                 host.stop();
@@ -181,7 +192,10 @@ class ProcessesTest {
         String address = map.servers().getFirst().address();
         try (ServerSocket _ = new ServerSocket(Names.portOf(address), 1, InetAddress.getLoopbackAddress());
                 LocalCluster cluster = launch(map).build()) {
-            assertThatThrownBy(cluster::start).hasMessageContaining("server-0 could not start").hasMessageContaining(address).hasMessageContaining("in use");
+            assertThatThrownBy(cluster::start)
+                    .hasMessageContaining("server-0 could not start")
+                    .hasMessageContaining(address)
+                    .hasMessageContaining("in use");
         }
     }
 
@@ -194,9 +208,11 @@ class ProcessesTest {
             holder.start();
             holder.ready().join();
 
-            assertThat(Run.in(folder, "server", "server-1", "--data", data).failed()).contains(data, "another process");
+            assertThat(Run.in(folder, "server", "server-1", "--data", data).failed())
+                    .contains(data, "another process");
             holder.kill();
-            assertThat(Run.in(folder, "server", "server-1", "--data", data).failed()).contains("belongs to server-0");
+            assertThat(Run.in(folder, "server", "server-1", "--data", data).failed())
+                    .contains("belongs to server-0");
         }
     }
 }

@@ -1,12 +1,12 @@
 package dev.hopmail.core.cluster;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.hopmail.core.node.Identity;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -89,14 +89,16 @@ public record ClusterMap(
     }
 
     /** The servers and hosts of each machine. */
-public Map<String, List<String>> namesByMachine() {
- Map<String, List<String>> names = new LinkedHashMap<>();
- servers.forEach(server -> names.computeIfAbsent(server.machine(), _ -> new ArrayList<>()).add(server.name()));
- hosts.forEach(host -> names.computeIfAbsent(host.machine(), _ -> new ArrayList<>()).add(host.name()));
- return names;
-}
+    public Map<String, List<String>> namesByMachine() {
+        Map<String, List<String>> names = new LinkedHashMap<>();
+        servers.forEach(server ->
+                names.computeIfAbsent(server.machine(), _ -> new ArrayList<>()).add(server.name()));
+        hosts.forEach(host ->
+                names.computeIfAbsent(host.machine(), _ -> new ArrayList<>()).add(host.name()));
+        return names;
+    }
 
-/** Where a newcomer can ask for the map. */
+    /** Where a newcomer can ask for the map. */
     public List<String> seeds() {
         return servers.stream().map(Server::address).toList();
     }

@@ -2,8 +2,8 @@ package dev.hopmail.core.cluster;
 
 import dev.hopmail.core.node.Identity;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** What the parts of a cluster may be called. Each check returns its argument. */
 public final class Names {
@@ -39,19 +39,24 @@ public final class Names {
     }
 
     /** The first name like {@code server-3} that the cluster has never had. */
-public static String nextServer(ClusterMap map) {
- Topology topology = new Topology(map);
- return IntStream.iterate(0, number -> number + 1).mapToObj(number -> "server-" + number)
-  .filter(name -> topology.server(name) == null && !map.revoked().contains(ClusterMap.revocationOf(new Identity(Identity.Role.SERVER, name))))
-  .findFirst().orElseThrow();
-}
+    public static String nextServer(ClusterMap map) {
+        Topology topology = new Topology(map);
+        return IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> "server-" + number)
+                .filter(name -> topology.server(name) == null
+                        && !map.revoked().contains(ClusterMap.revocationOf(new Identity(Identity.Role.SERVER, name))))
+                .findFirst()
+                .orElseThrow();
+    }
 
-/** Names a few, so that a line about a whole region stays short. */
-public static String summary(List<String> names) {
- return names.size() <= 5 ? String.join(", ", names) : String.join(", ", names.subList(0, 4)) + " and " + (names.size() - 4) + " more";
-}
+    /** Names a few, so that a line about a whole region stays short. */
+    public static String summary(List<String> names) {
+        return names.size() <= 5
+                ? String.join(", ", names)
+                : String.join(", ", names.subList(0, 4)) + " and " + (names.size() - 4) + " more";
+    }
 
-/** The part of an address before its port, without an IPv6 address's brackets. */
+    /** The part of an address before its port, without an IPv6 address's brackets. */
     public static String hostOf(String address) {
         return address.substring(0, address.lastIndexOf(':')).replace("[", "").replace("]", "");
     }

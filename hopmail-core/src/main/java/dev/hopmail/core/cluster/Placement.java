@@ -31,7 +31,8 @@ public final class Placement {
         for (Server server : map.servers()) {
             servers.put(server.name(), server);
             // A region's last server can leave without a successor there only once its hosts have gone too.
-if (!map.retiring().contains(server.name()) || map.hosts().stream().anyMatch(host -> host.region().equals(server.region()))) {
+            if (!map.retiring().contains(server.name())
+                    || map.hosts().stream().anyMatch(host -> host.region().equals(server.region()))) {
                 regions.add(server.region());
             }
         }

@@ -1,6 +1,5 @@
 package dev.hopmail.core.roster;
 
-import dev.hopmail.core.cluster.Names;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -9,6 +8,7 @@ import dev.hopmail.core.cluster.ClusterMap.Host;
 import dev.hopmail.core.cluster.ClusterMap.Kind;
 import dev.hopmail.core.cluster.ClusterMap.Server;
 import dev.hopmail.core.cluster.Layout;
+import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Spreader;
 import dev.hopmail.core.cluster.Topology;
 import java.util.ArrayList;
@@ -65,8 +65,7 @@ final class HostChanges {
         decision.edit(RosterRecord.Edited.ofHosts(depots, seated));
         depots.forEach(
                 depot -> decision.audit("add district", depot.label(), "on " + String.join(", ", depot.members())));
-        decision.audit(
-                "add hosts", Names.summary(fresh.stream().map(Host::name).toList()), "");
+        decision.audit("add hosts", Names.summary(fresh.stream().map(Host::name).toList()), "");
     }
 
     private boolean isNew(Host host) {

@@ -1,5 +1,10 @@
 package dev.hopmail.core.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.core.cluster.ClusterMap.Group;
+import dev.hopmail.core.cluster.ClusterMap.Kind;
 import dev.hopmail.core.codec.Codec;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,14 +14,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.hopmail.core.cluster.ClusterMap.Group;
-import dev.hopmail.core.cluster.ClusterMap.Kind;
 
 class PlannerTest {
     private static ClusterMap local(List<Integer> regions, int servers, Layout layout) {
-        List<String> addresses = IntStream.range(0, servers).mapToObj(i -> "127.0.0.1:" + (7400 + 2 * i)).toList();
+        List<String> addresses = IntStream.range(0, servers)
+                .mapToObj(i -> "127.0.0.1:" + (7400 + 2 * i))
+                .toList();
         return Planner.local(regions, addresses, layout, List.of());
     }
 
@@ -39,11 +42,16 @@ class PlannerTest {
 
     private static List<Integer> districtSizes(ClusterMap map) {
         Topology topology = new Topology(map);
-        return topology.depots().stream().map(depot -> topology.district(depot).size()).toList();
+        return topology.depots().stream()
+                .map(depot -> topology.district(depot).size())
+                .toList();
     }
 
     private static Set<String> serversOf(ClusterMap map, Kind kind) {
-        return map.groups().stream().filter(group -> group.kind() == kind).flatMap(group -> group.members().stream()).collect(Collectors.toSet());
+        return map.groups().stream()
+                .filter(group -> group.kind() == kind)
+                .flatMap(group -> group.members().stream())
+                .collect(Collectors.toSet());
     }
 
     @Test
@@ -51,9 +59,12 @@ class PlannerTest {
         assertThat(districtSizes(local(List.of(6), 3, Layout.DEFAULT))).containsExactly(2, 2, 2);
         assertThat(districtSizes(local(List.of(1, 9), 3, Layout.DEFAULT))).containsExactly(1, 5, 4);
         assertThat(districtSizes(local(List.of(2), 3, Layout.DEFAULT))).containsExactly(1, 1);
-        assertThat(districtSizes(local(List.of(2, 2, 2, 251), 3, Layout.DEFAULT))).containsExactly(2, 2, 2, 126, 125);
-        assertThat(districtSizes(local(List.of(2, 2), 3, Layout.DEFAULT.withDistrictSize(1)))).containsExactly(1, 1, 1, 1);
-        assertThat(districtSizes(local(List.of(6), 3, Layout.DEFAULT.withDistrictSize(6)))).containsExactly(6);
+        assertThat(districtSizes(local(List.of(2, 2, 2, 251), 3, Layout.DEFAULT)))
+                .containsExactly(2, 2, 2, 126, 125);
+        assertThat(districtSizes(local(List.of(2, 2), 3, Layout.DEFAULT.withDistrictSize(1))))
+                .containsExactly(1, 1, 1, 1);
+        assertThat(districtSizes(local(List.of(6), 3, Layout.DEFAULT.withDistrictSize(6))))
+                .containsExactly(6);
     }
 
     @Test
@@ -64,13 +75,20 @@ class PlannerTest {
         assertThat(map.trial()).isFalse();
         assertThat(districtSizes(map)).hasSize(20).containsOnly(250);
         for (Group group : map.groups()) {
-            assertThat(group.members().stream().map(name -> topology.server(name).region())).hasSize(3).doesNotHaveDuplicates();
+            assertThat(group.members().stream()
+                            .map(name -> topology.server(name).region()))
+                    .hasSize(3)
+                    .doesNotHaveDuplicates();
         }
         for (int depot : topology.depots()) {
-            assertThat(topology.server(topology.members(depot).getFirst()).region()).isEqualTo(topology.district(depot).getFirst().region());
+            assertThat(topology.server(topology.members(depot).getFirst()).region())
+                    .isEqualTo(topology.district(depot).getFirst().region());
         }
-        assertThat(topology.depots().stream().map(depot -> topology.members(depot).getFirst())).doesNotHaveDuplicates();
-        Map<String, Long> depotsHeld = topology.depots().stream().flatMap(depot -> topology.members(depot).stream())
+        assertThat(topology.depots().stream()
+                        .map(depot -> topology.members(depot).getFirst()))
+                .doesNotHaveDuplicates();
+        Map<String, Long> depotsHeld = topology.depots().stream()
+                .flatMap(depot -> topology.members(depot).stream())
                 .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
         assertThat(depotsHeld.values()).allMatch(count -> count >= 2 && count <= 4);
     }
@@ -81,7 +99,9 @@ class PlannerTest {
 
         assertThat(new Topology(map).homes()).hasSize(7);
         assertThat(serversOf(map, Kind.HOME)).hasSize(3).doesNotContainAnyElementsOf(serversOf(map, Kind.DEPOT));
-        assertThat(map.servers().stream().filter(server -> map.groups().stream().noneMatch(group -> group.runsOn(server.name())))).hasSize(1);
+        assertThat(map.servers().stream()
+                        .filter(server -> map.groups().stream().noneMatch(group -> group.runsOn(server.name()))))
+                .hasSize(1);
     }
 
     @Test
@@ -89,30 +109,42 @@ class PlannerTest {
         Topology topology = new Topology(across(fleet(3, 3, 1), Layout.DEFAULT.withGroupSize(5)));
 
         for (Group group : topology.map().groups()) {
-            assertThat(group.members().stream().collect(Collectors.groupingBy(name -> topology.server(name).region(), Collectors.counting())).values())
+            assertThat(group.members().stream()
+                            .collect(Collectors.groupingBy(
+                                    name -> topology.server(name).region(), Collectors.counting()))
+                            .values())
                     .containsExactlyInAnyOrder(2L, 2L, 1L);
         }
     }
 
     @Test
     void refusesTwoMembersOnOneMachine() {
-        List<Machine> machines = List.of(new Machine("a", "a", "r", 0, 2), new Machine("b", "b", "r", 0, 1), new Machine("c", "c", "r", 5, 0));
+        List<Machine> machines = List.of(
+                new Machine("a", "a", "r", 0, 2), new Machine("b", "b", "r", 0, 1), new Machine("c", "c", "r", 5, 0));
 
-        assertThatThrownBy(() -> across(machines, Layout.DEFAULT)).hasMessageContaining("unsafe placement").hasMessageContaining("on one machine");
+        assertThatThrownBy(() -> across(machines, Layout.DEFAULT))
+                .hasMessageContaining("unsafe placement")
+                .hasMessageContaining("on one machine");
     }
 
     @Test
     void refusesADepotThatAHostsMachineAndAHomesMinorityWouldStop() {
-        List<Machine> shared = Stream.of("a", "b", "c").map(name -> new Machine(name, name, "r", 2, 1)).toList();
-        List<Machine> withHomeServers = Stream.concat(shared.stream(), Stream.of("d", "e", "f").map(name -> new Machine(name, name, "r", 0, 1))).toList();
+        List<Machine> shared = Stream.of("a", "b", "c")
+                .map(name -> new Machine(name, name, "r", 2, 1))
+                .toList();
+        List<Machine> withHomeServers = Stream.concat(
+                        shared.stream(), Stream.of("d", "e", "f").map(name -> new Machine(name, name, "r", 0, 1)))
+                .toList();
 
         assertThatThrownBy(() -> across(shared, Layout.DEFAULT)).hasMessageContaining("which also runs hosts");
-        assertThat(serversOf(across(withHomeServers, new Layout(0, 3, 0, 3, 0)), Kind.DEPOT)).containsOnly("server-0", "server-1", "server-2");
+        assertThat(serversOf(across(withHomeServers, new Layout(0, 3, 0, 3, 0)), Kind.DEPOT))
+                .containsOnly("server-0", "server-1", "server-2");
     }
 
     @Test
     void refusesTooFewServersAndOddGroups() {
-        assertThatThrownBy(() -> local(List.of(3), 4, Layout.DEFAULT.withGroupSize(5))).hasMessageContaining("at least 5 servers");
+        assertThatThrownBy(() -> local(List.of(3), 4, Layout.DEFAULT.withGroupSize(5)))
+                .hasMessageContaining("at least 5 servers");
         assertThatThrownBy(() -> Layout.DEFAULT.withGroupSize(4)).hasMessageContaining("3 or 5");
     }
 
@@ -121,6 +153,7 @@ class PlannerTest {
         Topology topology = new Topology(across(fleet(5, 40, 200), Layout.DEFAULT));
 
         assertThat(topology.map().hosts()).hasSize(50_000);
-        assertThat(Codec.of(District.class).encode(topology.districtOf("host-49999"))).hasSizeLessThan(200);
+        assertThat(Codec.of(District.class).encode(topology.districtOf("host-49999")))
+                .hasSizeLessThan(200);
     }
 }

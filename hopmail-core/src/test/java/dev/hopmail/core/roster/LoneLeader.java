@@ -82,7 +82,9 @@ final class LoneLeader implements Seat<RosterRecord>, Env {
     }
 
     long mapsSentTo(String server) {
-        return stewards.get(server).sent().stream().filter(frame -> frame instanceof RosterFrame.Pulse pulse && pulse.map() != null).count();
+        return stewards.get(server).sent().stream()
+                .filter(frame -> frame instanceof RosterFrame.Pulse pulse && pulse.map() != null)
+                .count();
     }
 
     /** Lets time pass, with every steward that is up beating. */
@@ -156,22 +158,91 @@ final class LoneLeader implements Seat<RosterRecord>, Env {
         timers.add(task);
     }
 
-    @Override public long nanos() { return nanos; }
-    @Override public long micros() { return nanos / 1_000; }
-    @Override public RandomGenerator random() { return new SplittableRandom(1); }
-    @Override public Link connect(String server, String address, int group) { throw new AssertionError("the roster dials nobody"); }
-    @Override public int group() { return ClusterMap.ROSTER; }
-    @Override public String server() { return "server-0"; }
-    @Override public Env env() { return this; }
-    @Override public Topology topology() { return seed; }
-    @Override public Observer observer() { return Observer.NONE; }
-    @Override public Tuning tuning() { return Tuning.DEFAULT; }
-    @Override public boolean leading() { return true; }
-    @Override public boolean elected() { return true; }
-    @Override public long term() { return 1; }
-    @Override public boolean overloaded() { return false; }
-    @Override public void send(int group, Frame frame) { throw new AssertionError("the roster writes to no other group"); }
-    @Override public boolean reachable(int group) { return false; }
-    @Override public boolean reportedDown(int depot, String host) { return false; }
-    @Override public void count(Counter counter) {}
+    @Override
+    public long nanos() {
+        return nanos;
+    }
+
+    @Override
+    public long micros() {
+        return nanos / 1_000;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return new SplittableRandom(1);
+    }
+
+    @Override
+    public Link connect(String server, String address, int group) {
+        throw new AssertionError("the roster dials nobody");
+    }
+
+    @Override
+    public int group() {
+        return ClusterMap.ROSTER;
+    }
+
+    @Override
+    public String server() {
+        return "server-0";
+    }
+
+    @Override
+    public Env env() {
+        return this;
+    }
+
+    @Override
+    public Topology topology() {
+        return seed;
+    }
+
+    @Override
+    public Observer observer() {
+        return Observer.NONE;
+    }
+
+    @Override
+    public Tuning tuning() {
+        return Tuning.DEFAULT;
+    }
+
+    @Override
+    public boolean leading() {
+        return true;
+    }
+
+    @Override
+    public boolean elected() {
+        return true;
+    }
+
+    @Override
+    public long term() {
+        return 1;
+    }
+
+    @Override
+    public boolean overloaded() {
+        return false;
+    }
+
+    @Override
+    public void send(int group, Frame frame) {
+        throw new AssertionError("the roster writes to no other group");
+    }
+
+    @Override
+    public boolean reachable(int group) {
+        return false;
+    }
+
+    @Override
+    public boolean reportedDown(int depot, String host) {
+        return false;
+    }
+
+    @Override
+    public void count(Counter counter) {}
 }

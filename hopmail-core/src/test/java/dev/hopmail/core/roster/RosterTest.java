@@ -1,10 +1,15 @@
 package dev.hopmail.core.roster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.ClusterMap.Group;
+import dev.hopmail.core.cluster.ClusterMap.Host;
+import dev.hopmail.core.cluster.ClusterMap.Server;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Machine;
 import dev.hopmail.core.cluster.Planner;
@@ -19,10 +24,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.hopmail.core.cluster.ClusterMap.Group;
-import dev.hopmail.core.cluster.ClusterMap.Host;
-import dev.hopmail.core.cluster.ClusterMap.Server;
 
 class RosterTest {
     private static final Answer DONE = new ServerAnswer.Done();
@@ -41,7 +42,8 @@ class RosterTest {
             .replacingAfter(60));
 
     private void addSpare(String name, String region, String machine) {
-        assertThat(leader.ask(new RosterRequest.AddServer(new Server(name, name + ":7400", region, machine)))).isEqualTo(DONE);
+        assertThat(leader.ask(new RosterRequest.AddServer(new Server(name, name + ":7400", region, machine))))
+                .isEqualTo(DONE);
         leader.up(name);
     }
 
@@ -71,7 +73,9 @@ class RosterTest {
         });
 
         leader.beat("server-1", allGroups(), before);
-        assertThat(leader.map().groups()).as("a report under an older map is ignored").allMatch(group -> group.runsOn("server-0"));
+        assertThat(leader.map().groups())
+                .as("a report under an older map is ignored")
+                .allMatch(group -> group.runsOn("server-0"));
         leader.beat("server-1", allGroups().subList(1, allGroups().size()), leader.version());
         assertThat(leader.map().retiring()).containsExactly("server-0");
 
@@ -79,7 +83,8 @@ class RosterTest {
         assertThat(leader.map().servers()).extracting(Server::name).containsExactly("server-1", "server-2", "spare");
         assertThat(leader.map().revokedIdentities()).containsExactly(new Identity(Identity.Role.SERVER, "server-0"));
         assertThat(leader.ask(replace)).as("a repeat").isEqualTo(DONE);
-        assertThat(refusal(leader.ask(new RosterRequest.AddServer(new Server("server-0", "a:7400", "north", "a"))))).contains("choose a new name");
+        assertThat(refusal(leader.ask(new RosterRequest.AddServer(new Server("server-0", "a:7400", "north", "a")))))
+                .contains("choose a new name");
     }
 
     @Test
@@ -91,12 +96,19 @@ class RosterTest {
         leader.down("stopped");
         ClusterMap before = leader.map();
 
-        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "sameMachine")))).contains("on one machine");
-        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "sameRegion")))).contains("in region east");
-        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "besideHosts")))).contains("also runs hosts");
-        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "stopped")))).contains("not running");
-        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "server-1")))).contains("no other running server");
-        assertThat(refusal(leader.ask(new RosterRequest.AddHosts(List.of(new Host("h", "north", "a", 0, false)), false)))).contains("also runs hosts");
+        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "sameMachine"))))
+                .contains("on one machine");
+        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "sameRegion"))))
+                .contains("in region east");
+        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "besideHosts"))))
+                .contains("also runs hosts");
+        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "stopped"))))
+                .contains("not running");
+        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "server-1"))))
+                .contains("no other running server");
+        assertThat(refusal(
+                        leader.ask(new RosterRequest.AddHosts(List.of(new Host("h", "north", "a", 0, false)), false))))
+                .contains("also runs hosts");
         assertThat(leader.map()).isEqualTo(before);
     }
 
@@ -127,7 +139,8 @@ class RosterTest {
 
     @Test
     void hostsJoinTheirRegionsSmallestDistrictOrANewOne() {
-        Request add = new RosterRequest.AddHosts(List.of(new Host("h1", "east", "y", 0, false), new Host("h2", "west", "z", 0, false)), false);
+        Request add = new RosterRequest.AddHosts(
+                List.of(new Host("h1", "east", "y", 0, false), new Host("h2", "west", "z", 0, false)), false);
         int depots = new Topology(leader.map()).depots().size();
 
         assertThat(leader.ask(add)).isEqualTo(DONE);
@@ -135,7 +148,8 @@ class RosterTest {
 
         Topology topology = new Topology(leader.map());
         assertThat(topology.depots()).hasSize(depots + 1);
-        assertThat(topology.host("h1").depot()).isEqualTo(topology.host("host-2").depot());
+        assertThat(topology.host("h1").depot())
+                .isEqualTo(topology.host("host-2").depot());
         assertThat(topology.members(topology.host("h2").depot())).startsWith("server-2");
     }
 
@@ -146,7 +160,8 @@ class RosterTest {
         leader.ask(new RosterRequest.Drain(List.of("host-1", "host-2"), true));
         leader.relay("host-2", new StewardRequest.Stopping(true));
         assertThat(draining("host-0")).isTrue();
-        assertThat(refusal(leader.ask(new RosterRequest.Drain(List.of("host-3"), true)))).contains("nowhere to go");
+        assertThat(refusal(leader.ask(new RosterRequest.Drain(List.of("host-3"), true))))
+                .contains("nowhere to go");
 
         Stream.of("host-0", "host-1", "host-2").forEach(host -> leader.relay(host, new StewardRequest.Stopping(false)));
 
@@ -158,19 +173,26 @@ class RosterTest {
         leader.ask(new RosterRequest.PutToken("join-1", "host-0", new byte[] {7}, 10));
         leader.ask(new RosterRequest.PutToken("join-2", "host-1", new byte[] {8}, 10));
 
-        assertThat(((RosterAnswer.Joined) leader.relay("join-1", new StewardRequest.Redeem(5))).sealed()).containsExactly(7);
-        assertThat(leader.relay("join-1", new StewardRequest.Redeem(5))).as("a repeat").isInstanceOf(RosterAnswer.Joined.class);
-        assertThat(refusal(leader.relay("join-1", new StewardRequest.Redeem(6)))).contains("has been used");
+        assertThat(((RosterAnswer.Joined) leader.relay("join-1", new StewardRequest.Redeem(5))).sealed())
+                .containsExactly(7);
+        assertThat(leader.relay("join-1", new StewardRequest.Redeem(5)))
+                .as("a repeat")
+                .isInstanceOf(RosterAnswer.Joined.class);
+        assertThat(refusal(leader.relay("join-1", new StewardRequest.Redeem(6))))
+                .contains("has been used");
         leader.pass(11);
-        assertThat(refusal(leader.relay("join-2", new StewardRequest.Redeem(5)))).contains("expired");
+        assertThat(refusal(leader.relay("join-2", new StewardRequest.Redeem(5))))
+                .contains("expired");
     }
 
     private Answer deploy(int number, int piecesToSend) throws NoSuchAlgorithmException {
         byte[] jar = jar(number);
-        String sha256 = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
+        String sha256 =
+                HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
         for (int i = 0; i < piecesToSend; i++) {
             int from = i * Bundle.PIECE_BYTES;
-            leader.ask(new RosterRequest.PutPiece(sha256, i, Arrays.copyOfRange(jar, from, Math.min(jar.length, from + Bundle.PIECE_BYTES))));
+            leader.ask(new RosterRequest.PutPiece(
+                    sha256, i, Arrays.copyOfRange(jar, from, Math.min(jar.length, from + Bundle.PIECE_BYTES))));
         }
         return leader.ask(new RosterRequest.Deploy(sha256, jar.length, "app.jar", List.of("Type" + number)));
     }
@@ -212,7 +234,8 @@ class RosterTest {
 
         assertThat(leader.map()).isEqualTo(map);
         assertThat(leader.ask(new ServerRequest.GetAudit())).isEqualTo(audit);
-        assertThat(((RosterAnswer.Piece) leader.relay("host-1", new StewardRequest.FetchPiece(1, 0))).bytes()).isEqualTo(Arrays.copyOf(jar(1), Bundle.PIECE_BYTES));
+        assertThat(((RosterAnswer.Piece) leader.relay("host-1", new StewardRequest.FetchPiece(1, 0))).bytes())
+                .isEqualTo(Arrays.copyOf(jar(1), Bundle.PIECE_BYTES));
         assertThat(leader.relay("join-1", new StewardRequest.Redeem(5))).isInstanceOf(RosterAnswer.Joined.class);
         leader.relay("host-0", new StewardRequest.Stopping(false));
         assertThat(draining("host-0")).isFalse();

@@ -30,11 +30,14 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors) {
     private static final int FORMAT = 1;
 
     public static ClusterFile read(Path file) throws IOException {
-        return of(TomlTable.read(file)); }
+        return of(TomlTable.read(file));
+    }
 
-static ClusterFile parse(Path file, String text) { return of(TomlTable.parse(file, text)); }
+    static ClusterFile parse(Path file, String text) {
+        return of(TomlTable.parse(file, text));
+    }
 
-private static ClusterFile of(TomlTable root) {
+    private static ClusterFile of(TomlTable root) {
         if (root.number("format", Integer.MAX_VALUE, FORMAT) != FORMAT) {
             throw root.problem("format", "this release reads only format " + FORMAT);
         }

@@ -1,23 +1,23 @@
 package dev.hopmail.runtime.cluster;
 
-import java.io.InputStream;
-import java.security.GeneralSecurityException;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.runtime.tls.Authority;
+import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
-import dev.hopmail.runtime.tls.Authority;
-import dev.hopmail.runtime.tls.Credentials;
 
 /**
  * The folder that holds all that one machine knows of a cluster.
@@ -59,9 +59,13 @@ public final class ClusterFolder {
         ClusterFile file = new ClusterFile(map, connectors);
         PrivateFiles.folder(path);
         // An authority without a cluster file is what an interrupted attempt leaves.
-        Authority authority = folder.hasAuthority() ? folder.authority() : Authority.create(folder.authorityPath(), map.cluster());
-        map.servers().forEach(server -> folder.issue(authority, new Identity(Identity.Role.SERVER, server.name()), List.of(server.address())));
-        map.hosts().parallelStream().forEach(host -> folder.issue(authority, new Identity(Identity.Role.HOST, host.name()), List.of()));
+        Authority authority =
+                folder.hasAuthority() ? folder.authority() : Authority.create(folder.authorityPath(), map.cluster());
+        map.servers()
+                .forEach(server -> folder.issue(
+                        authority, new Identity(Identity.Role.SERVER, server.name()), List.of(server.address())));
+        map.hosts().parallelStream()
+                .forEach(host -> folder.issue(authority, new Identity(Identity.Role.HOST, host.name()), List.of()));
         folder.issue(authority, new Identity(Identity.Role.ADMIN, ADMIN), List.of());
         folder.write(file);
         return folder;
@@ -81,7 +85,8 @@ public final class ClusterFolder {
 
     public ClusterFile read() {
         if (!exists()) {
-            throw new IllegalArgumentException("there is no cluster in " + path + "; start one with \"hopmail up\", or name its folder with --dir");
+            throw new IllegalArgumentException("there is no cluster in " + path
+                    + "; start one with \"hopmail up\", or name its folder with --dir");
         }
         try {
             return ClusterFile.read(clusterFile());
@@ -126,21 +131,28 @@ public final class ClusterFolder {
     }
 
     /** Whom those credentials name, even if they have expired. */
-public Identity identity(String name) {
- if (!hasCredentials(name)) { throw new IllegalArgumentException(path + " knows no server, host or client named " + name); }
- Path file = credentials(name).resolve(Credentials.CERTIFICATE_FILE);
- try (InputStream pem = Files.newInputStream(file)) {
-   return Credentials.identityOf((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem));
- } catch (IOException | GeneralSecurityException e) { throw new IllegalArgumentException("cannot read " + file + ": " + e.getMessage(), e); }
-}
+    public Identity identity(String name) {
+        if (!hasCredentials(name)) {
+            throw new IllegalArgumentException(path + " knows no server, host or client named " + name);
+        }
+        Path file = credentials(name).resolve(Credentials.CERTIFICATE_FILE);
+        try (InputStream pem = Files.newInputStream(file)) {
+            return Credentials.identityOf(
+                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem));
+        } catch (IOException | GeneralSecurityException e) {
+            throw new IllegalArgumentException("cannot read " + file + ": " + e.getMessage(), e);
+        }
+    }
 
-/** The server or host of that name, or else the client that this folder has credentials for. */
-public Identity identity(Topology topology, String name) {
- if (topology.server(name) != null) { return new Identity(Identity.Role.SERVER, name); }
- return topology.host(name) != null ? new Identity(Identity.Role.HOST, name) : identity(name);
-}
+    /** The server or host of that name, or else the client that this folder has credentials for. */
+    public Identity identity(Topology topology, String name) {
+        if (topology.server(name) != null) {
+            return new Identity(Identity.Role.SERVER, name);
+        }
+        return topology.host(name) != null ? new Identity(Identity.Role.HOST, name) : identity(name);
+    }
 
-public Path data(String server) {
+    public Path data(String server) {
         return path.resolve("data").resolve(Names.check("server", server));
     }
 
@@ -158,7 +170,8 @@ public Path data(String server) {
 
     public Authority authority() {
         if (!hasAuthority()) {
-            throw new IllegalArgumentException(path + " has no authority to sign credentials; use the folder that \"hopmail init\" made");
+            throw new IllegalArgumentException(
+                    path + " has no authority to sign credentials; use the folder that \"hopmail init\" made");
         }
         return Authority.load(authorityPath());
     }

@@ -1,6 +1,7 @@
 package dev.hopmail.runtime.cluster;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Collection;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
-import dev.hopmail.runtime.tls.Credentials;
 
 /**
  * What another machine needs in its own cluster folder: the cluster file and some credentials, but never the authority.
@@ -17,7 +17,8 @@ import dev.hopmail.runtime.tls.Credentials;
  * @param credentials by identity's name and then by file's name
  */
 public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentials) {
-    private static final List<String> FILES = List.of(Credentials.CA_FILE, Credentials.KEY_FILE, Credentials.CERTIFICATE_FILE);
+    private static final List<String> FILES =
+            List.of(Credentials.CA_FILE, Credentials.KEY_FILE, Credentials.CERTIFICATE_FILE);
 
     /** Packs those identities. Of the hosts it lists only theirs, so that a kit does not grow with the fleet. */
     public static Kit pack(ClusterFolder from, ClusterFile file, Collection<String> names) throws IOException {
@@ -34,7 +35,9 @@ public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentia
         if (map.servers().stream().anyMatch(server -> credentials.containsKey(server.name()))) {
             return new Kit(file.toToml(), credentials);
         }
-        List<ClusterMap.Host> hosts = map.hosts().stream().filter(host -> credentials.containsKey(host.name())).toList();
+        List<ClusterMap.Host> hosts = map.hosts().stream()
+                .filter(host -> credentials.containsKey(host.name()))
+                .toList();
         ClusterMap share = new ClusterMap(map.cluster(), 1, map.servers(), map.groups(), hosts, map.agentTypes(), 0);
         return new Kit(new ClusterFile(share, hosts.isEmpty() ? Map.of() : file.connectors()).toToml(), credentials);
     }
@@ -44,14 +47,17 @@ public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentia
         List<ClusterMap.Host> earlier = into.exists() ? into.map().hosts() : List.of();
         for (Map.Entry<String, Map<String, byte[]>> identity : credentials.entrySet()) {
             for (String part : FILES) {
-                PrivateFiles.replace(into.credentials(identity.getKey()).resolve(part), Objects.requireNonNull(identity.getValue().get(part)));
+                PrivateFiles.replace(
+                        into.credentials(identity.getKey()).resolve(part),
+                        Objects.requireNonNull(identity.getValue().get(part)));
             }
         }
         ClusterFile file = ClusterFile.parse(into.clusterFile(), clusterFile);
         ClusterMap map = file.map();
         Map<String, ClusterMap.Host> hosts = new LinkedHashMap<>();
         Stream.concat(earlier.stream(), map.hosts().stream()).forEach(host -> hosts.put(host.name(), host));
-        ClusterMap merged = new ClusterMap(map.cluster(), 1, map.servers(), map.groups(), List.copyOf(hosts.values()), map.agentTypes(), 0);
+        ClusterMap merged = new ClusterMap(
+                map.cluster(), 1, map.servers(), map.groups(), List.copyOf(hosts.values()), map.agentTypes(), 0);
         into.write(new ClusterFile(merged.replacingAfter(map.replaceAfterSeconds()), file.connectors()));
     }
 }

@@ -1,12 +1,12 @@
 package dev.hopmail.runtime.cluster;
 
+import dev.hopmail.runtime.Jvm;
+import dev.hopmail.runtime.fault.Puppet;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import dev.hopmail.runtime.Jvm;
-import dev.hopmail.runtime.fault.Puppet;
 
 /** Which of a cluster's processes a {@link LocalCluster} runs, and their command lines. */
 public final class Launch {
@@ -91,14 +91,20 @@ public final class Launch {
     }
 
     Puppet host(String name, ClusterFile file) {
-        // Given its seeds, a host need not load a TOML parser. Connector settings may be secret, so they stay in the file.
+        // Given its seeds, a host need not load a TOML parser. Connector settings may be secret, so they stay in the
+        // file.
         List<String> command = file.connectors().isEmpty()
                 ? List.of("host", "--seeds", String.join(",", file.map().seeds()))
                 : List.of("host");
         return puppet(name, hostProfile, hostJvm, command, hostArguments);
     }
 
-    private Puppet puppet(String name, Jvm.Profile profile, List<String> jvm, List<String> command, List<Function<String, List<String>>> extra) {
+    private Puppet puppet(
+            String name,
+            Jvm.Profile profile,
+            List<String> jvm,
+            List<String> command,
+            List<Function<String, List<String>>> extra) {
         List<String> arguments = new ArrayList<>(command);
         arguments.addAll(List.of(name, "--dir", folder.path().toString(), testing ? "--testing" : "--supervised"));
         extra.forEach(more -> arguments.addAll(more.apply(name)));

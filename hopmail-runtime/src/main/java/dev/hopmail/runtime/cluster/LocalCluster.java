@@ -1,11 +1,15 @@
 package dev.hopmail.runtime.cluster;
 
-import java.io.RandomAccessFile;
+import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Planner;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.runtime.Hopmail;
+import dev.hopmail.runtime.fault.Puppet;
+import dev.hopmail.runtime.operate.Operator;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,9 +26,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import dev.hopmail.runtime.Hopmail;
-import dev.hopmail.runtime.fault.Puppet;
-import dev.hopmail.runtime.operate.Operator;
 
 /**
  * This machine's share of a cluster, as real child processes that die with this one. It restarts nothing by itself;
@@ -38,7 +39,8 @@ public final class LocalCluster implements AutoCloseable {
     private final Launch launch;
     private final Map<String, Puppet> servers = new LinkedHashMap<>();
     private final Map<String, Puppet> hosts = new LinkedHashMap<>();
-    private final Semaphore startSlots = new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors()));
+    private final Semaphore startSlots =
+            new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors()));
     private boolean whole;
     private boolean closed;
 
@@ -60,15 +62,30 @@ public final class LocalCluster implements AutoCloseable {
         ClusterFile file = launch.folder.read();
         ClusterMap map = file.map();
         List<Puppet> added = new ArrayList<>();
-        follow(servers, map.servers().stream().filter(server -> launch.runs(server.name(), server.machine())).map(ClusterMap.Server::name), launch::server, added);
-        follow(hosts, map.hosts().stream().filter(host -> launch.runs(host.name(), host.machine())).map(ClusterMap.Host::name), name -> launch.host(name, file), added);
+        follow(
+                servers,
+                map.servers().stream()
+                        .filter(server -> launch.runs(server.name(), server.machine()))
+                        .map(ClusterMap.Server::name),
+                launch::server,
+                added);
+        follow(
+                hosts,
+                map.hosts().stream()
+                        .filter(host -> launch.runs(host.name(), host.machine()))
+                        .map(ClusterMap.Host::name),
+                name -> launch.host(name, file),
+                added);
         whole = servers.size() == map.servers().size();
         return added;
     }
 
-    private static void follow(Map<String, Puppet> running, Stream<String> wanted, Function<String, Puppet> make, List<Puppet> added) {
+    private static void follow(
+            Map<String, Puppet> running, Stream<String> wanted, Function<String, Puppet> make, List<Puppet> added) {
         Set<String> names = wanted.collect(Collectors.toCollection(LinkedHashSet::new));
-        running.values().stream().filter(process -> !names.contains(process.name())).forEach(Puppet::kill);
+        running.values().stream()
+                .filter(process -> !names.contains(process.name()))
+                .forEach(Puppet::kill);
         running.keySet().retainAll(names);
         for (String name : names) {
             if (!running.containsKey(name)) {
@@ -103,7 +120,8 @@ public final class LocalCluster implements AutoCloseable {
      * every member is verified, after which any minority may fail.
      */
     public void start() throws IOException {
-        long deadline = System.nanoTime() + START_TIMEOUT.plusSeconds(hosts().size()).toNanos();
+        long deadline =
+                System.nanoTime() + START_TIMEOUT.plusSeconds(hosts().size()).toNanos();
         startPaced(servers());
         awaitReady(servers(), deadline);
         startPaced(hosts());
@@ -130,16 +148,23 @@ public final class LocalCluster implements AutoCloseable {
                 }
                 process.start();
             }
-            var _ = process.ready().copy().orTimeout(START_SLOT_SECONDS, TimeUnit.SECONDS).whenComplete((_, _) -> startSlots.release());
+            var _ = process.ready()
+                    .copy()
+                    .orTimeout(START_SLOT_SECONDS, TimeUnit.SECONDS)
+                    .whenComplete((_, _) -> startSlots.release());
         }
     }
 
     void awaitReady(List<Puppet> processes, long deadlineNanos) throws IOException {
         for (Puppet process : processes) {
             try {
-                process.ready().copy().orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS).join();
+                process.ready()
+                        .copy()
+                        .orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+                        .join();
             } catch (CompletionException e) {
-                String what = e.getCause() instanceof TimeoutException ? " was not ready in time: " : " could not start: ";
+                String what =
+                        e.getCause() instanceof TimeoutException ? " was not ready in time: " : " could not start: ";
                 throw new IOException(process.name() + what + lastWords(process), e);
             }
         }
@@ -151,8 +176,12 @@ public final class LocalCluster implements AutoCloseable {
             byte[] tail = new byte[(int) Math.min(log.length(), 16 << 10)];
             log.seek(log.length() - tail.length);
             log.readFully(tail);
-            List<String> lines = new String(tail, StandardCharsets.UTF_8).lines().filter(line -> !line.isBlank() && !line.startsWith("\t")).toList();
-            return (lines.isEmpty() ? "it printed nothing" : lines.getLast().replaceFirst("^hopmail: ", "")) + " (see " + process.log() + ")";
+            List<String> lines = new String(tail, StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> !line.isBlank() && !line.startsWith("\t"))
+                    .toList();
+            return (lines.isEmpty() ? "it printed nothing" : lines.getLast().replaceFirst("^hopmail: ", "")) + " (see "
+                    + process.log() + ")";
         } catch (IOException e) {
             return "its log cannot be read: " + e.getMessage();
         }
@@ -160,7 +189,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** A new client with the administrator's credentials, for the caller to close. */
     public ClientNode connect() {
-        return Hopmail.connect(folder().map().seeds(), folder().credentials(ClusterFolder.ADMIN), Duration.ofSeconds(30));
+        return Hopmail.connect(
+                folder().map().seeds(), folder().credentials(ClusterFolder.ADMIN), Duration.ofSeconds(30));
     }
 
     /** Adds a spare to a trial cluster, starts it, and returns its name. */

@@ -66,8 +66,10 @@ public final class MachinesFile {
 
     private static String checkHost(String host) {
         try {
-            if (host.chars().filter(letter -> letter == ':').count() == 1) { throw new IllegalArgumentException(host + " has a port"); }
-return Names.hostOf(Names.checkAddress(Names.address(host, DEFAULT_PORT)));
+            if (host.chars().filter(letter -> letter == ':').count() == 1) {
+                throw new IllegalArgumentException(host + " has a port");
+            }
+            return Names.hostOf(Names.checkAddress(Names.address(host, DEFAULT_PORT)));
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("address must be a DNS name or an IP address, without a port", e);
         }

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.cluster;
 
+import dev.hopmail.runtime.fault.Puppet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import dev.hopmail.runtime.fault.Puppet;
 
 /**
  * Keeps a {@link LocalCluster} running until this process is told to stop. It restarts whatever ends, and follows the
@@ -42,10 +42,12 @@ public final class Supervisor implements AutoCloseable {
         this.cluster = cluster;
         this.say = say;
         Path folder = cluster.folder().path();
-        lock = FileChannel.open(folder.resolve("." + share + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        lock = FileChannel.open(
+                folder.resolve("." + share + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (lock.tryLock() == null) {
             lock.close();
-            throw new IOException("another hopmail is running the cluster in " + folder + "; stop it, or choose another folder with --dir");
+            throw new IOException("another hopmail is running the cluster in " + folder
+                    + "; stop it, or choose another folder with --dir");
         }
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             stopping = true;
@@ -56,7 +58,8 @@ public final class Supervisor implements AutoCloseable {
     /** Starts everything. A server that cannot start is an error, but hosts may wait for other machines. */
     public void startWithoutWaiting() throws IOException {
         cluster.startPaced(cluster.servers());
-        cluster.awaitReady(cluster.servers(), System.nanoTime() + Duration.ofMinutes(10).toNanos());
+        cluster.awaitReady(
+                cluster.servers(), System.nanoTime() + Duration.ofMinutes(10).toNanos());
         cluster.startPaced(cluster.hosts());
     }
 
@@ -97,13 +100,18 @@ public final class Supervisor implements AutoCloseable {
         long now = System.nanoTime();
         Comeback last = comebacks.get(process.name());
         if (last == null || !last.pending()) {
-            boolean looping = last != null && now - last.dueNanos() < LONGEST_PAUSE.toNanos() && process.ready().isCompletedExceptionally();
-            Duration pause = looping && last != null ? Collections.min(List.of(last.pause().multipliedBy(2), LONGEST_PAUSE)) : FIRST_PAUSE;
+            boolean looping = last != null
+                    && now - last.dueNanos() < LONGEST_PAUSE.toNanos()
+                    && process.ready().isCompletedExceptionally();
+            Duration pause = looping && last != null
+                    ? Collections.min(List.of(last.pause().multipliedBy(2), LONGEST_PAUSE))
+                    : FIRST_PAUSE;
             comebacks.put(process.name(), new Comeback(now + pause.toNanos(), pause, true));
             int status = process.exited().join();
             // Above 128 a signal ended it, and its last line says nothing of why.
             String cause = status > 128 ? "" : ": " + LocalCluster.lastWords(process);
-            say.accept(process.name() + " ended with status " + status + ", and restarts in " + pause.toSeconds() + " s" + cause);
+            say.accept(process.name() + " ended with status " + status + ", and restarts in " + pause.toSeconds() + " s"
+                    + cause);
         } else if (now - last.dueNanos() >= 0) {
             comebacks.put(process.name(), new Comeback(now, last.pause(), false));
             start(process, "restarted ");

@@ -34,12 +34,16 @@ final class TomlTable {
     }
 
     static TomlTable read(Path file) throws IOException {
-        try { return parse(file, Files.readString(file)); } catch (CharacterCodingException e) {
-            throw new IllegalArgumentException(file + " is not UTF-8 text; save it as UTF-8", e); } }
+        try {
+            return parse(file, Files.readString(file));
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException(file + " is not UTF-8 text; save it as UTF-8", e);
+        }
+    }
 
-/** Parses text, naming it after {@code file} in complaints. */
-static TomlTable parse(Path file, String saved) {
-String text = saved.replaceFirst("^\uFEFF", "");
+    /** Parses text, naming it after {@code file} in complaints. */
+    static TomlTable parse(Path file, String saved) {
+        String text = saved.replaceFirst("^\uFEFF", "");
         try {
             return new TomlTable(
                     file, text.lines().toList(), TomlMapper.shared().readTree(text), 0);

@@ -1,6 +1,7 @@
 package dev.hopmail.runtime.operate;
 
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.ServerAnswer.MemberStatus;
 import dev.hopmail.core.cluster.ClusterMap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,7 +16,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import dev.hopmail.core.call.ServerAnswer.MemberStatus;
 
 /**
  * A cluster's health, put together from its members' own accounts.
@@ -38,7 +38,15 @@ public record ClusterStatus(
     private static final long LAG_ENTRIES = 5_000;
 
     /** One server, with how many groups it is a member of, and how many of them it leads. */
-    public record Server(String name, String address, String region, String machine, boolean up, boolean retiring, int groups, int leads) {}
+    public record Server(
+            String name,
+            String address,
+            String region,
+            String machine,
+            boolean up,
+            boolean retiring,
+            int groups,
+            int leads) {}
 
     /**
      * One replicated log.
@@ -47,7 +55,8 @@ public record ClusterStatus(
      * @param members each member's state
      * @param waitingFor why it cannot commit, or empty
      */
-    public record Group(int id, String name, String leader, Map<String, State> members, long agents, String waitingFor) {
+    public record Group(
+            int id, String name, String leader, Map<String, State> members, long agents, String waitingFor) {
         public boolean healthy() {
             return !leader.isEmpty() && members.values().stream().allMatch(State.OK::equals);
         }
@@ -56,8 +65,10 @@ public record ClusterStatus(
         public String trouble() {
             Stream<String> unwell = members.entrySet().stream()
                     .filter(member -> member.getValue() != State.OK)
-                    .map(member -> member.getKey() + " is " + member.getValue().name().toLowerCase(Locale.ROOT));
-            return Stream.concat(unwell, Stream.of(waitingFor).filter(why -> !why.isEmpty())).collect(Collectors.joining("; "));
+                    .map(member ->
+                            member.getKey() + " is " + member.getValue().name().toLowerCase(Locale.ROOT));
+            return Stream.concat(unwell, Stream.of(waitingFor).filter(why -> !why.isEmpty()))
+                    .collect(Collectors.joining("; "));
         }
     }
 
@@ -77,7 +88,8 @@ public record ClusterStatus(
      *
      * @param known false while its depot has no leader, when neither {@code up} nor {@code agents} says anything
      */
-    public record Host(String name, String region, int depot, boolean known, boolean up, boolean draining, int agents) {}
+    public record Host(
+            String name, String region, int depot, boolean known, boolean up, boolean draining, int agents) {}
 
     /**
      * Sums the accounts up.
@@ -85,13 +97,17 @@ public record ClusterStatus(
      * @param idleServersUp those that answer although they run no member
      */
     public static ClusterStatus of(ClusterMap map, List<MemberStatus> accounts, Set<String> idleServersUp) {
-        Map<Integer, List<MemberStatus>> byGroup = accounts.stream().collect(Collectors.groupingBy(MemberStatus::group));
+        Map<Integer, List<MemberStatus>> byGroup =
+                accounts.stream().collect(Collectors.groupingBy(MemberStatus::group));
         List<Group> groups = new ArrayList<>();
         Map<String, DepotStatus.HostStatus> seen = new HashMap<>();
         List<DepotStatus.Alert> alerts = new ArrayList<>();
         for (ClusterMap.Group group : map.groups()) {
             List<MemberStatus> members = byGroup.getOrDefault(group.id(), List.of());
-            MemberStatus leader = members.stream().filter(MemberStatus::leading).max(Comparator.comparingLong(member -> member.log().term())).orElse(null);
+            MemberStatus leader = members.stream()
+                    .filter(MemberStatus::leading)
+                    .max(Comparator.comparingLong(member -> member.log().term()))
+                    .orElse(null);
             groups.add(group(group, members, leader));
             DepotStatus depot = leader == null ? null : leader.depot();
             if (depot != null) {
@@ -99,23 +115,41 @@ public record ClusterStatus(
                 alerts.addAll(depot.alerts());
             }
         }
-        List<Host> hosts = map.hosts().stream().map(host -> host(host, seen.get(host.name()))).toList();
+        List<Host> hosts = map.hosts().stream()
+                .map(host -> host(host, seen.get(host.name())))
+                .toList();
         Set<String> up = new HashSet<>(idleServersUp);
         accounts.forEach(account -> up.add(account.server()));
         List<Server> servers = map.servers().stream()
                 .map(server -> new Server(
-                        server.name(), server.address(), server.region(), server.machine(),
+                        server.name(),
+                        server.address(),
+                        server.region(),
+                        server.machine(),
                         up.contains(server.name()),
                         map.retiring().contains(server.name()),
-                        (int) groups.stream().filter(group -> group.members().containsKey(server.name())).count(),
-                        (int) groups.stream().filter(group -> group.leader().equals(server.name())).count()))
+                        (int) groups.stream()
+                                .filter(group -> group.members().containsKey(server.name()))
+                                .count(),
+                        (int) groups.stream()
+                                .filter(group -> group.leader().equals(server.name()))
+                                .count()))
                 .toList();
-        boolean healthy = groups.stream().allMatch(Group::healthy) && hosts.stream().allMatch(host -> host.up() || host.draining());
-        return new ClusterStatus(map.cluster(), map.version(), map.trial(), healthy, map.bundle(), servers, groups, hosts, alerts);
+        boolean healthy = groups.stream().allMatch(Group::healthy)
+                && hosts.stream().allMatch(host -> host.up() || host.draining());
+        return new ClusterStatus(
+                map.cluster(), map.version(), map.trial(), healthy, map.bundle(), servers, groups, hosts, alerts);
     }
 
     private static Host host(ClusterMap.Host host, DepotStatus.@Nullable HostStatus seen) {
-        return new Host(host.name(), host.region(), host.depot(), seen != null, seen != null && seen.up(), host.draining(), seen == null ? 0 : seen.agents());
+        return new Host(
+                host.name(),
+                host.region(),
+                host.depot(),
+                seen != null,
+                seen != null && seen.up(),
+                host.draining(),
+                seen == null ? 0 : seen.agents());
     }
 
     private static Group group(ClusterMap.Group group, List<MemberStatus> accounts, @Nullable MemberStatus leader) {
@@ -126,9 +160,18 @@ public record ClusterStatus(
         }
         group.leaving().forEach(name -> members.put(name, State.LEAVING));
         if (leader != null) {
-            return new Group(group.id(), group.label(), leader.server(), members, leader.agents(), leader.log().waitingFor());
+            return new Group(
+                    group.id(),
+                    group.label(),
+                    leader.server(),
+                    members,
+                    leader.agents(),
+                    leader.log().waitingFor());
         }
-        String why = accounts.stream().map(account -> account.log().waitingFor()).filter(text -> !text.isEmpty()).findFirst()
+        String why = accounts.stream()
+                .map(account -> account.log().waitingFor())
+                .filter(text -> !text.isEmpty())
+                .findFirst()
                 .orElse(accounts.isEmpty() ? "no member answers" : "electing a leader");
         return new Group(group.id(), group.label(), "", members, 0, why);
     }
@@ -140,7 +183,9 @@ public record ClusterStatus(
         if (!member.log().verified()) {
             return State.UNVERIFIED;
         }
-        return leader != null && leader.log().appliedIndex() - member.log().appliedIndex() > LAG_ENTRIES ? State.BEHIND : State.OK;
+        return leader != null && leader.log().appliedIndex() - member.log().appliedIndex() > LAG_ENTRIES
+                ? State.BEHIND
+                : State.OK;
     }
 
     /** The groups that lack a leader or a member. */
@@ -151,10 +196,13 @@ public record ClusterStatus(
     /** How far the draining of those hosts has come. */
     public DrainProgress drainProgress(Collection<String> names) {
         Set<String> wanted = Set.copyOf(names);
-        List<Host> drained = hosts.stream().filter(host -> wanted.contains(host.name())).toList();
+        List<Host> drained =
+                hosts.stream().filter(host -> wanted.contains(host.name())).toList();
         return new DrainProgress(
                 drained.size(),
-                (int) drained.stream().filter(host -> host.known() && host.draining() && host.agents() == 0).count(),
+                (int) drained.stream()
+                        .filter(host -> host.known() && host.draining() && host.agents() == 0)
+                        .count(),
                 drained.stream().mapToLong(Host::agents).sum());
     }
 }

@@ -11,26 +11,26 @@ import dev.hopmail.core.roster.StewardRequest;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Kit;
 import dev.hopmail.runtime.cluster.PrivateFiles;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Base64;
-import java.util.HexFormat;
-import java.util.List;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
 import dev.hopmail.runtime.tls.Authority;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyPair;
+import java.security.SecureRandom;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -54,17 +54,23 @@ public record JoinToken(List<String> seeds, byte[] authority, byte[] certificate
         byte[] secret = new byte[32];
         RANDOM.nextBytes(secret);
         try {
-            X509Certificate certificate = authority.sign(new Identity(Identity.Role.HOST, ticket), pair.getPublic(), List.of(), validity);
+            X509Certificate certificate =
+                    authority.sign(new Identity(Identity.Role.HOST, ticket), pair.getPublic(), List.of(), validity);
             JoinToken token = new JoinToken(
                     operator.map().seeds().stream().limit(MOST_SEEDS).toList(),
                     authority.certificate().getEncoded(),
                     certificate.getEncoded(),
                     pair.getPrivate().getEncoded(),
                     secret);
-            byte[] sealed = token.cipher(Cipher.ENCRYPT_MODE).doFinal(Codec.of(Kit.class).encode(kit));
+            byte[] sealed = token.cipher(Cipher.ENCRYPT_MODE)
+                    .doFinal(Codec.of(Kit.class).encode(kit));
             String subject = Names.summary(List.copyOf(kit.credentials().keySet()));
-            operator.ask(new RosterRequest.PutToken(ticket, subject, sealed, Math.clamp(validity.toSeconds(), 0, Integer.MAX_VALUE)));
-            return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.of(JoinToken.class).encode(token));
+            operator.ask(new RosterRequest.PutToken(
+                    ticket, subject, sealed, Math.clamp(validity.toSeconds(), 0, Integer.MAX_VALUE)));
+            return PREFIX
+                    + Base64.getUrlEncoder()
+                            .withoutPadding()
+                            .encodeToString(Codec.of(JoinToken.class).encode(token));
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("cannot make a token", e);
         }
@@ -90,10 +96,12 @@ public record JoinToken(List<String> seeds, byte[] authority, byte[] certificate
             X509Certificate own = parseCertificate(certificate);
             X509Certificate issuer = parseCertificate(authority);
             if (own.getNotAfter().toInstant().isBefore(Instant.now())) {
-                throw new IllegalArgumentException("this token expired at " + own.getNotAfter().toInstant() + "; ask for a new one");
+                throw new IllegalArgumentException(
+                        "this token expired at " + own.getNotAfter().toInstant() + "; ask for a new one");
             }
             refuseOtherCluster(into, issuer);
-            Credentials.save(pass, issuer, own, KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key)));
+            Credentials.save(
+                    pass, issuer, own, KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key)));
             Kit kit = Codec.of(Kit.class).decode(cipher(Cipher.DECRYPT_MODE).doFinal(fetch(pass, timeout)));
             kit.unpack(into);
             return kit;
@@ -106,10 +114,13 @@ public record JoinToken(List<String> seeds, byte[] authority, byte[] certificate
         }
     }
 
-    private static void refuseOtherCluster(ClusterFolder folder, X509Certificate issuer) throws IOException, GeneralSecurityException {
+    private static void refuseOtherCluster(ClusterFolder folder, X509Certificate issuer)
+            throws IOException, GeneralSecurityException {
         for (String name : folder.credentialNames().stream().limit(1).toList()) {
-            if (!parseCertificate(Files.readAllBytes(folder.credentials(name).resolve(Credentials.CA_FILE))).equals(issuer)) {
-                throw new IllegalArgumentException(folder.path() + " holds another cluster; choose a new folder with --dir");
+            if (!parseCertificate(Files.readAllBytes(folder.credentials(name).resolve(Credentials.CA_FILE)))
+                    .equals(issuer)) {
+                throw new IllegalArgumentException(
+                        folder.path() + " holds another cluster; choose a new folder with --dir");
             }
         }
     }
@@ -119,7 +130,9 @@ public record JoinToken(List<String> seeds, byte[] authority, byte[] certificate
             NodeLoop loop = network.loop("join");
             StewardCaller caller = new StewardCaller(loop, seeds);
             loop.start(caller);
-            return ((RosterAnswer.Joined) Operator.await(caller.call(new StewardRequest.Redeem(RANDOM.nextLong() | 1), timeout))).sealed();
+            return ((RosterAnswer.Joined)
+                            Operator.await(caller.call(new StewardRequest.Redeem(RANDOM.nextLong() | 1), timeout)))
+                    .sealed();
         }
     }
 
@@ -131,7 +144,8 @@ public record JoinToken(List<String> seeds, byte[] authority, byte[] certificate
     }
 
     private static X509Certificate parseCertificate(byte[] encoded) throws GeneralSecurityException {
-        return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(encoded));
+        return (X509Certificate)
+                CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(encoded));
     }
 
     private static IllegalArgumentException damaged(Exception cause) {

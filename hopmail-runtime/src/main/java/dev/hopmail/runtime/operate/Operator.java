@@ -1,12 +1,12 @@
 package dev.hopmail.runtime.operate;
 
-import java.util.concurrent.locks.LockSupport;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Identity;
@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -52,13 +53,19 @@ public final class Operator {
 
     /** Works while the roster or any other group is stalled. */
     public ClusterStatus status() {
-        ClusterMap map = await(client.topology()).map();
+        return status(await(client.topology()).map(), client.status());
+    }
+
+    /** As above, for a caller that wants the members' accounts too. */
+    public ClusterStatus status(ClusterMap map, CompletableFuture<List<ServerAnswer.MemberStatus>> asked) {
         Set<String> busy = new HashSet<>();
         map.groups().forEach(group -> busy.addAll(group.members()));
         Map<String, CompletableFuture<Boolean>> pings = new HashMap<>();
-        map.servers().stream().map(ClusterMap.Server::name).filter(name -> !busy.contains(name))
+        map.servers().stream()
+                .map(ClusterMap.Server::name)
+                .filter(name -> !busy.contains(name))
                 .forEach(name -> pings.put(name, boot(name).thenApply(Optional::isPresent)));
-        List<ServerAnswer.MemberStatus> accounts = await(client.status());
+        List<ServerAnswer.MemberStatus> accounts = await(asked);
         pings.values().removeIf(ping -> !ping.join());
         return ClusterStatus.of(map, accounts, pings.keySet());
     }
@@ -74,10 +81,18 @@ public final class Operator {
     /** The hosts of a region. */
     public List<String> hostsOf(String region) {
         List<ClusterMap.Host> hosts = map().hosts();
-        List<String> names = hosts.stream().filter(host -> host.region().equals(region)).map(ClusterMap.Host::name).toList();
+        List<String> names = hosts.stream()
+                .filter(host -> host.region().equals(region))
+                .map(ClusterMap.Host::name)
+                .toList();
         if (names.isEmpty()) {
-            throw new HopmailException(Problem.INVALID, "no host is in a region named " + region + "; the regions are "
-                    + hosts.stream().map(ClusterMap.Host::region).distinct().collect(Collectors.joining(", ")));
+            throw new HopmailException(
+                    Problem.INVALID,
+                    "no host is in a region named " + region + "; the regions are "
+                            + hosts.stream()
+                                    .map(ClusterMap.Host::region)
+                                    .distinct()
+                                    .collect(Collectors.joining(", ")));
         }
         return names;
     }
@@ -90,16 +105,24 @@ public final class Operator {
     /** The progress of every host that is draining. */
     public DrainProgress drainProgress() {
         ClusterStatus status = status();
-        return status.drainProgress(status.hosts().stream().filter(ClusterStatus.Host::draining).map(ClusterStatus.Host::name).toList());
+        return status.drainProgress(status.hosts().stream()
+                .filter(ClusterStatus.Host::draining)
+                .map(ClusterStatus.Host::name)
+                .toList());
     }
 
     public DrainProgress awaitDrained(List<String> hosts, Duration timeout, Consumer<DrainProgress> progress) {
         // A depot may hear of the drain a moment after the steward that answered, so one empty reading is not enough.
         AtomicInteger emptyReadings = new AtomicInteger();
-        return poll(timeout, () -> status().drainProgress(hosts), now -> {
-            progress.accept(now);
-            return emptyReadings.updateAndGet(count -> now.done() ? count + 1 : 0) >= 2;
-        }, last -> last.agents() + " agents are still on " + (last.hosts() - last.empty()) + " hosts; the drain goes on");
+        return poll(
+                timeout,
+                () -> status().drainProgress(hosts),
+                now -> {
+                    progress.accept(now);
+                    return emptyReadings.updateAndGet(count -> now.done() ? count + 1 : 0) >= 2;
+                },
+                last -> last.agents() + " agents are still on " + (last.hosts() - last.empty())
+                        + " hosts; the drain goes on");
     }
 
     public void addServer(ClusterMap.Server server) {
@@ -121,11 +144,17 @@ public final class Operator {
 
     /** Waits until the server has left the map, telling {@code progress} how many groups it still has. */
     public ClusterMap awaitRemoved(String name, Duration timeout, Consumer<Long> progress) {
-        Function<ClusterMap, Long> left = map -> map.groups().stream().filter(group -> group.runsOn(name)).count();
-        return poll(timeout, this::map, map -> {
-            progress.accept(left.apply(map));
-            return new Topology(map).server(name) == null;
-        }, map -> name + " still has " + left.apply(map) + " groups; the move goes on, and \"hopmail status\" shows what it waits for");
+        Function<ClusterMap, Long> left =
+                map -> map.groups().stream().filter(group -> group.runsOn(name)).count();
+        return poll(
+                timeout,
+                this::map,
+                map -> {
+                    progress.accept(left.apply(map));
+                    return new Topology(map).server(name) == null;
+                },
+                map -> name + " still has " + left.apply(map)
+                        + " groups; the move goes on, and \"hopmail status\" shows what it waits for");
     }
 
     /** As {@link RosterRequest.AddHosts}. */
@@ -137,7 +166,10 @@ public final class Operator {
     public void removeHosts(List<String> hosts) {
         DrainProgress progress = status().drainProgress(hosts);
         if (!progress.done()) {
-            throw new HopmailException(Problem.CONFLICT, (progress.hosts() - progress.empty()) + " of those hosts may still run agents; first drain them with: hopmail drain");
+            throw new HopmailException(
+                    Problem.CONFLICT,
+                    (progress.hosts() - progress.empty())
+                            + " of those hosts may still run agents; first drain them with: hopmail drain");
         }
         ask(new RosterRequest.RemoveHosts(hosts));
     }
@@ -157,15 +189,21 @@ public final class Operator {
             throw new HopmailException(Problem.INVALID, "no running server is named " + server);
         }
         List<ClusterStatus.Group> stalled = status.groups().stream()
-                .filter(group -> group.members().get(server) == ClusterStatus.State.UNVERIFIED && !group.waitingFor().isEmpty())
+                .filter(group -> group.members().get(server) == ClusterStatus.State.UNVERIFIED
+                        && !group.waitingFor().isEmpty())
                 .toList();
-        stalled.stream().map(group -> client.callMember(server, group.id(), new ServerRequest.TrustDisk())).toList().forEach(Operator::await);
+        stalled.stream()
+                .map(group -> client.callMember(server, group.id(), new ServerRequest.TrustDisk()))
+                .toList()
+                .forEach(Operator::await);
         List<String> names = stalled.stream().map(ClusterStatus.Group::name).toList();
         if (!names.isEmpty()) {
             try {
                 ask(new RosterRequest.Note("trust disk", server, String.join(", ", names)));
             } catch (HopmailException e) {
-                throw new HopmailException(e.problem(), server + "'s disk is now trusted, but the audit trail lacks it: " + e.getMessage());
+                throw new HopmailException(
+                        e.problem(),
+                        server + "'s disk is now trusted, but the audit trail lacks it: " + e.getMessage());
             }
         }
         return names;
@@ -173,8 +211,12 @@ public final class Operator {
 
     /** Waits until every group has a leader, and all its members are verified and caught up. */
     public void awaitGroupsHealthy(Duration timeout) {
-        poll(timeout, () -> status().unwell(), List::isEmpty,
-                unwell -> unwell.size() + " groups are not whole, such as " + unwell.getFirst().name() + ": " + unwell.getFirst().trouble());
+        poll(
+                timeout,
+                () -> status().unwell(),
+                List::isEmpty,
+                unwell -> unwell.size() + " groups are not whole, such as "
+                        + unwell.getFirst().name() + ": " + unwell.getFirst().trouble());
     }
 
     /** Restarts servers one at a time, each only once every group is whole again. */
@@ -193,7 +235,11 @@ public final class Operator {
             }
             progress.accept("restarting " + server);
             await(client.callMember(server, Link.STEWARD, new StewardRequest.Restart(before.get())));
-            poll(timeoutEach, () -> boot(server).join(), now -> now.isPresent() && !now.equals(before), _ -> server + " has not come back");
+            poll(
+                    timeoutEach,
+                    () -> boot(server).join(),
+                    now -> now.isPresent() && !now.equals(before),
+                    _ -> server + " has not come back");
             awaitGroupsHealthy(timeoutEach);
             ask(new RosterRequest.Note("restart", server, ""));
             progress.accept(server + " is back, and verified in every group");
@@ -212,7 +258,8 @@ public final class Operator {
                 return value;
             }
             if (System.nanoTime() - deadline > 0 || Thread.currentThread().isInterrupted()) {
-                throw new HopmailException(Problem.TIMEOUT, "after " + timeout.toSeconds() + " s, " + complaint.apply(value));
+                throw new HopmailException(
+                        Problem.TIMEOUT, "after " + timeout.toSeconds() + " s, " + complaint.apply(value));
             }
             LockSupport.parkNanos(POLL.toNanos());
         }

@@ -4,15 +4,15 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.roster.StewardCaller;
 import dev.hopmail.core.roster.StewardRequest;
+import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.net.NodeLoop;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.hopmail.runtime.net.Network;
-import dev.hopmail.runtime.net.NodeLoop;
-import java.util.function.IntSupplier;
 
 /** A host's own drain as it is shut down, and the end of that drain when it starts again. */
 public final class ShutdownDrain {

@@ -2,24 +2,24 @@ package dev.hopmail.runtime.server;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.group.Member;
+import dev.hopmail.core.home.Home;
 import dev.hopmail.core.log.LogStatus;
+import dev.hopmail.core.log.Raft;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.Members;
 import dev.hopmail.core.roster.Roster;
+import dev.hopmail.runtime.disk.FileStorage;
+import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.net.NodeLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import dev.hopmail.core.depot.Depot;
-import dev.hopmail.core.home.Home;
-import dev.hopmail.core.log.Raft;
-import dev.hopmail.runtime.disk.FileStorage;
-import dev.hopmail.runtime.net.Network;
-import dev.hopmail.runtime.net.NodeLoop;
 
 /** A server's members, each on a thread of its own, over the server's one store. */
 final class RunningMembers implements Members {
@@ -67,7 +67,9 @@ final class RunningMembers implements Members {
 
     @Override
     public void deleteStrays() {
-        List.copyOf(storage.groups()).stream().filter(group -> !running.containsKey(group)).forEach(storage::delete);
+        List.copyOf(storage.groups()).stream()
+                .filter(group -> !running.containsKey(group))
+                .forEach(storage::delete);
     }
 
     @Override

@@ -6,15 +6,15 @@ import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.Steward;
 import dev.hopmail.runtime.cluster.PrivateFiles;
+import dev.hopmail.runtime.disk.FileStorage;
+import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.net.NodeLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.hopmail.runtime.disk.FileStorage;
-import dev.hopmail.runtime.net.Network;
-import dev.hopmail.runtime.net.NodeLoop;
 
 /** A running server: its store, its port, its steward and the members that the steward starts. */
 public final class ServerProcess implements AutoCloseable {
@@ -30,7 +30,13 @@ public final class ServerProcess implements AutoCloseable {
      * @param listen the address to listen on
      * @param exit ends the process when an operator asks for a restart; null if nothing would start it again
      */
-    public record Settings(ClusterMap seed, Path data, String listen, Observer observer, Tuning tuning, @Nullable Runnable exit) {}
+    public record Settings(
+            ClusterMap seed,
+            Path data,
+            String listen,
+            Observer observer,
+            Tuning tuning,
+            @Nullable Runnable exit) {}
 
     private ServerProcess(Network network, FileStorage storage) {
         this.network = network;
@@ -41,7 +47,8 @@ public final class ServerProcess implements AutoCloseable {
     public static ServerProcess start(Network network, Settings settings) throws IOException {
         String name = network.credentials().identity().name();
         // The store's lock comes first, since it guards the map's file too.
-        FileStorage storage = FileStorage.open(PrivateFiles.folder(settings.data()), network.faults().disk());
+        FileStorage storage = FileStorage.open(
+                PrivateFiles.folder(settings.data()), network.faults().disk());
         ServerProcess server = new ServerProcess(network, storage);
         try {
             MapFile maps = new MapFile(settings.data(), settings.seed().cluster(), name);

@@ -1,5 +1,8 @@
 package dev.hopmail.runtime.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.hopmail.core.cluster.ClusterMap;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -8,8 +11,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class ClusterFileTest {
     private static final String MACHINES = """
@@ -52,20 +53,29 @@ class ClusterFileTest {
         ClusterFile planned = plan("\uFEFF" + MACHINES.replace("\n", "  \r\n"));
 
         assertThat(planned.map().seeds()).containsExactly("10.0.0.1:7400", "[fd00::2]:7400", "c:7400");
-        assertThat(planned.map().hosts()).hasSize(5).allMatch(host -> host.region().equals("Québec"));
+        assertThat(planned.map().hosts())
+                .hasSize(5)
+                .allMatch(host -> host.region().equals("Québec"));
         assertThat(planned.map().replaceAfterSeconds()).isEqualTo(300);
         assertThat(planned.connectors()).containsEntry("breakers.stores_ids", "true");
-        assertThat(ClusterFile.read(Files.writeString(folder.resolve("cluster.toml"), planned.toToml()))).isEqualTo(planned);
+        assertThat(ClusterFile.read(Files.writeString(folder.resolve("cluster.toml"), planned.toToml())))
+                .isEqualTo(planned);
     }
 
     @Test
     void eachMistakeGetsItsLineAndCause() {
-        assertThatThrownBy(() -> plan(MACHINES.replace("hosts = 5", "host = 5"))).hasMessageContaining("machines.toml:25: unknown key host");
-        assertThatThrownBy(() -> plan(MACHINES.replace("hosts = 5", "hosts = \"5\""))).hasMessageContaining(":25: hosts must be a whole number");
-        assertThatThrownBy(() -> plan(MACHINES.replace("region = \"west\"", ""))).hasMessageContaining(":18: this table needs a value for region");
-        assertThatThrownBy(() -> plan(MACHINES.replace("name = \"c\"", "name = \"a\""))).hasMessageContaining(":19: the machine a is listed twice");
-        assertThatThrownBy(() -> plan(MACHINES.replace("10.0.0.1", "10.0.0.1:80"))).hasMessageContaining(":10: address must be");
-        assertThatThrownBy(() -> plan(MACHINES.replace("\"5m\"", "\"soon\""))).hasMessageContaining(":2: \"soon\" is not a time");
+        assertThatThrownBy(() -> plan(MACHINES.replace("hosts = 5", "host = 5")))
+                .hasMessageContaining("machines.toml:25: unknown key host");
+        assertThatThrownBy(() -> plan(MACHINES.replace("hosts = 5", "hosts = \"5\"")))
+                .hasMessageContaining(":25: hosts must be a whole number");
+        assertThatThrownBy(() -> plan(MACHINES.replace("region = \"west\"", "")))
+                .hasMessageContaining(":18: this table needs a value for region");
+        assertThatThrownBy(() -> plan(MACHINES.replace("name = \"c\"", "name = \"a\"")))
+                .hasMessageContaining(":19: the machine a is listed twice");
+        assertThatThrownBy(() -> plan(MACHINES.replace("10.0.0.1", "10.0.0.1:80")))
+                .hasMessageContaining(":10: address must be");
+        assertThatThrownBy(() -> plan(MACHINES.replace("\"5m\"", "\"soon\"")))
+                .hasMessageContaining(":2: \"soon\" is not a time");
         assertThatThrownBy(() -> plan(MACHINES.replace("\"east\"", "east"))).hasMessageContaining("machines.toml:16:");
     }
 
