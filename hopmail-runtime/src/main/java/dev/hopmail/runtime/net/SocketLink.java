@@ -25,9 +25,9 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
     private static final Logger LOG = LoggerFactory.getLogger(SocketLink.class);
     private static final Codec<Frame> FRAMES = Codec.of(Frame.class);
     private static final long MAX_BACKLOG_BYTES = 2L * Frame.MAX_BYTES;
-    private static final int HEARTBEAT_SECONDS = 4;
+    private static final int HEARTBEAT_SECONDS = 3;
     // The protocol notices a silent peer far sooner. This only frees what a vanished one leaves behind.
-    private static final int DEAD_SECONDS = 20;
+    private static final int DEAD_SECONDS = 12;
 
     private enum Phase {
         /** Dialled, and not yet welcomed. What the node sends waits. */
@@ -206,7 +206,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
         secondsSinceRead++;
         if (phase == Phase.OPEN ? secondsSinceRead > DEAD_SECONDS : secondsSinceRead > Network.SETUP_SECONDS) {
             ended("nothing was heard for " + (secondsSinceRead - 1) + " s");
-        } else if (phase == Phase.OPEN && ++secondsSinceWrite > HEARTBEAT_SECONDS) {
+        } else if (phase == Phase.OPEN && ++secondsSinceWrite >= HEARTBEAT_SECONDS) {
             writer.addHeartbeat();
             markDirty();
         }
