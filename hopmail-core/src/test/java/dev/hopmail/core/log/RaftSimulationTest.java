@@ -1,13 +1,14 @@
 package dev.hopmail.core.log;
 
 import static dev.hopmail.core.log.TestGroup.MILLI;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -16,17 +17,27 @@ class RaftSimulationTest {
     @Test
     void keepsItsPromisesUnderFaultsAndRecoversAfterThem() {
         String[] range = System.getProperty("log.seeds", "1-300").split("-", -1);
-        long committed = LongStream.rangeClosed(Long.parseLong(range[0]), Long.parseLong(range[range.length - 1]))
+        List<AssertionError> failures = LongStream.rangeClosed(
+                        Long.parseLong(range[0]), Long.parseLong(range[range.length - 1]))
                 .parallel()
-                .map(seed -> {
-                    try {
-                        return new Run(seed).play();
-                    } catch (RuntimeException | AssertionError e) {
-                        throw new AssertionError("replay with -Dlog.seeds=" + seed, e);
-                    }
-                })
-                .sum();
-        assertThat(committed).isPositive();
+                .mapToObj(RaftSimulationTest::failureOf)
+                .flatMap(Optional::stream)
+                .toList();
+        if (!failures.isEmpty()) {
+            throw new AssertionError(
+                    failures.stream().map(Throwable::getMessage).collect(Collectors.joining("\n")),
+                    failures.getFirst().getCause());
+        }
+    }
+
+    private static Optional<AssertionError> failureOf(long seed) {
+        try {
+            new Run(seed).play();
+            return Optional.empty();
+        } catch (RuntimeException | AssertionError e) {
+            String gist = e.toString().lines().findFirst().orElseThrow();
+            return Optional.of(new AssertionError("replay with -Dlog.seeds=" + seed + ": " + gist, e));
+        }
     }
 
     private static final class Run {
@@ -61,7 +72,7 @@ class RaftSimulationTest {
             group.members.values().forEach(this::start);
         }
 
-        long play() {
+        void play() {
             offerLoad();
             long meanGapMillis = pick(List.of(30L, 200L, 800L));
             while (group.now < 25_000 * MILLI) {
@@ -79,7 +90,6 @@ class RaftSimulationTest {
             group.run(6_000);
             group.commit();
             group.awaitAgreement();
-            return group.history.size();
         }
 
         private void offerLoad() {

@@ -1,0 +1,192 @@
+package dev.hopmail.core.log;
+
+import static dev.hopmail.core.log.TestGroup.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One behaviour at a time. Every duration is on the simulated clock. */
+class RaftTest {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void thePreferredMemberWinsAColdStartInAnyOrder(int size) {
+        for (int seed = 0; seed < 50; seed++) {
+            TestGroup group = new TestGroup(seed, size, LogTuning.DEFAULT);
+            group.members.values().forEach(member -> group.after(group.random.nextLong(3_000 * MILLI), member::start));
+            group.commit();
+            assertThat(group.leader()).isSameAs(group.member(0));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aKilledLeaderIsReplacedWithoutWaitingForSilence(int size) {
+        for (int seed = 0; seed < 100; seed++) {
+            TestGroup group = TestGroup.running(seed, size);
+            group.leader().propose();
+            group.leader().kill();
+            assertThat(group.commit()).isLessThan(LogTuning.DEFAULT.heartbeatMillis());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aSilentLeaderIsReplacedInOneElection(int size) {
+        for (int seed = 0; seed < 100; seed++) {
+            TestGroup group = TestGroup.running(seed, size);
+            group.leader().powerCut();
+            assertThat(group.commit()).isBetween(500L, 1_000L);
+            assertThat(group.leader().log.term()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void falseAlarmsSlowSyncsAndStallsDeposeNobody() {
+        TestGroup group = TestGroup.running(1, 3);
+        group.members.values().forEach(member -> member.disk.syncDelay(200 * MILLI, 200 * MILLI));
+        for (int i = 0; i < 20; i++) {
+            group.commit();
+            group.member(1).act(log -> log.linkClosed("s0"));
+            group.commit();
+            group.isolate("s0");
+            group.run(420);
+            group.heal();
+            group.run(200);
+        }
+        assertThat(group.leaderOfTerm).hasSize(1);
+    }
+
+    @Test
+    void twoFollowersCommitWithoutTheLeadersDiskAndThenItStepsAside() {
+        TestGroup group = TestGroup.running(1, 3);
+        group.member(0).disk.syncDelay(10_000 * MILLI, 10_000 * MILLI);
+        assertThat(group.commit()).isLessThan(10);
+        group.await("another leader", () -> group.member(1).leading);
+    }
+
+    @Test
+    void aCommitCostsOneAppendAndOneAckForEachFollower() {
+        TestGroup group = TestGroup.running(1, 3);
+        group.framesSent.clear();
+        for (int i = 0; i < 1_000; i++) {
+            group.commit();
+            group.run(2);
+        }
+        assertThat(group.framesSent).containsOnlyKeys(LogFrame.Append.class, LogFrame.Ack.class);
+        assertThat(group.framesSent.values()).allMatch(count -> count <= 2_005);
+    }
+
+    @Test
+    void aTransferLosesNothingThatWasProposed() {
+        TestGroup group = TestGroup.running(1, 3);
+        long value = group.member(0).propose();
+        group.member(0).act(log -> log.transferTo("s2"));
+        group.await("the successor", () -> group.member(2).leading);
+        assertThat(group.member(2).values).contains(value);
+    }
+
+    @Test
+    void aCutOffLeaderConfirmsNoReadAndResigns() {
+        TestGroup group = TestGroup.running(1, 3);
+        TestMember old = group.leader();
+        old.read();
+        group.await("the first read", () -> old.reads == 1);
+        group.isolate(old.name);
+        old.read();
+        group.await("its resignation", () -> !old.leading);
+        assertThat(old.reads).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"empty", "old", "damaged"})
+    void aBadDiskCannotHelpALaggardToWin(String disk) {
+        TestGroup group = TestGroup.running(1, 3);
+        MemoryStorage old = group.member(1).disk.copy();
+        group.isolate("s2");
+        group.commit();
+        group.run(10);
+        group.member(0).kill();
+        group.member(1).kill();
+        switch (disk) {
+            case "empty" -> group.member(1).emptyDisk();
+            case "old" -> group.member(1).disk = old;
+            default -> group.member(1).disk.damage();
+        }
+        group.member(1).start();
+        group.heal();
+
+        assertThat(group.runUntil(10_000, () -> group.leader() != null)).isFalse();
+        assertThat(group.member(2).log.status().waitingFor())
+                .isEqualTo("no answer from s0; s1 restarted and cannot rule out an old disk");
+
+        group.member(0).start();
+        group.commit();
+        group.awaitAgreement();
+    }
+
+    @Test
+    void anOperatorCanVouchForADisk() {
+        TestGroup group = TestGroup.running(1, 3);
+        group.member(2).kill();
+        group.member(1).kill();
+        group.member(1).start();
+        group.run(5_000);
+        assertThat(group.leader()).isNull();
+
+        group.member(1).act(ReplicatedLog::trustDisk);
+        group.commit();
+        assertThat(group.history).hasSize(2);
+    }
+
+    @Test
+    void aLoneMemberWithDamageWaitsForAnOperator() {
+        TestGroup group = TestGroup.running(1, 1);
+        group.member(0).disk.damage();
+        group.run(5_000);
+        assertThat(group.member(0).log.status().waitingFor()).startsWith("an operator");
+
+        group.member(0).act(ReplicatedLog::trustDisk);
+        group.await("a leader", () -> group.leader() != null);
+    }
+
+    @Test
+    void aFailedDiskStopsItsMemberUntilItWorksAgain() {
+        TestGroup group = TestGroup.running(1, 3);
+        group.member(0).disk.fail("no space");
+        group.await("another leader", () -> group.member(1).leading || group.member(2).leading);
+        group.commit();
+        assertThat(group.member(0).log.status().waitingFor()).contains("s0 has stopped", "no space");
+
+        group.member(0).disk.fail("");
+        group.awaitAgreement();
+    }
+
+    @Test
+    void everyFounderCanBeReplacedThroughSnapshots() {
+        TestGroup group = TestGroup.running(1, 3);
+        group.members.values().forEach(member -> member.disk.snapshotEvery(500));
+        IntStream.range(0, 300).forEach(_ -> group.commit());
+        List<String> successors = List.of("s3", "s4", "s5");
+        successors.forEach(name -> group.add(name).start());
+        group.aimFor(successors);
+        group.awaitAgreement();
+        group.founders.forEach(name -> group.members.get(name).kill());
+        group.commit();
+        assertThat(group.member(3).restoredChunks).isPositive();
+    }
+
+    @Test
+    void neitherJoinersNorWipedFoundersFoundASecondGroup() {
+        TestGroup group = new TestGroup(1, 3, LogTuning.DEFAULT);
+        List.of("s3", "s4", "s5").forEach(group::add);
+        group.aimFor(List.of("s3", "s4", "s5"));
+        group.members.values().forEach(TestMember::start);
+        group.run(10_000);
+        assertThat(group.leaderOfTerm).isEmpty();
+        assertThat(group.member(3).log.status().waitingFor()).isEqualTo("a leader, to bring s3 into the group");
+    }
+}
