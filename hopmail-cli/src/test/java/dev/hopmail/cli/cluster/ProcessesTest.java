@@ -209,7 +209,7 @@ class ProcessesTest {
             holder.ready().join();
 
             assertThat(Run.in(folder, "server", "server-1", "--data", data).failed())
-                    .contains(data, "another process");
+                    .contains(data, "in use by another server");
             holder.kill();
             assertThat(Run.in(folder, "server", "server-1", "--data", data).failed())
                     .contains("belongs to server-0");
