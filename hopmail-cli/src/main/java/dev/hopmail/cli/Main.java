@@ -1,5 +1,11 @@
 package dev.hopmail.cli;
 
+import dev.hopmail.cli.agent.AgentsCommand;
+import dev.hopmail.cli.agent.AuditCommand;
+import dev.hopmail.cli.agent.InspectCommand;
+import dev.hopmail.cli.agent.Orders;
+import dev.hopmail.cli.agent.SendCommand;
+import dev.hopmail.cli.agent.SpawnCommand;
 import dev.hopmail.cli.cluster.CredentialsCommand;
 import dev.hopmail.cli.cluster.DrainCommand;
 import dev.hopmail.cli.cluster.HostCommand;
@@ -13,6 +19,8 @@ import dev.hopmail.cli.cluster.StatusCommand;
 import dev.hopmail.cli.cluster.TokenCommand;
 import dev.hopmail.cli.cluster.TrustDiskCommand;
 import dev.hopmail.cli.cluster.UpCommand;
+import dev.hopmail.cli.demo.DemoCommand;
+import dev.hopmail.cli.project.DeployCommand;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -29,7 +37,21 @@ import picocli.CommandLine.Command;
 public final class Main {
     /** In the order that help lists them. */
     private static final List<Class<?>> COMMANDS = List.of(
+            DemoCommand.class,
             UpCommand.class,
+            DeployCommand.class,
+            SpawnCommand.class,
+            SendCommand.class,
+            AgentsCommand.class,
+            InspectCommand.class,
+            Orders.Move.class,
+            Orders.Pause.class,
+            Orders.Resume.class,
+            Orders.Retry.class,
+            Orders.Skip.class,
+            Orders.Retire.class,
+            Orders.Resolve.class,
+            AuditCommand.class,
             StatusCommand.class,
             DrainCommand.class,
             InitCommand.class,

@@ -1,0 +1,56 @@
+package dev.hopmail.cli.agent;
+
+import dev.hopmail.cli.Connection;
+import dev.hopmail.cli.Failures;
+import dev.hopmail.cli.Output;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.client.ClientNode;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine.Mixin;
+
+/** A command that talks to a cluster, and adds to each refusal what to do next. */
+public abstract class ClientCommand implements Callable<Integer> {
+    @Mixin
+    protected final Connection connection = new Connection();
+
+    @Mixin
+    protected final Output output = new Output();
+
+    /** Checks what it can before connecting. */
+    protected void prepare() throws IOException {}
+
+    protected abstract void run(ClientNode client) throws IOException;
+
+    @Override
+    public final Integer call() throws IOException {
+        prepare();
+        try (ClientNode client = connection.open()) {
+            try {
+                run(client);
+                return 0;
+            } catch (HopmailException | CompletionException e) {
+                if (Failures.unwrap(e) instanceof HopmailException refusal) {
+                    throw new HopmailException(refusal.problem(), refusal.getMessage() + advice(refusal.problem()));
+                }
+                throw e;
+            }
+        }
+    }
+
+    private static String advice(Problem problem) {
+        return switch (problem) {
+            case UNKNOWN_AGENT -> "; list agents with: hopmail agents";
+            case UNKNOWN_TYPE -> "; see the deployed types with: hopmail deploy --list";
+            case UNKNOWN_HOST -> "; list hosts with: hopmail hosts";
+            case NAME_TAKEN -> "; a name is used only once, even after retirement, so choose another";
+            case DENIED -> "; choose other credentials with --credentials";
+            case OVERLOADED -> "; try again later";
+            case TIMEOUT -> "; see what the cluster waits for with: hopmail status";
+            case NUMBER_REUSED -> "; give new content a new --number";
+            case INVALID, RETIRED, FENCED, OUT_OF_ORDER, TOO_OLD, CONFLICT -> "";
+        };
+    }
+}

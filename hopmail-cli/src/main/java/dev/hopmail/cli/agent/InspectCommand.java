@@ -1,0 +1,106 @@
+package dev.hopmail.cli.agent;
+
+import dev.hopmail.cli.Table;
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.AgentState;
+import dev.hopmail.client.Location;
+import dev.hopmail.core.client.ClientNode;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import tools.jackson.databind.JsonNode;
+
+/** {@code hopmail inspect}. */
+@Command(name = "inspect", description = "Show an agent's host, hops, backlog and state, without running it.")
+public final class InspectCommand extends AgentCommand {
+    private static final int KEYS_SHOWN = 50;
+
+    record Inspection(AgentInfo agent, Map<String, JsonNode> state) {}
+
+    @Override
+    protected void run(ClientNode client) {
+        CompletableFuture<AgentState> stored = client.peek(agent);
+        AgentInfo info = client.inspect(agent).join();
+        Map<String, JsonNode> state = new TreeMap<>();
+        stored.join().values().forEach((key, bytes) -> state.put(key, Json.of(bytes)));
+        output.print(new Inspection(info, state), () -> {
+            summary(info);
+            trail(info);
+            backlog(info);
+            state(state);
+            advise(info);
+        });
+    }
+
+    private void summary(AgentInfo info) {
+        Location at = info.location();
+        output.line(info.name() + " (" + info.type() + ") is " + Words.of(info.phase())
+                + (at.host().isEmpty() ? "" : " on " + at.host()) + ", incarnation " + at.incarnation() + ", depot "
+                + at.depot());
+        output.line("turns %d, mailbox %d, outbox %d, timers %d, effects %d, state %d bytes"
+                .formatted(
+                        info.turns(),
+                        info.mailbox(),
+                        info.outbox(),
+                        info.timers(),
+                        info.unfinishedEffects(),
+                        info.stateBytes()));
+        info.problem().lines().forEach(line -> output.line("! " + line.replace("\t", "  ")));
+    }
+
+    private void trail(AgentInfo info) {
+        Table table = new Table("ARRIVED", "HOST", "INCARNATION", "CAUSE");
+        info.trail()
+                .forEach(hop ->
+                        table.row(Words.time(hop.micros()), hop.host(), hop.incarnation(), Words.of(hop.cause())));
+        section(table, info.trail().size());
+    }
+
+    private void backlog(AgentInfo info) {
+        Table mail = new Table("WAITING SINCE", "FROM", "KIND", "BYTES");
+        info.waiting()
+                .forEach(
+                        entry -> mail.row(Words.time(entry.sentMicros()), entry.sender(), entry.kind(), entry.bytes()));
+        section(mail, info.waiting().size());
+
+        Table effects = new Table("EFFECT", "CONNECTOR", "DEVICE", "OUTCOME");
+        info.effects()
+                .forEach(effect -> effects.row(
+                        effect.id(), effect.connector(), effect.device(), effect.unknown() ? "unknown" : "pending"));
+        section(effects, info.effects().size());
+    }
+
+    private void state(Map<String, JsonNode> state) {
+        Table table = new Table("KEY", "VALUE");
+        state.entrySet().stream()
+                .limit(KEYS_SHOWN)
+                .forEach(entry -> table.row(
+                        entry.getKey(), Words.shortened(entry.getValue().toString(), 100)));
+        section(table, state.size());
+        if (state.size() > KEYS_SHOWN) {
+            output.line("and " + (state.size() - KEYS_SHOWN) + " more keys; --json gives everything");
+        }
+    }
+
+    private void advise(AgentInfo info) {
+        String name = Words.quoted(agent);
+        if (info.phase() == AgentInfo.Phase.PAUSED) {
+            output.line("");
+            output.line("To run it again: hopmail resume " + name);
+            output.line("To drop a message that it fails on: hopmail skip " + name);
+        }
+        info.effects().stream().filter(AgentInfo.PendingEffect::unknown).forEach(effect -> {
+            output.line("");
+            output.line("Find out whether " + effect.device() + " acted, then add --acted or --not-acted to:");
+            output.line("  hopmail resolve " + name + " " + Words.quoted(effect.id()));
+        });
+    }
+
+    private void section(Table table, int rows) {
+        if (rows > 0) {
+            output.line("");
+            table.print(output.out());
+        }
+    }
+}

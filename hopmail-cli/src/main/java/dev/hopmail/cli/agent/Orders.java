@@ -1,0 +1,132 @@
+package dev.hopmail.cli.agent;
+
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Location;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.client.ClientNode;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands by which an operator steers one agent. The audit trail records each. */
+public final class Orders {
+    private Orders() {}
+
+    /** {@code hopmail move}. */
+    @Command(name = "move", description = "Move an agent to a host, and wait until it is there.")
+    public static final class Move extends AgentCommand {
+        @Parameters(index = "1", paramLabel = "HOST", description = "Where it goes.")
+        private String host = "";
+
+        record Moved(String agent, Location location) {}
+
+        @Override
+        protected void run(ClientNode client) {
+            Location now = client.move(agent, host).join();
+            output.print(
+                    new Moved(agent, now), agent + " is on " + now.host() + ", incarnation " + now.incarnation() + ".");
+        }
+    }
+
+    /** {@code hopmail pause}. */
+    @Command(name = "pause", description = "Stop an agent's turns. Its mail is still saved.")
+    public static final class Pause extends AgentCommand {
+        @Override
+        protected void run(ClientNode client) {
+            client.pause(agent).join();
+            done("paused", "Paused " + agent + ". Undo with: hopmail resume " + Words.quoted(agent));
+        }
+    }
+
+    /** {@code hopmail resume}. */
+    @Command(name = "resume", description = "Let a paused agent run again.")
+    public static final class Resume extends AgentCommand {
+        @Override
+        protected void run(ClientNode client) {
+            client.resume(agent).join();
+            done("resumed", "Resumed " + agent + ".");
+        }
+    }
+
+    /** {@code hopmail retry}. */
+    @Command(name = "retry", description = "Run a paused agent's failed turn again, and say whether it passed.")
+    public static final class Retry extends AgentCommand {
+        private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+        @Override
+        protected void run(ClientNode client) {
+            AgentInfo before = client.inspect(agent).join();
+            if (before.phase() != AgentInfo.Phase.PAUSED) {
+                throw new HopmailException(Problem.CONFLICT, agent + " is not paused, so there is nothing to retry");
+            }
+            client.resume(agent).join();
+            long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+            do {
+                AgentInfo now = client.inspect(agent).join();
+                if (now.phase() == AgentInfo.Phase.PAUSED) {
+                    throw new HopmailException(
+                            Problem.CONFLICT,
+                            agent + " failed again ("
+                                    + now.problem().lines().findFirst().orElse("")
+                                    + "); deploy a fix and retry, or drop the message with: hopmail skip "
+                                    + Words.quoted(agent));
+                }
+                if (now.turns() > before.turns()) {
+                    done("passed", "The turn passed, and " + agent + " is running.");
+                    return;
+                }
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+            } while (System.nanoTime() - deadlineNanos < 0);
+            done("resumed", "Resumed " + agent + ", but it has finished no turn yet.");
+        }
+    }
+
+    /** {@code hopmail skip}. */
+    @Command(name = "skip", description = "Drop the message or timer that a paused agent fails on, and resume it.")
+    public static final class Skip extends AgentCommand {
+        @Override
+        protected void run(ClientNode client) {
+            client.skip(agent).join();
+            done("skipped", "Dropped what " + agent + " failed on, and resumed it. The audit trail records this.");
+        }
+    }
+
+    /** {@code hopmail retire}. */
+    @Command(name = "retire", description = "Close an agent's mailbox for good. Its name is never used again.")
+    public static final class Retire extends AgentCommand {
+        @Override
+        protected void run(ClientNode client) {
+            client.retire(agent).join();
+            done("retiring", agent + " takes no more mail, and ends once its mail, sends and effects have drained.");
+        }
+    }
+
+    /** {@code hopmail resolve}. */
+    @Command(name = "resolve", description = "Say whether an effect with an unknown outcome acted.")
+    public static final class Resolve extends AgentCommand {
+        @Parameters(index = "1", paramLabel = "EFFECT", description = "The effect's id, as hopmail inspect shows it.")
+        private String effect = "";
+
+        @ArgGroup(multiplicity = "1")
+        private Finding finding = new Finding();
+
+        private static final class Finding {
+            @Option(names = "--acted", required = true, description = "The device carried it out.")
+            boolean acted;
+
+            @Option(names = "--not-acted", required = true, description = "The device did not.")
+            boolean notActed;
+        }
+
+        @Override
+        protected void run(ClientNode client) {
+            client.resolve(agent, effect, finding.acted && !finding.notActed).join();
+            done("resolved", "Resolved " + effect + ". The device's later commands go ahead.");
+        }
+    }
+}

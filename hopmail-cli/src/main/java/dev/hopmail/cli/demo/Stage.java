@@ -1,0 +1,57 @@
+package dev.hopmail.cli.demo;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Layout;
+import dev.hopmail.core.cluster.Planner;
+import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.cluster.LocalCluster;
+import dev.hopmail.runtime.cluster.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The demo's processes and files. None of the processes outlives it. */
+final class Stage implements AutoCloseable {
+    final SimulatedBreaker breaker = new SimulatedBreaker();
+    final Path folder = Files.createTempDirectory("hopmail-demo-");
+    final LocalCluster cluster;
+
+    private final Consumer<String> story;
+    private boolean keepFiles = true;
+
+    Stage(Consumer<String> story) throws IOException {
+        this.story = story;
+        ClusterMap map = Planner.local(List.of(2, 2, 2), Ports.free(3), Layout.DEFAULT, List.of());
+        Map<String, String> connectors = Map.of("breakers.url", breaker.url(), "breakers.stores_ids", "true");
+        cluster = LocalCluster.of(ClusterFolder.create(folder.resolve("cluster"), map, connectors))
+                .testing()
+                .build();
+    }
+
+    /** Without this call the logs and data stay, to explain a failure. */
+    void discardFiles() {
+        keepFiles = false;
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (breaker) {
+            cluster.close();
+        }
+        if (keepFiles) {
+            story.accept("Stopped everything. Logs and data are in " + folder);
+            return;
+        }
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(file);
+            }
+        }
+        story.accept("Stopped everything.");
+    }
+}

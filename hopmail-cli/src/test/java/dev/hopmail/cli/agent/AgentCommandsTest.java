@@ -1,0 +1,160 @@
+package dev.hopmail.cli.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+@Timeout(180)
+class AgentCommandsTest {
+    private static final AtomicInteger POSTS = new AtomicInteger();
+    private static HttpServer device;
+    private static Cli cli;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        device = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            if (POSTS.incrementAndGet() > 1) {
+                exchange.sendResponseHeaders(200, -1);
+            }
+            exchange.close();
+        });
+        device.start();
+        cli = new Cli(
+                folder,
+                Map.of("hook.url", "http://127.0.0.1:" + device.getAddress().getPort()));
+        cli.ok("deploy", cli.jar(Scribe.class));
+    }
+
+    @AfterAll
+    static void stop() {
+        device.stop(0);
+        cli.close();
+    }
+
+    @Test
+    void spawnsSendsMovesInspectsAndRetires() {
+        assertThat(cli.ok("spawn", "Île 1", "Scribe", "Say", say("a"), "--host", "host-0"))
+                .contains("on host-0");
+        assertThat(cli.ok("move", "Île 1", "host-2")).contains("is on host-2");
+        assertThat(cli.ok("send", "Île 1", "Say", say("é"), "--wait")).contains("Say " + say("aé"));
+
+        JsonNode inspection = cli.json("inspect", "Île 1");
+        assertThat(inspection.at("/state/heard").asString()).isEqualTo("aé");
+        assertThat(inspection.at("/agent/trail").findValuesAsString("host")).containsExactly("host-0", "host-2");
+        assertThat(inspection.at("/agent/lanes").asInt()).isZero();
+
+        cli.ok("retire", "Île 1");
+        assertThat(cli.fails("send", "Île 1", "Say", say("b"))).contains("retired");
+        assertThat(cli.fails("spawn", "Île 1", "Scribe")).contains("choose another");
+    }
+
+    @Test
+    void aNumberedSendIsSafeToRunAgain() {
+        cli.ok("spawn", "twice", "Scribe");
+        String[] send = {"send", "twice", "Say", say("a"), "--lane", "job", "--number", "1", "--wait"};
+
+        assertThat(cli.json(send).get("status").asString()).isEqualTo("saved");
+        JsonNode again = cli.json(send);
+
+        assertThat(again.get("status").asString()).isEqualTo("duplicate");
+        assertThat(again.at("/reply/value/text").asString()).isEqualTo("a");
+        assertThat(cli.fails("send", "twice", "Say", say("b"), "--lane", "job", "--number", "1"))
+                .contains("a new --number");
+        assertThat(cli.fails("send", "twice", "Say", say("b"), "--lane", "job", "--number", "5"))
+                .contains("next number is 2");
+        assertThat(cli.ok("send", "twice", "Say", say("c"), "--wait")).contains(say("ac"));
+    }
+
+    @Test
+    void aPausedAgentKeepsItsMail() {
+        cli.ok("spawn", "resting", "Scribe");
+        cli.ok("pause", "resting");
+        cli.ok("send", "resting", "Say", say("a"));
+        assertThat(cli.json("inspect", "resting").at("/agent/mailbox").asInt()).isEqualTo(1);
+
+        cli.ok("resume", "resting");
+
+        assertThat(cli.ok("send", "resting", "Say", say("b"), "--wait")).contains(say("ab"));
+    }
+
+    @Test
+    void aFailingMessageIsShownHarmlesslyRetriedAndSkippedOnTheRecord() {
+        String hostile = "\\u001b[2J\\u009b31m\\u202eboom";
+        cli.ok("spawn", "poisoned", "Scribe", "Say", say(hostile));
+
+        List<String> shown = List.of(
+                cli.fails("send", "poisoned", "Fail", say(hostile), "--wait"),
+                cli.ok("inspect", "poisoned"),
+                cli.ok("inspect", "poisoned", "--json"),
+                cli.ok("agents", "poisoned", "--phase", "paused"),
+                cli.fails("retry", "poisoned"));
+
+        assertThat(shown)
+                .allSatisfy(text -> assertThat(text).contains("poisoned").doesNotContain("\u001b", "\u009b", "\u202e"));
+        assertThat(shown.get(1)).contains("boom", "hopmail skip poisoned");
+        assertThat(shown.get(4)).contains("failed again");
+
+        cli.ok("skip", "poisoned");
+        assertThat(cli.ok("send", "poisoned", "Say", say("!"), "--wait")).contains("boom!");
+        assertThat(cli.ok("audit", "poisoned")).containsPattern("admin +skip +poisoned");
+    }
+
+    @Test
+    void anUnknownOutcomeHoldsTheDeviceUntilItIsResolved() throws InterruptedException {
+        cli.ok("spawn", "keeper", "Scribe", "Operate", say("breaker"));
+        cli.ok("send", "keeper", "Operate", say("breaker"), "--wait");
+        Cli.until(() -> cli.ok("inspect", "keeper").contains("hopmail resolve keeper"));
+        assertThat(POSTS).hasValue(1);
+
+        cli.ok(
+                "resolve",
+                "keeper",
+                cli.json("inspect", "keeper").at("/agent/effects/0/id").asString(),
+                "--acted");
+
+        Cli.until(() ->
+                cli.json("inspect", "keeper").at("/agent/unfinishedEffects").asInt() == 0);
+        assertThat(POSTS).hasValue(2);
+    }
+
+    @Test
+    void listsByFilterAndPage() {
+        IntStream.range(0, 5).forEach(i -> cli.ok("spawn", "page-" + i, "Scribe", "--host", "host-" + i % 3));
+
+        JsonNode first = cli.json("agents", "page-", "--limit", "3");
+        JsonNode second = cli.json(
+                "agents", "page-", "--limit", "2", "--after", first.get("next").asString());
+
+        assertThat(first.findValuesAsString("name")).containsExactly("page-0", "page-1", "page-2");
+        assertThat(second.findValuesAsString("name")).containsExactly("page-3", "page-4");
+        assertThat(second.get("next").isNull()).isTrue();
+        assertThat(cli.json("agents", "page-", "--host", "host-1").findValuesAsString("name"))
+                .containsExactly("page-1", "page-4");
+    }
+
+    @Test
+    void errorsSayWhatToDoNext() {
+        assertThat(cli.fails("inspect", "nobody")).contains("nobody", "hopmail agents");
+        assertThat(cli.fails("spawn", "x", "Nothing")).contains("Nothing", "hopmail deploy");
+        assertThat(cli.fails("spawn", "x", "Scribe", "--host", "nowhere")).contains("nowhere", "hopmail hosts");
+        assertThat(cli.fails("send", "x", say("a"))).contains("simple name of its class");
+    }
+
+    private static String say(String text) {
+        return "{\"text\":\"" + text + "\"}";
+    }
+}

@@ -1,0 +1,42 @@
+package dev.hopmail.cli.agent;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.nio.charset.Charset;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JsonTest {
+    @ParameterizedTest
+    @CsvSource({"UTF-8", "UTF-16LE", "UTF-16BE"})
+    void readsFilesAsEditorsSaveThem(Charset charset) {
+        byte[] saved =
+                "\uFEFF{\r\n  \"site\" : \"Béziers\",\r\n\t\"kv\": 11.10000000000000000010 }\r\n\r\n".getBytes(charset);
+
+        assertThat(Json.compact(saved, "a.json"))
+                .asString(UTF_8)
+                .isEqualTo("{\"site\":\"Béziers\",\"kv\":11.10000000000000000010}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {~"a": 1,~}          | line 3
+            {"a": 1,~"a": 2}     | line 2
+            {"a": 1}~{"a": 2}    | line 2
+            {“a”: 1}             | line 1
+            ~                    | is empty
+            """)
+    void namesTheLineOfAMistake(String text, String cause) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Json.compact(text.replace("~", "\r\n").getBytes(UTF_8), "a.json"))
+                .withMessageContainingAll("a.json", cause);
+    }
+
+    @Test
+    void showsBytesThatAreNotJsonAsBase64() {
+        assertThat(Json.of(new byte[] {1, 2, 3}).toString()).isEqualTo("{\"base64\":\"AQID\"}");
+    }
+}

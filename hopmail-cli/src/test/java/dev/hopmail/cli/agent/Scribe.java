@@ -1,0 +1,25 @@
+package dev.hopmail.cli.agent;
+
+import dev.hopmail.api.Agent;
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.Message;
+import dev.hopmail.api.StateKey;
+import dev.hopmail.api.Turn;
+
+/** Keeps what it is told, fails when told to, and operates a device. */
+public final class Scribe implements Agent {
+    public record Say(String text) {}
+
+    static final StateKey<String> HEARD = StateKey.of("heard", String.class);
+
+    @Override
+    public void onMessage(Turn turn, Message message) {
+        String text = message.as(Say.class).text();
+        switch (message.payload().kind()) {
+            case "Fail" -> throw new IllegalStateException(text);
+            case "Operate" -> turn.effect(Effect.of("hook", text, true));
+            default -> turn.set(HEARD, turn.get(HEARD, "") + text);
+        }
+        turn.reply(new Say(turn.get(HEARD, "")));
+    }
+}

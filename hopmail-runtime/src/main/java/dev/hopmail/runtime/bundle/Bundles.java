@@ -1,0 +1,118 @@
+package dev.hopmail.runtime.bundle;
+
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.roster.Bundle;
+import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.RosterRequest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+
+/** What an operator does with bundles. Each call blocks, and a refusal is a {@link HopmailException}. */
+public final class Bundles {
+    private static final Duration SPREADING = Duration.ofSeconds(3);
+
+    private final ClientNode client;
+
+    public Bundles(ClientNode client) {
+        this.client = client;
+    }
+
+    /**
+     * Stores a jar and makes it the active bundle. Deploying the same bytes again makes no new version.
+     *
+     * @param dropTypes allows it to lack types of the active bundle, whose agents then pause
+     */
+    public RosterAnswer.Bundles deploy(Path jar, String name, boolean dropTypes) throws IOException {
+        List<String> types = Jars.typesIn(jar, name);
+        if (!dropTypes) {
+            requireActiveTypes(types, name);
+        }
+        String sha256 = Jars.sha256(jar);
+        int bytes = (int) Files.size(jar);
+        try (InputStream in = Files.newInputStream(jar)) {
+            for (int index = 0; index < Math.ceilDiv(bytes, Bundle.PIECE_BYTES); index++) {
+                call(new RosterRequest.PutPiece(sha256, index, in.readNBytes(Bundle.PIECE_BYTES)));
+            }
+        }
+        return change(new RosterRequest.Deploy(sha256, bytes, name, types));
+    }
+
+    public RosterAnswer.Bundles activate(long version) {
+        return change(new RosterRequest.Activate(version));
+    }
+
+    /** Activates the version that was active before this one. */
+    public RosterAnswer.Bundles rollBack() {
+        long previous = list().previous();
+        if (previous == 0) {
+            throw new HopmailException(Problem.CONFLICT, "there is no earlier version to roll back to");
+        }
+        return activate(previous);
+    }
+
+    public RosterAnswer.Bundles list() {
+        return (RosterAnswer.Bundles) call(new RosterRequest.ListBundles());
+    }
+
+    // A cluster has one bundle, so a second team's jar would otherwise stop the first team's agents.
+    private void requireActiveTypes(List<String> types, String name) {
+        RosterAnswer.Bundles stored = list();
+        List<String> missing = stored.bundles().stream()
+                .filter(bundle -> bundle.version() == stored.active())
+                .flatMap(bundle -> bundle.agentTypes().stream())
+                .filter(type -> !types.contains(type))
+                .toList();
+        if (!missing.isEmpty()) {
+            throw new HopmailException(
+                    Problem.CONFLICT,
+                    name + " lacks " + String.join(", ", missing) + ", which version " + stored.active()
+                            + " has, so such agents would pause; add the classes, or allow it with --drop-types");
+        }
+    }
+
+    /** Also gives the servers a moment to hear of it, or a creation right after a deploy would find no such type. */
+    private RosterAnswer.Bundles change(RosterRequest request) {
+        RosterAnswer.Bundles stored = (RosterAnswer.Bundles) call(request);
+        ClusterMap map = ((ServerAnswer.CurrentMap) call(new RosterRequest.ReadMap())).map();
+        long deadlineNanos = System.nanoTime() + SPREADING.toNanos();
+        CompletableFuture.allOf(map.servers().stream()
+                        .map(server -> heard(server.name(), map.version(), deadlineNanos))
+                        .toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, SPREADING.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        return stored;
+    }
+
+    private CompletableFuture<Boolean> heard(String server, long version, long deadlineNanos) {
+        return client.callMember(server, Link.STEWARD, new ServerRequest.GetMap(version - 1))
+                .thenComposeAsync(
+                        answer -> answer instanceof ServerAnswer.CurrentMap || System.nanoTime() - deadlineNanos > 0
+                                ? CompletableFuture.completedFuture(true)
+                                : heard(server, version, deadlineNanos),
+                        CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS));
+    }
+
+    private Answer call(Request request) {
+        try {
+            return client.call(ClusterMap.ROSTER, request).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof HopmailException refusal ? refusal : e;
+        }
+    }
+}
