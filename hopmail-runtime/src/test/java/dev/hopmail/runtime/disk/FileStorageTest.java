@@ -1,0 +1,326 @@
+package dev.hopmail.runtime.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.core.log.Ballot;
+import dev.hopmail.core.log.Entry;
+import dev.hopmail.core.log.Snapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileStorageTest {
+    private static final DiskTuning SMALL = new DiskTuning(32 << 10, 100 << 10, 300 << 10);
+
+    @TempDir
+    private Path folder;
+
+    private DiskFaults faults = new DiskFaults();
+
+    private FileStorage open() throws IOException {
+        faults = new DiskFaults();
+        return FileStorage.open(folder, faults, SMALL);
+    }
+
+    private List<Path> files(String suffix) throws IOException {
+        try (Stream<Path> all = Files.walk(folder)) {
+            return all.filter(file -> file.toString().endsWith(suffix)).sorted().toList();
+        }
+    }
+
+    @Test
+    void eachGroupGetsBackItsOwn() throws IOException {
+        try (FileStorage files = open()) {
+            TestLog one = new TestLog(files, 1).nextTerm();
+            TestLog two = new TestLog(files, 2).nextTerm().nextTerm();
+            for (int i = 0; i < 20; i++) {
+                one.append(3).sync();
+                two.append(1).sync();
+            }
+            assertThat(one.snapshot()).isTrue();
+            one.append(5).sync();
+        }
+        try (FileStorage files = open()) {
+            assertThat(files.groups()).containsExactly(1, 2);
+            TestLog one = new TestLog(files, 1).verify();
+            TestLog two = new TestLog(files, 2).verify();
+            assertThat(one.recovered.snapshot().index()).isEqualTo(60);
+            assertThat(one.last).isEqualTo(65);
+            assertThat(two.last).isEqualTo(20);
+            assertThat(two.recovered.ballot()).isEqualTo(new Ballot(2, 77));
+            assertThat(two.recovered.damage()).isEmpty();
+        }
+    }
+
+    @Test
+    void anEntryReplacesThoseFromItsIndexOnAndMayBeLargerThanABatch() throws IOException {
+        byte[] large = new byte[9 << 20];
+        new SplittableRandom(1).nextBytes(large);
+        try (FileStorage files = open()) {
+            TestLog log = new TestLog(files, 1).nextTerm().append(30).sync();
+            log.storage.append(11, 1, new Entry(2, false, large));
+            log.sync();
+        }
+        try (FileStorage files = open()) {
+            TestLog log = new TestLog(files, 1);
+            assertThat(log.last).isEqualTo(11);
+            List<Entry> read = log.thread.await(found -> log.storage.read(11, 1, found));
+            assertThat(Arrays.equals(read.getFirst().data(), large)).isTrue();
+        }
+    }
+
+    @Test
+    void entriesThatDoNotFollowFromAnInstalledSnapshotAreDropped() throws IOException {
+        try (FileStorage files = open()) {
+            TestLog log = new TestLog(files, 1).nextTerm().append(10).sync();
+            log.thread.<Boolean>await(done -> log.storage
+                    .writeSnapshot(new Snapshot(5, 2, Snapshot.NONE.roll()), true, () -> {})
+                    .finish(() -> done.accept(true)));
+        }
+        try (FileStorage files = open()) {
+            assertThat(new TestLog(files, 1).last).isEqualTo(5);
+        }
+    }
+
+    @Test
+    void spaceLevelsOffEvenWhileAGroupIsStalled() throws IOException {
+        try (FileStorage files = open()) {
+            new TestLog(files, 1).nextTerm().append(3).sync();
+            TestLog busy = new TestLog(files, 2).nextTerm();
+            for (int i = 0; i < 600; i++) {
+                busy.append(4).sync();
+                if (busy.storage.wantsSnapshot()) {
+                    assertThat(busy.snapshot()).isTrue();
+                }
+            }
+        }
+        assertThat(files(".log").size() + files(".spare").size()).isLessThan(30);
+        try (FileStorage files = open()) {
+            TestLog stalled = new TestLog(files, 1).verify();
+            assertThat(stalled.last).isEqualTo(3);
+            assertThat(stalled.recovered.damage()).isEmpty();
+            assertThat(new TestLog(files, 2).verify().last).isEqualTo(2_400);
+        }
+    }
+
+    @Test
+    void aPowerCutAtAnyStepOfRolloverSnapshotOrRecyclingLosesNothingSynced() throws IOException {
+        long synced = 0;
+        long syncedTerm = 0;
+        for (int steps = 1; steps <= 90; steps++) {
+            try (FileStorage files = open()) {
+                TestLog log = new TestLog(files, 1).verify();
+                assertThat(log.last).isGreaterThanOrEqualTo(synced);
+                assertThat(log.recovered.ballot().term()).isGreaterThanOrEqualTo(syncedTerm);
+                assertThat(log.recovered.damage()).isEmpty();
+                faults.cutPowerAfter(steps);
+                log.giveUp = faults::powerIsCut;
+                for (int round = 1; !faults.powerIsCut(); round++) {
+                    log.nextTerm().append(4).sync();
+                    if (round % 3 == 0) {
+                        log.snapshot();
+                    }
+                }
+                synced = Math.max(synced, log.synced);
+                syncedTerm = Math.max(syncedTerm, log.syncedTerm);
+            }
+        }
+        assertThat(synced).isGreaterThan(100);
+    }
+
+    @Test
+    void unsyncedWritesDoNotSurviveAPowerCut() throws IOException {
+        try (FileStorage files = open()) {
+            TestLog log = new TestLog(files, 1).nextTerm().append(2).sync();
+            faults.cutPower();
+            log.append(5).storage.sync(() -> {});
+        }
+        try (FileStorage files = open()) {
+            assertThat(new TestLog(files, 1).last).isEqualTo(2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"No space left", "Input/output error"})
+    void aFaultIsNamedHoldsBackSyncsAndClearsByItself(String cause) throws IOException {
+        try (FileStorage files = open()) {
+            TestLog log = new TestLog(files, 1).nextTerm().append(2).sync();
+            faults.setFull(cause.startsWith("No space"));
+            faults.failSyncs(cause.startsWith("Input") ? Integer.MAX_VALUE : 0);
+            AtomicBoolean synced = new AtomicBoolean();
+            log.append(3).storage.sync(() -> synced.set(true));
+            log.thread.runUntil(() -> log.storage.fault().contains(cause));
+            assertThat(log.snapshot()).isFalse();
+            assertThat(synced).isFalse();
+
+            faults.setFull(false);
+            faults.failSyncs(0);
+            log.thread.runUntil(synced::get);
+            assertThat(log.storage.fault()).isEmpty();
+        }
+        assertThat(files(".draft")).isEmpty();
+        try (FileStorage files = open()) {
+            assertThat(new TestLog(files, 1).verify().last).isEqualTo(5);
+        }
+    }
+
+    private Path writeThreeBatches() throws IOException {
+        try (FileStorage files = FileStorage.open(folder, faults)) {
+            TestLog log = new TestLog(files, 1).nextTerm();
+            for (int i = 0; i < 3; i++) {
+                log.append(1).sync();
+            }
+        }
+        return files(".log").getFirst();
+    }
+
+    @Test
+    void aTornTailIsCutAndIsNotDamage() throws IOException {
+        Path segment = writeThreeBatches();
+        Place last = SegmentScan.of(Segment.of(segment)).records().getLast().place();
+        Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), (int) last.offset() + last.bytes() - 1));
+        for (int expected : new int[] {2, 3}) {
+            try (FileStorage files = open()) {
+                TestLog log = new TestLog(files, 1).verify();
+                assertThat(log.last).isEqualTo(expected);
+                assertThat(log.recovered.damage()).isEmpty();
+                log.nextTerm().append(1).sync();
+            }
+        }
+    }
+
+    @Test
+    void aFlippedBitInTheMiddleIsDamageAndTheLogGoesOnFromBeforeIt() throws IOException {
+        Path segment = writeThreeBatches();
+        flip(segment, secondEntry(segment));
+        for (int expected : new int[] {1, 2}) {
+            try (FileStorage files = open()) {
+                TestLog log = new TestLog(files, 1).verify();
+                assertThat(log.last).isEqualTo(expected);
+                assertThat(log.recovered.damage())
+                        .contains(segment.getFileName().toString());
+                log.nextTerm().append(1).sync();
+            }
+        }
+    }
+
+    @Test
+    void damageFoundWhileRunningRestartsTheMember() throws IOException {
+        Path segment = writeThreeBatches();
+        try (FileStorage files = open()) {
+            TestLog log = new TestLog(files, 1);
+            flip(segment, secondEntry(segment));
+            log.verify();
+            assertThat(log.last).isZero();
+            assertThat(log.recovered.ballot().term()).isEqualTo(1);
+            assertThat(log.recovered.damage()).contains("is damaged at byte");
+        }
+    }
+
+    private static long secondEntry(Path segment) throws IOException {
+        return SegmentScan.of(Segment.of(segment)).records().stream()
+                .filter(found -> found.record().index() == 2)
+                .findFirst()
+                .orElseThrow()
+                .place()
+                .offset();
+    }
+
+    private static void flip(Path file, long position) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[(int) position] ^= 1;
+        Files.write(file, bytes);
+    }
+
+    @Test
+    void whateverIsDoneToTheFilesItOpensAndGivesBackOnlyWhatWasWritten() throws IOException {
+        try (FileStorage files = open()) {
+            TestLog log = new TestLog(files, 1);
+            for (int i = 0; i < 12; i++) {
+                log.nextTerm().append(3).sync();
+                assertThat(i != 3 || log.snapshot()).isTrue();
+            }
+        }
+        Map<Path, byte[]> pristine = new TreeMap<>();
+        for (Path file : Stream.concat(files(".log").stream(), files(".snapshot").stream())
+                .toList()) {
+            pristine.put(file, Files.readAllBytes(file));
+        }
+        int losses = 0;
+        for (int seed = 0; seed < 150; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            for (String suffix : List.of(".log", ".spare", ".damaged")) {
+                for (Path file : files(suffix)) {
+                    Files.delete(file);
+                }
+            }
+            for (Map.Entry<Path, byte[]> file : pristine.entrySet()) {
+                Files.write(file.getKey(), random.nextInt(4) == 0 ? mangle(file.getValue(), random) : file.getValue());
+            }
+            try (FileStorage files = open()) {
+                TestLog log = new TestLog(files, 1).verify();
+                assertThat(log.last).as("seed " + seed).isLessThanOrEqualTo(36);
+                losses += log.last < 36 ? 1 : 0;
+            }
+        }
+        assertThat(losses).isBetween(1, 149);
+    }
+
+    private static byte[] mangle(byte[] original, SplittableRandom random) {
+        byte[] bytes = original.clone();
+        if (bytes.length == 0) {
+            return bytes;
+        }
+        // Headers start blocks, and are where a parser is most easily misled.
+        int at = random.nextInt(bytes.length);
+        at = random.nextBoolean() ? at : Math.min(bytes.length - 1, (at & -Disk.BLOCK_BYTES) + random.nextInt(60));
+        int length = Math.min(bytes.length - at, 1 + random.nextInt(5_000));
+        switch (random.nextInt(4)) {
+            case 0 -> bytes[at] ^= (byte) (1 << random.nextInt(8));
+            case 1 -> Arrays.fill(bytes, at, at + length, (byte) random.nextInt(-1, 1));
+            case 2 -> System.arraycopy(original, random.nextInt(bytes.length - length + 1), bytes, at, length);
+            default -> bytes = Arrays.copyOf(bytes, at);
+        }
+        return bytes;
+    }
+
+    @Test
+    void aDeletedGroupStaysGoneAndCanReturn() throws IOException {
+        try (FileStorage files = open()) {
+            for (int group : List.of(1, 2)) {
+                TestLog log = new TestLog(files, group).nextTerm().append(5).sync();
+                assertThat(log.snapshot()).isTrue();
+                log.append(5).sync();
+                files.delete(group);
+            }
+            new TestLog(files, 2).nextTerm().append(1).sync();
+        }
+        try (FileStorage files = open()) {
+            assertThat(files.groups()).containsExactly(2);
+            assertThat(new TestLog(files, 2).verify().last).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aFolderThatCannotBeUsedIsRefusedWithTheCause() throws IOException {
+        try (FileStorage _ = open()) {
+            assertThatThrownBy(this::open).hasMessageContaining("is in use by another server");
+        }
+        Files.writeString(folder.resolve("format"), "hopmail-data 2\n");
+        assertThatThrownBy(this::open).hasMessageContainingAll("hopmail-data 2", "run the release that wrote it");
+        assertThatThrownBy(() -> FileStorage.open(folder.resolve("format"), faults))
+                .hasMessageContaining("must be a writable folder");
+    }
+}
