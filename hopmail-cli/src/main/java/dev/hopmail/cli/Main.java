@@ -64,6 +64,7 @@ public final class Main {
             TokenCommand.class,
             JoinCommand.class,
             TrustDiskCommand.class,
+            SimCommand.class,
             CommandLine.HelpCommand.class);
 
     private Main() {}

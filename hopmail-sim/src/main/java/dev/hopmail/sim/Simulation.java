@@ -1,0 +1,73 @@
+package dev.hopmail.sim;
+
+import dev.hopmail.sim.check.Ledger;
+import dev.hopmail.sim.check.Progress;
+import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.cluster.Software;
+import dev.hopmail.sim.fault.Nemesis;
+import dev.hopmail.sim.load.Devices;
+import dev.hopmail.sim.load.Load;
+import dev.hopmail.sim.load.Stage;
+import dev.hopmail.sim.load.Worker;
+import dev.hopmail.sim.world.Printer;
+import dev.hopmail.sim.world.World;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** One seed: load under faults with every checker watching, then healing and a check of progress. */
+public final class Simulation {
+    private final long seed;
+    private final World world;
+
+    public Simulation(long seed) {
+        this.seed = seed;
+        world = new World(seed);
+    }
+
+    /** Also reports each frame, fault and committed turn. The run itself is the same. */
+    public Simulation tracing(Consumer<String> lines) {
+        world.traceTo(lines);
+        return this;
+    }
+
+    public Report run() {
+        Throwable failure = null;
+        try {
+            play(Plan.draw(world.dice()));
+        } catch (RuntimeException | AssertionError | StackOverflowError e) {
+            failure = e;
+        }
+        return new Report(seed, failure, world.now(), world.fingerprint(), world.reached());
+    }
+
+    private void play(Plan plan) {
+        world.trace(() -> Printer.print(plan));
+        Ledger ledger = new Ledger(world);
+        Stage stage = new Stage(world, ledger, plan.habits(), plan.shape().hosts());
+        Devices devices = new Devices(stage);
+        SimCluster cluster = new SimCluster(
+                world, plan.shape(), new Software(Map.of(Worker.TYPE, _ -> new Worker(stage)), devices::connectors));
+        cluster.observe(ledger);
+        Nemesis nemesis = new Nemesis(cluster, plan.faults());
+        Load load = new Load(stage, cluster);
+
+        cluster.start();
+        load.start();
+        nemesis.start(plan.faultGapNanos());
+        world.runFor(plan.stormNanos());
+
+        // Load goes on for a while after healing, so that recovery is raced too.
+        nemesis.heal();
+        world.runFor(World.SECOND);
+        stage.windDown();
+        Progress progress = new Progress(cluster, ledger);
+        progress.awaitWork();
+        load.audit();
+        progress.awaitRest();
+        progress.checkReplicasAgree();
+        load.census();
+        world.runFor(World.MILLI);
+        cluster.servers().forEach(SimServer::tally);
+    }
+}

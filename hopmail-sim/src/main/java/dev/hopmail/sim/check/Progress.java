@@ -1,0 +1,123 @@
+package dev.hopmail.sim.check;
+
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.LogStatus;
+import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.Printer;
+import dev.hopmail.sim.world.World;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** A healed cluster finishes all its work, and then holds nothing but its agents. */
+public final class Progress {
+    private static final long PATIENCE_NANOS = 60 * World.SECOND;
+    private static final long POLL_NANOS = 200 * World.MILLI;
+
+    private final SimCluster cluster;
+    private final Ledger ledger;
+
+    public Progress(SimCluster cluster, Ledger ledger) {
+        this.cluster = cluster;
+        this.ledger = ledger;
+    }
+
+    /** Waits until every checker has seen all that it is owed. */
+    public void awaitWork() {
+        await(() -> ledger.owed().or(this::unwell));
+    }
+
+    /** Waits until no mail, effect, lane, pointer, parcel or retired agent is left anywhere. */
+    public void awaitRest() {
+        await(() -> ledger.owed().or(this::unwell).or(this::leftover));
+    }
+
+    private void await(Supplier<Optional<String>> obstacle) {
+        World world = cluster.world();
+        long deadline = world.now() + PATIENCE_NANOS;
+        for (Optional<String> found = obstacle.get(); found.isPresent(); found = obstacle.get()) {
+            if (world.now() > deadline) {
+                throw new Violation("Progress", "a minute after healing, " + unwell().orElse(found.get()));
+            }
+            world.runFor(POLL_NANOS);
+        }
+    }
+
+    private Optional<String> unwell() {
+        for (ClusterMap.Group group : cluster.founding().map().groups()) {
+            if (cluster.leader(group.id()).isEmpty()) {
+                return Optional.of(group.label() + " has no leader: " + logs(group.id()));
+            }
+            List<LogStatus> logs = logs(group.id());
+            if (logs.stream().anyMatch(log -> !log.verified())) {
+                return Optional.of(group.label() + " has an unverified member: " + logs);
+            }
+        }
+        if (!cluster.administrator().idle()) {
+            return Optional.of("a drain or a change of servers has not finished");
+        }
+        return cluster.hosts().stream()
+                .filter(host -> !host.ready())
+                .findFirst()
+                .map(host -> host.machine().name() + " is not ready");
+    }
+
+    private Optional<String> leftover() {
+        long agents = 0;
+        for (int depot : cluster.founding().depots()) {
+            ServerAnswer.MemberStatus status =
+                    cluster.leader(depot).orElseThrow().member().status();
+            DepotStatus held = Objects.requireNonNull(status.depot());
+            agents += status.agents();
+            if (held.mailbox() + held.outbox() + held.effects() + held.lanes() + held.pointers() + held.parcels() > 0) {
+                return Optional.of("depot " + depot + " still holds something: " + Printer.print(held));
+            }
+        }
+        if (agents != ledger.living().size()) {
+            return Optional.of("the depots hold " + agents + " agents, and not just " + ledger.living());
+        }
+        return cluster.founding().map().groups().stream()
+                .filter(group -> logs(group.id()).stream()
+                                .map(LogStatus::appliedIndex)
+                                .distinct()
+                                .count()
+                        > 1)
+                .findFirst()
+                .map(group -> group.label() + " has a member that lags: " + logs(group.id()));
+    }
+
+    /** At rest, each group's members hold the same state, though some replayed the log and others restored it. */
+    public void checkReplicasAgree() {
+        for (ClusterMap.Group group : cluster.founding().map().groups()) {
+            if (members(group.id()).map(Progress::contents).distinct().count() > 1) {
+                throw new Violation("ReplicasAgree", "the members of " + group.label() + " hold different states");
+            }
+        }
+    }
+
+    /** A hash of a snapshot's bytes that ignores their order, as members may list their items differently. */
+    private static long contents(SimServer.Running member) {
+        long hash = 0;
+        for (Iterator<byte[]> chunks = member.service().snapshot(); chunks.hasNext(); ) {
+            for (byte next : chunks.next()) {
+                hash += Long.rotateLeft(0x9E3779B97F4A7C15L * (next + 257), next);
+            }
+        }
+        return hash;
+    }
+
+    private List<LogStatus> logs(int group) {
+        return members(group).map(running -> running.member().status().log()).toList();
+    }
+
+    private Stream<SimServer.Running> members(int group) {
+        return cluster.servers().stream()
+                .flatMap(server -> Stream.ofNullable(server.members().get(group)));
+    }
+}

@@ -1,0 +1,66 @@
+package dev.hopmail.sim.check;
+
+import dev.hopmail.api.Outcome;
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.Tag;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+
+/**
+ * A turn's own account of itself, attached as its note, so that it is seen if and only if the turn commits.
+ *
+ * @param before a digest of the whole state that the handler found
+ * @param after a digest of the state that it left, which differs for each run of a handler
+ */
+public record Step(String host, long incarnation, long before, long after, List<Deed> deeds) {
+    public static final Codec<Step> CODEC = Codec.of(Step.class);
+
+    /** What a turn consumed or did. Every letter, timer and command has an id that no other run of a handler uses. */
+    public sealed interface Deed {}
+
+    @Tag(1)
+    public record Applied(String sender, long letter) implements Deed {}
+
+    @Tag(2)
+    public record Sent(String receiver, long letter) implements Deed {}
+
+    /** An answer to an outside sender. */
+    @Tag(3)
+    public record Replied(long letter, long reply) implements Deed {}
+
+    @Tag(4)
+    public record Returned(String receiver, long letter) implements Deed {}
+
+    @Tag(5)
+    public record TimerSet(String name, long timer) implements Deed {}
+
+    @Tag(6)
+    public record TimerCancelled(String name) implements Deed {}
+
+    @Tag(7)
+    public record TimerFired(String name, long timer) implements Deed {}
+
+    @Tag(8)
+    public record Commanded(String effect, String device, long command, boolean mayExpire) implements Deed {}
+
+    @Tag(9)
+    public record Heard(String effect, Outcome.Status status) implements Deed {}
+
+    @Tag(10)
+    public record Created(String name, boolean knownType) implements Deed {}
+
+    @Tag(11)
+    public record Retired() implements Deed {}
+
+    /** The digest of a state, whatever the order of its keys. */
+    public static long digest(Map<String, byte[]> values) {
+        long digest = 0;
+        for (Map.Entry<String, byte[]> entry : values.entrySet()) {
+            CRC32C crc = new CRC32C();
+            crc.update(entry.getValue());
+            digest += (crc.getValue() + 1) * (2L * entry.getKey().hashCode() + 1);
+        }
+        return digest;
+    }
+}

@@ -1,0 +1,99 @@
+package dev.hopmail.sim.cluster;
+
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Changes the cluster through the roster, as the command line does: one order at a time, each until it is done. */
+public final class Administrator {
+    private static final long RETRY_NANOS = 200 * World.MILLI;
+
+    private record Order(Request request, Predicate<Answer> done) {}
+
+    private final SimCluster cluster;
+    private final Queue<Order> orders = new ArrayDeque<>();
+    private @Nullable ClientNode client;
+    private int serversEver;
+
+    Administrator(SimCluster cluster) {
+        this.cluster = cluster;
+        serversEver = cluster.shape().servers();
+    }
+
+    public boolean idle() {
+        return orders.isEmpty();
+    }
+
+    public void drain(List<String> hosts, boolean draining) {
+        order(new RosterRequest.Drain(hosts, draining), _ -> true);
+    }
+
+    /** Adds a server, moves the old one's groups to it, and switches the old one off once it has left the map. */
+    public void replace(SimServer old, Runnable finished) {
+        String name = old.machine().name();
+        ClusterMap.Server heir = Shape.server(++serversEver, old.machine().region());
+        order(new RosterRequest.AddServer(heir), _ -> true);
+        order(new RosterRequest.ReadMap(), answer -> {
+            SimServer added = new SimServer(cluster, heir, ((ServerAnswer.CurrentMap) answer).map());
+            added.machine().skewClock(old.machine().skewMicros());
+            cluster.add(added);
+            return true;
+        });
+        order(new RosterRequest.RemoveServer(name, heir.name()), _ -> true);
+        order(new RosterRequest.ReadMap(), answer -> {
+            if (new Topology(((ServerAnswer.CurrentMap) answer).map()).server(name) != null) {
+                return false;
+            }
+            cluster.remove(old);
+            finished.run();
+            return true;
+        });
+    }
+
+    private void order(Request request, Predicate<Answer> done) {
+        orders.add(new Order(request, done));
+        if (orders.size() == 1) {
+            attempt();
+        }
+    }
+
+    /** The roster rightly refuses to drain every host. */
+    private static boolean refusedForGood(Order order, Throwable error) {
+        return order.request instanceof RosterRequest.Drain
+                && error.getCause() instanceof HopmailException refusal
+                && refusal.problem() == Problem.CONFLICT;
+    }
+
+    private void attempt() {
+        if (client == null) {
+            client = cluster.connect(
+                    new SimMachine(cluster.world(), "administrator", Shape.region(0)), Duration.ofSeconds(5));
+        }
+        Order order = orders.element();
+        var _ = client.call(ClusterMap.ROSTER, order.request)
+                .whenComplete((answer, error) -> cluster.world().after(0, () -> {
+                    if (error != null ? !refusedForGood(order, error) : !order.done.test(answer)) {
+                        cluster.world().after(RETRY_NANOS, this::attempt);
+                        return;
+                    }
+                    orders.remove();
+                    if (!orders.isEmpty()) {
+                        attempt();
+                    }
+                }));
+    }
+}

@@ -1,0 +1,74 @@
+package dev.hopmail.sim.cluster;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.MemoryStorage;
+import dev.hopmail.core.roster.MapStore;
+import dev.hopmail.sim.world.World;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A server's data folder: its last map, and a disk for each of its members. */
+public final class Folder implements MapStore {
+    private final World world;
+    private final int snapshotBytes;
+    private final SortedMap<Integer, MemoryStorage> disks = new TreeMap<>();
+    private @Nullable ClusterMap map;
+
+    Folder(World world, int snapshotBytes) {
+        this.world = world;
+        this.snapshotBytes = snapshotBytes;
+    }
+
+    @Override
+    public @Nullable ClusterMap load() {
+        return map;
+    }
+
+    @Override
+    public void save(ClusterMap newer) {
+        map = newer;
+    }
+
+    public Folder empty() {
+        return new Folder(world, snapshotBytes);
+    }
+
+    /** A backup of what is durable now. */
+    public Folder copy() {
+        Folder copy = empty();
+        copy.map = map;
+        disks.forEach((group, disk) -> copy.disks.put(group, disk.copy()));
+        return copy;
+    }
+
+    /** By group. */
+    public Map<Integer, MemoryStorage> disks() {
+        return Collections.unmodifiableMap(disks);
+    }
+
+    /** Sets how long syncs take, at most. */
+    public void syncWithin(long nanos) {
+        disks.values().forEach(disk -> disk.syncDelay(nanos / 10, nanos));
+    }
+
+    public void mend() {
+        syncWithin(World.MILLI);
+        disks.values().forEach(disk -> disk.fail(""));
+    }
+
+    MemoryStorage disk(int group) {
+        MemoryStorage disk = disks.computeIfAbsent(
+                group, _ -> new MemoryStorage(world.dice().split().nextLong()));
+        disk.syncDelay(World.MILLI / 10, World.MILLI);
+        disk.snapshotEvery(snapshotBytes);
+        return disk;
+    }
+
+    void keepOnly(Collection<Integer> groups) {
+        disks.keySet().retainAll(groups);
+    }
+}

@@ -1,0 +1,56 @@
+package dev.hopmail.sim.cluster;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Layout;
+import dev.hopmail.core.cluster.Planner;
+import dev.hopmail.core.log.LogTuning;
+import dev.hopmail.core.node.Tuning;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A simulated deployment. Servers, and districts of consecutive hosts, go round three regions.
+ *
+ * @param farNanos the one-way delay between regions
+ * @param snapshotBytes how much log a member gathers before it takes a snapshot
+ */
+public record Shape(
+        int servers,
+        int groupSize,
+        int homes,
+        List<String> hosts,
+        int districtSize,
+        long farNanos,
+        int snapshotBytes,
+        Tuning tuning,
+        LogTuning logTuning) {
+    private static final int REGIONS = 3;
+
+    /** {@code host-1}, {@code host-2} and so on. */
+    public static List<String> numberedHosts(int count) {
+        return IntStream.rangeClosed(1, count).mapToObj(i -> "host-" + i).toList();
+    }
+
+    static ClusterMap.Server server(int number, String region) {
+        String name = "server-" + number;
+        return new ClusterMap.Server(name, name + ":7000", region, name);
+    }
+
+    static String region(int index) {
+        return "region-" + index % REGIONS;
+    }
+
+    ClusterMap plan(List<String> agentTypes) {
+        return Planner.plan(
+                "sim",
+                IntStream.range(0, servers)
+                        .mapToObj(i -> server(i + 1, region(i)))
+                        .toList(),
+                IntStream.range(0, hosts.size())
+                        .mapToObj(i ->
+                                new ClusterMap.Host(hosts.get(i), region(i / districtSize), hosts.get(i), 0, false))
+                        .toList(),
+                new Layout(districtSize, groupSize, homes, 0, 0),
+                agentTypes);
+    }
+}

@@ -1,0 +1,214 @@
+package dev.hopmail.sim.cluster;
+
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Observer;
+import dev.hopmail.sim.world.Network;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.SimNode;
+import dev.hopmail.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+
+/** Servers, hosts and clients on one simulated network. */
+public final class SimCluster {
+    /** Those who take part in a hop. */
+    public enum Party {
+        SOURCE_HOST,
+        TARGET_HOST,
+        SOURCE_DEPOT_LEADER,
+        TARGET_DEPOT_LEADER,
+        HOME_LEADER
+    }
+
+    private static final Identity OPERATOR = new Identity(Identity.Role.ADMIN, "ops");
+    private static final long START_NANOS = 30 * World.SECOND;
+
+    private final World world;
+    private final Shape shape;
+    private final Network network;
+    private final Topology founding;
+    private final List<SimServer> servers = new ArrayList<>();
+    private final Map<String, SimHost> hosts = new LinkedHashMap<>();
+    private final List<SimMachine> clientMachines = new ArrayList<>();
+    private final Observers observers = new Observers();
+    private final Administrator administrator;
+
+    public SimCluster(World world, Shape shape, Software software) {
+        this.world = world;
+        this.shape = shape;
+        network = new Network(world, Math.min(shape.farNanos(), 200 * World.MICRO), shape.farNanos());
+        founding = new Topology(
+                shape.plan(List.copyOf(new TreeSet<>(software.agents().keySet()))));
+        founding.map().servers().forEach(server -> servers.add(new SimServer(this, server, founding.map())));
+        founding.map().hosts().forEach(host -> hosts.put(host.name(), new SimHost(this, host, software)));
+        administrator = new Administrator(this);
+    }
+
+    /** Starts every process, and runs until each group has a leader and each host an uplink. */
+    public void start() {
+        servers.forEach(SimServer::start);
+        hosts.values().forEach(SimHost::start);
+        for (long began = world.now(); !ready(); world.runFor(50 * World.MILLI)) {
+            if (world.now() - began > START_NANOS) {
+                throw new AssertionError("the cluster did not start");
+            }
+        }
+    }
+
+    private boolean ready() {
+        return founding.map().groups().stream()
+                        .allMatch(group -> leader(group.id()).isPresent())
+                && hosts.values().stream().allMatch(SimHost::ready);
+    }
+
+    /** Starts a server or a host again, unless it is running or has left the cluster. */
+    public void restart(SimMachine machine) {
+        if (machine.up()) {
+            return;
+        }
+        SimHost host = hosts.get(machine.name());
+        if (host != null) {
+            host.start();
+        }
+        servers.stream().filter(server -> server.machine().equals(machine)).forEach(SimServer::start);
+    }
+
+    public SimMachine addClientMachine() {
+        int count = clientMachines.size();
+        clientMachines.add(new SimMachine(world, "client-" + (count + 1), Shape.region(count)));
+        return clientMachines.getLast();
+    }
+
+    /** Starts a client named {@code ops}, which may do anything. */
+    public ClientNode connect(SimMachine machine, Duration timeout) {
+        SimNode thread = machine.boot(network, OPERATOR).newNode(Link.STEWARD);
+        ClientNode client = new ClientNode(thread, seeds(), timeout, null, machine::kill);
+        thread.run(client);
+        return client;
+    }
+
+    /** The running member that leads the group's latest term. */
+    public Optional<SimServer.Running> leader(int group) {
+        return leadingServer(group).map(server -> server.members().get(group));
+    }
+
+    public Optional<SimServer> leadingServer(int group) {
+        SimServer found = null;
+        long term = 0;
+        for (SimServer server : servers) {
+            SimServer.Running running = server.members().get(group);
+            if (running != null
+                    && running.member().leading()
+                    && running.member().term() > term) {
+                found = server;
+                term = running.member().term();
+            }
+        }
+        return Optional.ofNullable(found);
+    }
+
+    public Optional<SimMachine> partyTo(Observer.Hop hop, Party party) {
+        return switch (party) {
+            case SOURCE_HOST -> Optional.ofNullable(hosts.get(hop.fromHost())).map(SimHost::machine);
+            case TARGET_HOST -> Optional.ofNullable(hosts.get(hop.toHost())).map(SimHost::machine);
+            case SOURCE_DEPOT_LEADER -> leadingServer(hop.fromDepot()).map(SimServer::machine);
+            case TARGET_DEPOT_LEADER -> leadingServer(hop.toDepot()).map(SimServer::machine);
+            case HOME_LEADER -> leadingServer(founding.homeOf(hop.agent())).map(SimServer::machine);
+        };
+    }
+
+    public void observe(Observer observer) {
+        observers.all.add(observer);
+    }
+
+    public World world() {
+        return world;
+    }
+
+    public Shape shape() {
+        return shape;
+    }
+
+    public Network network() {
+        return network;
+    }
+
+    public Administrator administrator() {
+        return administrator;
+    }
+
+    /** The first map. Homes, districts and hosts stay as it has them. */
+    public Topology founding() {
+        return founding;
+    }
+
+    /** Those that have not left the cluster. */
+    public List<SimServer> servers() {
+        return List.copyOf(servers);
+    }
+
+    public List<SimHost> hosts() {
+        return List.copyOf(hosts.values());
+    }
+
+    public SimHost host(String name) {
+        SimHost host = hosts.get(name);
+        if (host == null) {
+            throw new IllegalArgumentException("no host is named " + name + "; the hosts are " + hosts.keySet());
+        }
+        return host;
+    }
+
+    public List<SimMachine> clientMachines() {
+        return List.copyOf(clientMachines);
+    }
+
+    public List<SimMachine> machines() {
+        List<SimMachine> all = new ArrayList<>();
+        servers.forEach(server -> all.add(server.machine()));
+        hosts.values().forEach(host -> all.add(host.machine()));
+        all.addAll(clientMachines);
+        return all;
+    }
+
+    List<String> seeds() {
+        return founding.map().seeds();
+    }
+
+    Observer observer() {
+        return observers;
+    }
+
+    void add(SimServer server) {
+        servers.add(server);
+        server.start();
+    }
+
+    void remove(SimServer server) {
+        server.machine().kill();
+        server.tally();
+        servers.remove(server);
+    }
+
+    private static final class Observers implements Observer {
+        final List<Observer> all = new ArrayList<>();
+
+        @Override
+        public void hopReached(HopStep step, Hop hop) {
+            all.forEach(observer -> observer.hopReached(step, hop));
+        }
+
+        @Override
+        public void turnCommitted(String agent, long incarnation, long turn, String host, byte[] note) {
+            all.forEach(observer -> observer.turnCommitted(agent, incarnation, turn, host, note));
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package dev.hopmail.sim.cluster;
+
+import dev.hopmail.api.Agent;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.host.Code;
+import dev.hopmail.core.host.Host;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.sim.world.Fiber;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.SimNode;
+import dev.hopmail.sim.world.SimProcess;
+import dev.hopmail.sim.world.World;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A host: the production node, with handlers that run as simulated threads. */
+public final class SimHost {
+    private final SimCluster cluster;
+    private final Software software;
+    private final SimMachine machine;
+    private boolean blockingAllowed;
+    private @Nullable Host host;
+
+    SimHost(SimCluster cluster, ClusterMap.Host host, Software software) {
+        this.cluster = cluster;
+        this.software = software;
+        machine = new SimMachine(cluster.world(), host.name(), host.region());
+    }
+
+    public SimMachine machine() {
+        return machine;
+    }
+
+    public boolean ready() {
+        return machine.up() && host != null && host.inSession();
+    }
+
+    /** Runs handlers as {@link Fiber}s, which is slower but lets them sleep. */
+    public void allowBlocking(boolean allowed) {
+        blockingAllowed = allowed;
+    }
+
+    void start() {
+        SimProcess process = machine.boot(cluster.network(), new Identity(Identity.Role.HOST, machine.name()));
+        SimNode node = process.newNode(Link.STEWARD);
+        host = new Host(
+                node,
+                machine.name(),
+                cluster.seeds(),
+                new Types(),
+                software.connectors().apply(process),
+                task -> handle(process, task),
+                cluster.shape().tuning());
+        node.run(host);
+    }
+
+    private void handle(SimProcess process, Runnable task) {
+        World world = cluster.world();
+        process.background(
+                world.dice().between(1, 50 * World.MICRO), blockingAllowed ? () -> Fiber.run(world, task) : task);
+    }
+
+    private final class Types implements Code {
+        @Override
+        public void require(long bundle, Runnable ready) {
+            ready.run();
+        }
+
+        @Override
+        public long bundle() {
+            return 0;
+        }
+
+        @Override
+        public Agent instantiate(String type) {
+            return Objects.requireNonNull(software.agents().get(type), () -> "no agent type is named " + type)
+                    .apply(SimHost.this);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package dev.hopmail.sim.cluster;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.depot.Depot;
+import dev.hopmail.core.group.Member;
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.Service;
+import dev.hopmail.core.home.Home;
+import dev.hopmail.core.log.LogStatus;
+import dev.hopmail.core.log.MemoryStorage;
+import dev.hopmail.core.log.Raft;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.roster.Members;
+import dev.hopmail.core.roster.Roster;
+import dev.hopmail.core.roster.Steward;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.SimNode;
+import dev.hopmail.sim.world.SimProcess;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A server: the production steward, and the members that it starts. */
+public final class SimServer {
+    /** A member, with its thread and its state machine. */
+    public record Running(SimNode thread, Member<?> member, Service<?> service) {}
+
+    private final SimCluster cluster;
+    private final SimMachine machine;
+    private final ClusterMap seed;
+    private final SortedMap<Integer, Running> running = new TreeMap<>();
+    private Folder folder;
+    private @Nullable Steward steward;
+
+    SimServer(SimCluster cluster, ClusterMap.Server server, ClusterMap seed) {
+        this.cluster = cluster;
+        this.seed = seed;
+        machine = new SimMachine(cluster.world(), server.name(), server.region());
+        folder = new Folder(cluster.world(), cluster.shape().snapshotBytes());
+        cluster.network().listen(server.address(), machine);
+    }
+
+    public SimMachine machine() {
+        return machine;
+    }
+
+    public Folder folder() {
+        return folder;
+    }
+
+    /** Only while it is down. */
+    public void swapFolder(Folder other) {
+        Invariant.check(!machine.up(), "a disk is swapped while its server is down");
+        folder = other;
+    }
+
+    /** By group. None while it is down. */
+    public SortedMap<Integer, Running> members() {
+        return machine.up() ? Collections.unmodifiableSortedMap(running) : Collections.emptySortedMap();
+    }
+
+    /** The newest map that it has had. */
+    public ClusterMap map() {
+        return steward == null ? seed : steward.topology().map();
+    }
+
+    void start() {
+        tally();
+        running.clear();
+        folder.disks().values().forEach(MemoryStorage::crash);
+        folder.mend();
+        SimProcess process = machine.boot(cluster.network(), new Identity(Identity.Role.SERVER, machine.name()));
+        SimNode thread = process.newNode(Link.STEWARD);
+        steward = new Steward(thread, machine.name(), seed, folder, new Crew(process));
+        thread.run(steward);
+    }
+
+    /** Adds the members' counters to the world's. Called once, after their last turn. */
+    public void tally() {
+        running.values().forEach(this::tally);
+    }
+
+    private void tally(Running ended) {
+        ended.member.status().counters().forEach(cluster.world()::reach);
+    }
+
+    private final class Crew implements Members {
+        private final SimProcess process;
+
+        Crew(SimProcess process) {
+            this.process = process;
+        }
+
+        @Override
+        public void start(ClusterMap.Group group, Topology topology) {
+            switch (group.kind()) {
+                case ROSTER -> start(group, topology, Roster::new);
+                case HOME -> start(group, topology, Home::new);
+                case DEPOT -> start(group, topology, Depot::new);
+            }
+        }
+
+        private <R> void start(ClusterMap.Group group, Topology topology, Function<Seat<R>, Service<R>> services) {
+            SimNode thread = process.newNode(group.id());
+            List<Service<R>> made = new ArrayList<>();
+            Member<R> member = new Member<>(
+                    thread,
+                    group.id(),
+                    machine.name(),
+                    topology,
+                    Raft.factory(
+                            folder.disk(group.id()),
+                            machine.name(),
+                            group.founders(),
+                            cluster.shape().logTuning()),
+                    seat -> {
+                        made.add(services.apply(seat));
+                        return made.getFirst();
+                    },
+                    cluster.observer(),
+                    cluster.shape().tuning());
+            running.put(group.id(), new Running(thread, member, made.getFirst()));
+            thread.run(member);
+        }
+
+        @Override
+        public void update(Topology topology) {
+            running.values().forEach(each -> each.thread.execute(() -> each.member.update(topology)));
+        }
+
+        @Override
+        public void stop(int group) {
+            process.stopNode(group);
+            tally(Objects.requireNonNull(running.remove(group)));
+            deleteStrays();
+        }
+
+        @Override
+        public void deleteStrays() {
+            folder.keepOnly(running.keySet());
+        }
+
+        @Override
+        public void status(int group, Consumer<LogStatus> answer) {
+            Running found = running.get(group);
+            if (found != null) {
+                found.thread.execute(() -> answer.accept(found.member.status().log()));
+            }
+        }
+    }
+}

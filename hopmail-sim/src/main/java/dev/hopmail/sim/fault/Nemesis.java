@@ -1,0 +1,196 @@
+package dev.hopmail.sim.fault;
+
+import dev.hopmail.core.node.Observer;
+import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.world.Dice;
+import dev.hopmail.sim.world.Network;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.SimProcess;
+import dev.hopmail.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Injects faults at random, and heals them all on request. */
+public final class Nemesis {
+    private static final long MOST_SKEW_MICROS = 3_600_000_000L;
+
+    private final World world;
+    private final Dice dice;
+    private final SimCluster cluster;
+    private final Network network;
+    private final Repairs repairs;
+    private final DiskTrouble disks;
+    private final List<Fault> faults;
+    private Observer.@Nullable HopStep ambush;
+    private boolean active;
+
+    public Nemesis(SimCluster cluster, List<Fault> faults) {
+        this.cluster = cluster;
+        this.faults = faults;
+        world = cluster.world();
+        dice = world.dice();
+        network = cluster.network();
+        repairs = new Repairs(world);
+        disks = new DiskTrouble(cluster, repairs);
+        cluster.observe(new Observer() {
+            @Override
+            public void hopReached(HopStep step, Hop hop) {
+                if (active && step == ambush) {
+                    ambush = null;
+                    strike(step, hop);
+                }
+            }
+        });
+    }
+
+    public void start(long meanGapNanos) {
+        active = true;
+        world.repeat(meanGapNanos, () -> active && !faults.isEmpty(), () -> inject(dice.pick(faults)));
+    }
+
+    public void heal() {
+        world.trace(() -> "healing");
+        active = false;
+        repairs.makeAll();
+        if (faults.contains(Fault.CLOCK_JUMP)) {
+            // Timers and lanes stamped by a clock that was ahead rightly wait for that time, so skip to beyond it.
+            // The clocks still disagree afterwards: progress must not need them right.
+            cluster.machines().forEach(machine -> machine.skewClock(2 * MOST_SKEW_MICROS + dice.between(0, 500_000)));
+        }
+    }
+
+    private void inject(Fault fault) {
+        world.trace(() -> "fault " + fault);
+        Runnable injection = switch (fault) {
+            case LINK_BREAK -> () -> onAnyProcess(process -> process.breakLinks(dice.chance(0.5) ? 1 : 0.3));
+            case BAD_WEATHER -> this::badWeather;
+            case PARTITION -> () -> partition(true);
+            case ONE_WAY_PARTITION -> () -> partition(false);
+            case PAUSE -> () -> onAnyProcess(process -> process.pause(repairs.outage()));
+            case HOST_CRASH -> () -> crash(dice.pick(cluster.hosts()).machine());
+            case SERVER_CRASH -> () -> crash(dice.pick(cluster.servers()).machine());
+            case CLIENT_CRASH -> this::crashClient;
+            case BLACKOUT -> this::blackout;
+            case STRIKE_MID_HOP -> () -> ambush = dice.pick(List.of(Observer.HopStep.values()));
+            case OLD_DISK -> disks::rollBack;
+            case EMPTY_DISK -> disks::wipe;
+            case DAMAGED_DISK -> disks::damage;
+            case SLOW_DISK -> disks::slow;
+            case FAILED_SYNC -> disks::failSyncs;
+            case MEMBERSHIP_CHANGE -> disks::replaceServer;
+            case CLOCK_JUMP -> this::jumpClock;
+            case DRAIN -> this::drain;
+            case SLOW_HANDLERS -> this::slowHandlers;
+        };
+        injection.run();
+    }
+
+    private SimMachine anyMachine() {
+        return dice.chance(0.5) ? dice.pick(cluster.servers()).machine() : dice.pick(cluster.machines());
+    }
+
+    private void onAnyProcess(Consumer<SimProcess> action) {
+        SimProcess process = anyMachine().process();
+        if (process != null) {
+            action.accept(process);
+        }
+    }
+
+    private void badWeather() {
+        network.weather(new Network.Weather(
+                dice.oneOf(0, 2, 10, 30) / 100.0,
+                dice.oneOf(0, 2, 10, 30) / 100.0,
+                dice.oneOf(0, 2, 20) / 100.0,
+                dice.anyScale(5 * World.MILLI, World.SECOND)));
+        repairs.later(() -> network.weather(Network.Weather.CALM));
+    }
+
+    private void partition(boolean bothWays) {
+        SimMachine victim = anyMachine();
+        List<SimMachine> inside = new ArrayList<>();
+        List<SimMachine> outside = new ArrayList<>();
+        int style = dice.between(0, 3);
+        for (SimMachine machine : cluster.machines()) {
+            boolean withVictim = machine.equals(victim)
+                    || (style == 0 && machine.region().equals(victim.region()))
+                    || (style == 1 && dice.chance(0.5));
+            if (withVictim) {
+                inside.add(machine);
+            } else if (style != 2 || dice.chance(0.5)) {
+                outside.add(machine);
+            }
+        }
+        repairs.later(
+                dice.chance(0.5)
+                        ? network.partition(inside, outside, bothWays)
+                        : network.partition(outside, inside, bothWays));
+    }
+
+    private void crash(SimMachine machine) {
+        stop(machine, dice.chance(0.5));
+    }
+
+    private void stop(SimMachine machine, boolean silently) {
+        if (!machine.up()) {
+            return;
+        } else if (silently) {
+            machine.cutPower();
+        } else {
+            machine.kill();
+        }
+        repairs.later(() -> cluster.restart(machine));
+    }
+
+    // The first client is the operator's console, which has to see the run through.
+    private void crashClient() {
+        List<SimMachine> clients = cluster.clientMachines();
+        dice.pick(clients.subList(1, clients.size())).kill();
+    }
+
+    private void blackout() {
+        String region = anyMachine().region();
+        boolean everywhere = dice.chance(0.3);
+        for (SimMachine machine : cluster.machines()) {
+            if ((everywhere || machine.region().equals(region))
+                    && !cluster.clientMachines().contains(machine)) {
+                stop(machine, true);
+            }
+        }
+    }
+
+    private void strike(Observer.HopStep step, Observer.Hop hop) {
+        Optional<SimMachine> victim = cluster.partyTo(hop, dice.pick(List.of(SimCluster.Party.values())));
+        victim.ifPresent(machine -> {
+            world.reach("struck at " + step);
+            crash(machine);
+        });
+    }
+
+    private void jumpClock() {
+        SimMachine machine = anyMachine();
+        long micros = dice.anyScale(1_000, MOST_SKEW_MICROS) * (dice.chance(0.5) ? 1 : -1);
+        world.trace(() -> machine.name() + "'s clock is off by " + micros + " us");
+        machine.skewClock(micros);
+        machine.drift(dice.between(-50, 50));
+        repairs.later(() -> machine.skewClock(micros % 500_000));
+    }
+
+    private void drain() {
+        List<String> hosts = new ArrayList<>();
+        for (int left = dice.between(1, 3); left > 0; left--) {
+            hosts.add(dice.pick(cluster.hosts()).machine().name());
+        }
+        cluster.administrator().drain(hosts, true);
+        repairs.later(() -> cluster.administrator().drain(hosts, false));
+    }
+
+    private void slowHandlers() {
+        SimHost host = dice.pick(cluster.hosts());
+        host.allowBlocking(true);
+        repairs.later(() -> host.allowBlocking(false));
+    }
+}

@@ -1,0 +1,5 @@
+/** What goes wrong during a run. */
+@NullMarked
+package dev.hopmail.sim.fault;
+
+import org.jspecify.annotations.NullMarked;

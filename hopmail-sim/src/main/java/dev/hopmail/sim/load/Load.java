@@ -1,0 +1,108 @@
+package dev.hopmail.sim.load;
+
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.sim.check.Ledger;
+import dev.hopmail.sim.check.Violation;
+import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.world.Dice;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.SimProcess;
+import dev.hopmail.sim.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Starts a run's agents and clients, and at its end checks that everything has drained. */
+public final class Load {
+    private static final List<String> SENDERS = List.of("ops/a", "ops/b");
+    private static final Duration OPERATOR_TIMEOUT = Duration.ofSeconds(2);
+
+    private final Stage stage;
+    private final World world;
+    private final Ledger ledger;
+    private final SimCluster cluster;
+    private final ClientNode console;
+    private final Operator operator;
+    private final AtomicLong highestNumber = new AtomicLong();
+
+    public Load(Stage stage, SimCluster cluster) {
+        this.stage = stage;
+        this.cluster = cluster;
+        world = stage.world;
+        ledger = stage.ledger;
+        console = cluster.connect(cluster.addClientMachine(), OPERATOR_TIMEOUT);
+        operator = new Operator(stage, console);
+    }
+
+    public void start() {
+        create("worker-", stage.dice.between(2, 8));
+        create("hot-", stage.habits.hotAgents());
+        create("pinned-", 1);
+        create("brief-", stage.dice.between(0, 4));
+        world.repeat(700 * World.MILLI, () -> true, operator::makeRounds);
+        world.repeat(4 * World.SECOND, stage::busy, operator::meddle);
+        for (int left = stage.dice.between(1, 3); left > 0; left--) {
+            runClient(cluster.addClientMachine());
+        }
+    }
+
+    private void create(String prefix, int count) {
+        for (int i = 0; i < count; i++) {
+            operator.create(prefix + i);
+        }
+    }
+
+    /** Runs a client on the machine, and a new one each time that it dies. */
+    private void runClient(SimMachine machine) {
+        Dice dice = stage.dice;
+        ClientNode client = cluster.connect(machine, Duration.ofMillis(dice.anyScale(200, 5_000)));
+        SimProcess process = Objects.requireNonNull(machine.process());
+        Customer customer = new Customer(stage, client, dice.pick(SENDERS));
+        Numberer numberer = new Numberer(stage, client, "worker-0", highestNumber);
+        BooleanSupplier working = () -> stage.busy() && process.alive();
+        world.repeat(dice.anyScale(30 * World.MILLI, 500 * World.MILLI), working, customer::act);
+        world.repeat(dice.anyScale(20 * World.MILLI, 500 * World.MILLI), working, numberer::act);
+        restartWhenDead(machine);
+    }
+
+    private void restartWhenDead(SimMachine machine) {
+        if (stage.busy()) {
+            world.after(200 * World.MILLI, machine.up() ? () -> restartWhenDead(machine) : () -> runClient(machine));
+        }
+    }
+
+    /** Reads each living agent through a client, and checks it against the committed turns. */
+    public void audit() {
+        for (String agent : ledger.living()) {
+            int turns = ledger.oneIncarnation().turns(agent);
+            ledger.oneIncarnation().read(agent, turns, await(console.read(agent)));
+            for (String sender :
+                    Stream.concat(SENDERS.stream(), Stream.of(Numberer.NAME)).toList()) {
+                await(console.openLane(sender, agent).thenCompose(console::closeLane));
+            }
+        }
+    }
+
+    /** Checks that the depots hold each living agent once, and nobody else. */
+    public void census() {
+        List<String> listed =
+                await(operator.list()).stream().map(AgentInfo::name).toList();
+        ledger.oneIncarnation().census(listed, ledger.living());
+    }
+
+    private <T extends @Nullable Object> T await(CompletableFuture<T> call) {
+        try {
+            return world.await(call, 10 * World.SECOND);
+        } catch (HopmailException e) {
+            throw new Violation(
+                    "Progress", "a call failed in a healed cluster: " + e.problem() + ", " + e.getMessage());
+        }
+    }
+}

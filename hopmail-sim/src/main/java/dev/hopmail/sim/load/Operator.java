@@ -1,0 +1,88 @@
+package dev.hopmail.sim.load;
+
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.sim.world.World;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Creates the first agents, and does what a person on call would: resumes, resolves, and now and then meddles. */
+final class Operator {
+    private final Stage stage;
+    private final ClientNode client;
+    private boolean listing;
+
+    Operator(Stage stage, ClientNode client) {
+        this.stage = stage;
+        this.client = client;
+    }
+
+    /** Keeps trying, since mail for the name is already on its way. */
+    void create(String name) {
+        stage.ledger.expect(name);
+        String host = stage.dice.chance(0.5) ? null : stage.dice.pick(stage.hosts);
+        stage.call(name, () -> client.create(name, Worker.TYPE, host, null), _ -> {}, problem -> {
+            if (problem != Problem.NAME_TAKEN) {
+                stage.world.after(100 * World.MILLI, () -> create(name));
+            }
+        });
+    }
+
+    void meddle() {
+        String agent = stage.anyAgent();
+        if (Worker.mayRetire(agent) && stage.dice.chance(0.3)) {
+            stage.ledger.retiring(agent);
+            retire(agent);
+        } else {
+            stage.call(agent, () -> client.pause(agent), _ -> {}, _ -> {});
+        }
+    }
+
+    private void retire(String agent) {
+        stage.call(agent, () -> client.retire(agent), _ -> {}, problem -> {
+            if (problem != Problem.RETIRED) {
+                stage.world.after(100 * World.MILLI, () -> retire(agent));
+            }
+        });
+    }
+
+    CompletableFuture<List<AgentInfo>> list() {
+        return client.agents(new ServerRequest.ListAgents("", 1_000, "", "", "", null));
+    }
+
+    void makeRounds() {
+        if (listing) {
+            return;
+        }
+        listing = true;
+        stage.call(
+                "",
+                this::list,
+                agents -> {
+                    listing = false;
+                    agents.forEach(this::attend);
+                },
+                _ -> listing = false);
+    }
+
+    private void attend(AgentInfo agent) {
+        String name = agent.name();
+        if (agent.phase() == AgentInfo.Phase.PAUSED) {
+            stage.call(name, () -> client.resume(name), _ -> stage.world.reach("paused agent resumed"), _ -> {});
+        }
+        if (name.startsWith("pinned")) {
+            stage.call(name, () -> client.inspect(name), this::resolve, _ -> {});
+        }
+    }
+
+    private void resolve(AgentInfo agent) {
+        for (AgentInfo.PendingEffect effect : agent.effects()) {
+            if (effect.unknown()) {
+                boolean acted = stage.ledger.effectsOnce().inspect(effect.id());
+                stage.call(agent.name(), () -> client.resolve(agent.name(), effect.id(), acted), _ -> {}, _ -> {});
+            }
+        }
+    }
+}

@@ -1,0 +1,213 @@
+package dev.hopmail.sim.load;
+
+import dev.hopmail.api.Agent;
+import dev.hopmail.api.Arrival;
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.HopFailure;
+import dev.hopmail.api.Message;
+import dev.hopmail.api.Outcome;
+import dev.hopmail.api.StateKey;
+import dev.hopmail.api.Timer;
+import dev.hopmail.api.Turn;
+import dev.hopmail.api.Undeliverable;
+import dev.hopmail.sim.check.Letter;
+import dev.hopmail.sim.check.Step;
+import dev.hopmail.sim.world.Dice;
+import dev.hopmail.sim.world.Fiber;
+import dev.hopmail.sim.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An agent that does everything at random and notes what it did. Two runs of one turn never do the same, so anything
+ * that leaks from a turn that did not commit is recognised.
+ *
+ * <p>Its name sets its role: {@code hot} ones hop all the time, and {@code pinned} ones drive a coil and never hop.
+ */
+public final class Worker implements Agent {
+    public static final String TYPE = "Worker";
+
+    private static final StateKey<byte[]> NONCE = StateKey.bytes("nonce");
+    private static final StateKey<byte[]> BLOB = StateKey.bytes("blob");
+    private static final String BEAT = "beat";
+
+    private final Stage stage;
+    private final Dice dice;
+    private final Habits habits;
+    private final List<Step.Deed> deeds = new ArrayList<>();
+
+    public Worker(Stage stage) {
+        this.stage = stage;
+        dice = stage.dice;
+        habits = stage.habits;
+    }
+
+    @Override
+    public void onMessage(Turn turn, Message message) {
+        act(turn, () -> {
+            long letter = Letter.idOf(message.payload());
+            deeds.add(new Step.Applied(message.sender(), letter));
+            if (stage.busy() && dice.chance(0.3)) {
+                long reply = stage.ledger.nextId();
+                turn.reply(stage.payload(reply));
+                boolean outside = message.sender().startsWith("@");
+                deeds.add(outside ? new Step.Replied(letter, reply) : new Step.Sent(message.sender(), reply));
+            }
+        });
+    }
+
+    @Override
+    public void onArrival(Turn turn, Arrival arrival) {
+        stage.world.reach("arrival " + arrival.cause());
+        act(turn, () -> {
+            if (turn.get(BLOB).isEmpty()) {
+                turn.set(BLOB, dice.bytes(habits.stateBytes()));
+                setTimer(turn, BEAT, dice.around(habits.beatNanos()));
+            }
+            if (stage.busy() && turn.self().startsWith("hot") && dice.chance(0.7)) {
+                turn.hop(dice.pick(stage.hosts));
+            }
+        });
+    }
+
+    @Override
+    public void onTimer(Turn turn, Timer timer) {
+        act(turn, () -> {
+            deeds.add(new Step.TimerFired(timer.name(), Letter.idOf(timer.payload())));
+            if (stage.busy() && timer.name().equals(BEAT)) {
+                setTimer(turn, BEAT, Math.min(dice.around(habits.beatNanos()), 3 * World.SECOND));
+                send(turn, stage.anyAgent(), dice.chance(habits.burst()) ? dice.between(2, 12) : 1);
+                if (turn.self().startsWith("hot")) {
+                    turn.hop(dice.pick(stage.hosts));
+                }
+            }
+        });
+    }
+
+    @Override
+    public void onHopFailed(Turn turn, HopFailure failure) {
+        act(turn, () -> {});
+    }
+
+    @Override
+    public void onOutcome(Turn turn, Outcome outcome) {
+        stage.world.reach("effect " + outcome.status());
+        act(turn, () -> deeds.add(new Step.Heard(outcome.id(), outcome.status())));
+    }
+
+    @Override
+    public void onUndeliverable(Turn turn, Undeliverable returned) {
+        stage.world.reach("mail returned");
+        act(turn, () -> deeds.add(new Step.Returned(returned.receiver(), Letter.idOf(returned.payload()))));
+    }
+
+    private void act(Turn turn, Runnable cause) {
+        deeds.clear();
+        long before = digest(turn);
+        cause.run();
+        if (Fiber.inside() && dice.chance(0.4)) {
+            Fiber.sleep(dice.anyScale(World.MILLI, 3 * World.SECOND));
+        }
+        changeState(turn);
+        if (stage.busy()) {
+            improvise(turn);
+        }
+        turn.note(Step.CODEC.encode(new Step(turn.host(), turn.incarnation(), before, digest(turn), deeds)));
+        if (stage.busy() && dice.chance(stage.failing(turn.self()) ? 0.8 : habits.fail())) {
+            stage.failed(turn.self(), true);
+            throw new IllegalStateException("a handler fails on purpose");
+        }
+        stage.failed(turn.self(), false);
+    }
+
+    private void changeState(Turn turn) {
+        turn.set(NONCE, Letter.encode(stage.ledger.nextId(), 0));
+        if (dice.chance(0.3) && turn.keys().contains(BLOB.name())) {
+            turn.patch(BLOB, dice.between(0, habits.stateBytes() - 8), dice.bytes(8));
+        }
+        StateKey<byte[]> spare = StateKey.bytes("spare" + dice.between(0, 2));
+        if (dice.chance(0.1)) {
+            turn.set(spare, dice.bytes(dice.between(0, 40)));
+        }
+        if (dice.chance(0.1)) {
+            turn.remove(spare);
+        }
+    }
+
+    private void improvise(Turn turn) {
+        boolean pinned = turn.self().startsWith("pinned");
+        if (dice.chance(habits.send())) {
+            send(turn, stage.anyAgent(), 1);
+        }
+        if (!pinned && dice.chance(habits.hop())) {
+            turn.hop(dice.chance(0.02) ? "no-such-host" : dice.pick(stage.hosts));
+        }
+        if (dice.chance(habits.timer())) {
+            setTimer(turn, "t" + dice.between(0, 2), dice.anyScale(World.MILLI, 2 * World.SECOND));
+        }
+        if (dice.chance(habits.timer() / 2)) {
+            String name = "t" + dice.between(0, 2);
+            turn.cancelTimer(name);
+            deeds.add(new Step.TimerCancelled(name));
+        }
+        if (dice.chance(habits.effect())) {
+            command(turn, pinned ? Devices.COILS : Devices.BREAKERS);
+        }
+        if (dice.chance(habits.create())) {
+            create(turn);
+        }
+        if (dice.chance(habits.retire()) && mayRetire(turn.self())) {
+            turn.retire();
+            deeds.add(new Step.Retired());
+        }
+    }
+
+    /** Some agents always stay, so that the load never dies out. */
+    static boolean mayRetire(String agent) {
+        return agent.startsWith("brief");
+    }
+
+    private void send(Turn turn, String receiver, int count) {
+        for (int i = 0; i < count; i++) {
+            long letter = stage.ledger.nextId();
+            turn.send(receiver, stage.payload(letter));
+            deeds.add(new Step.Sent(receiver, letter));
+        }
+    }
+
+    private void setTimer(Turn turn, String name, long delayNanos) {
+        long timer = stage.ledger.nextId();
+        turn.setTimer(name, turn.now().plusNanos(delayNanos), Letter.encode(timer, 0));
+        deeds.add(new Step.TimerSet(name, timer));
+    }
+
+    private void command(Turn turn, String connector) {
+        long command = stage.ledger.nextId();
+        String device = connector + "-" + dice.between(0, 1) + "-of-" + turn.self();
+        Effect effect = Effect.of(connector, device, Letter.encode(command, 0));
+        boolean mayExpire = dice.chance(0.3);
+        if (mayExpire) {
+            effect = effect.before(turn.now().plusNanos(dice.anyScale(World.MILLI, 2 * World.SECOND)));
+        }
+        deeds.add(new Step.Commanded(turn.effect(effect), device, command, mayExpire));
+    }
+
+    // Few names, so that creations collide with each other and with agents that have retired.
+    private void create(Turn turn) {
+        boolean knownType = dice.chance(0.9);
+        String name = (knownType ? "brief-" : "stillborn-") + dice.between(0, 11);
+        long letter = stage.ledger.nextId();
+        turn.create(name, knownType ? TYPE : "NoSuchType", dice.pick(stage.hosts), stage.payload(letter));
+        deeds.add(new Step.Created(name, knownType));
+        deeds.add(new Step.Sent(name, letter));
+        send(turn, name, dice.between(0, 2));
+    }
+
+    private static long digest(Turn turn) {
+        Map<String, byte[]> values = new HashMap<>();
+        turn.keys().forEach(key -> values.put(key, turn.get(StateKey.bytes(key)).orElseThrow()));
+        return Step.digest(values);
+    }
+}

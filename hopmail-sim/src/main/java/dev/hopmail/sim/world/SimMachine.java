@@ -1,0 +1,97 @@
+package dev.hopmail.sim.world;
+
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Invariant;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** What outlives a process: a name, a place on the network, and a wall clock that can be wrong. */
+public final class SimMachine {
+    private static final long START_MICROS =
+            Instant.parse("2030-01-01T00:00:00Z").toEpochMilli() * 1_000;
+
+    private final World world;
+    private final String name;
+    private final String region;
+    private long skewMicros;
+    private int driftPerThousand;
+    private boolean powered = true;
+    private @Nullable SimProcess process;
+
+    public SimMachine(World world, String name, String region) {
+        this.world = world;
+        this.name = name;
+        this.region = region;
+    }
+
+    /** What a correct wall clock shows. */
+    public static long trueMicros(World world) {
+        return START_MICROS + world.now() / World.MICRO;
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public String region() {
+        return region;
+    }
+
+    /** The process that is running or paused here, if any. */
+    public @Nullable SimProcess process() {
+        return process != null && process.alive() ? process : null;
+    }
+
+    public boolean up() {
+        return process() != null;
+    }
+
+    public SimProcess boot(Network network, Identity identity) {
+        Invariant.check(!up(), "a machine runs one process at a time");
+        powered = true;
+        world.trace(() -> name + " starts");
+        process = new SimProcess(world, network, this, identity, driftPerThousand);
+        return process;
+    }
+
+    /** Ends the process as a kill does: its peers see their links close. */
+    public void kill() {
+        stop("is killed");
+    }
+
+    /** Ends the process and tells nobody. */
+    public void cutPower() {
+        powered = false;
+        stop("loses power");
+    }
+
+    private void stop(String how) {
+        SimProcess running = process();
+        if (running != null) {
+            world.trace(() -> name + " " + how);
+            running.end(powered);
+        }
+    }
+
+    /** Sets how far the wall clock is from true time. */
+    public void skewClock(long micros) {
+        skewMicros = micros;
+    }
+
+    public long skewMicros() {
+        return skewMicros;
+    }
+
+    /** Makes the monotonic clocks of later processes run fast or slow. */
+    public void drift(int perThousand) {
+        driftPerThousand = perThousand;
+    }
+
+    boolean powered() {
+        return powered;
+    }
+
+    long micros() {
+        return trueMicros(world) + skewMicros;
+    }
+}

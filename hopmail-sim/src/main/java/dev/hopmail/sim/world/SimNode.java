@@ -1,0 +1,170 @@
+package dev.hopmail.sim.world;
+
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Node;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One node's thread. Work that comes while it is busy is run as one burst, and sends leave when the burst ends. */
+public final class SimNode implements Env {
+    private static final long BURST_NANOS = 40 * World.MICRO;
+
+    private final World world;
+    private final Network network;
+    private final SimProcess process;
+    private final int group;
+    private final RandomGenerator random;
+    private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
+    private final Set<SimLink> links = new LinkedHashSet<>();
+    private final List<SimLink> unflushed = new ArrayList<>();
+    private @Nullable Node node;
+    private boolean alive = true;
+    private boolean awake;
+    private long busyUntil;
+
+    SimNode(World world, Network network, SimProcess process, int group) {
+        this.world = world;
+        this.network = network;
+        this.process = process;
+        this.group = group;
+        random = world.dice().split();
+    }
+
+    public void run(Node started) {
+        node = started;
+        inbox.addFirst(started::start);
+        wake();
+    }
+
+    boolean alive() {
+        return alive;
+    }
+
+    @Override
+    public long nanos() {
+        return process.nanos();
+    }
+
+    @Override
+    public long micros() {
+        return process.machine().micros();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        world.after(process.trueDelay(delayNanos), () -> deliver(task));
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (alive) {
+            inbox.add(task);
+            wake();
+        }
+    }
+
+    @Override
+    public Link connect(String server, String address, int peerGroup) {
+        return network.connect(this, server, address, peerGroup);
+    }
+
+    /** As {@link #execute}, for callers that are inside no node, which saves an event. */
+    void deliver(Runnable task) {
+        if (alive) {
+            inbox.add(task);
+            if (!awake) {
+                awake = true;
+                burst();
+            }
+        }
+    }
+
+    private void wake() {
+        if (!awake) {
+            awake = true;
+            world.after(0, this::burst);
+        }
+    }
+
+    private void burst() {
+        long wait = Math.max(busyUntil, process.pausedUntil()) - world.now();
+        if (alive && wait > 0) {
+            world.after(wait, this::burst);
+            return;
+        }
+        for (int left = inbox.size(); left > 0 && alive; left--) {
+            inbox.remove().run();
+        }
+        if (alive) {
+            node().flush();
+        }
+        if (alive) {
+            unflushed.forEach(SimLink::flush);
+            unflushed.clear();
+            busyUntil = world.now() + world.dice().between(1, BURST_NANOS);
+            awake = false;
+            if (!inbox.isEmpty()) {
+                wake();
+            }
+        }
+    }
+
+    void end(boolean closingLinks) {
+        alive = false;
+        inbox.clear();
+        List.copyOf(links).forEach(link -> link.abandon(closingLinks));
+    }
+
+    void breakLinks(double probability) {
+        for (SimLink link : List.copyOf(links)) {
+            if (world.dice().chance(probability)) {
+                link.sever();
+            }
+        }
+    }
+
+    Node node() {
+        return Objects.requireNonNull(node);
+    }
+
+    SimProcess process() {
+        return process;
+    }
+
+    int group() {
+        return group;
+    }
+
+    int links() {
+        return links.size();
+    }
+
+    void opened(SimLink link) {
+        links.add(link);
+    }
+
+    void ended(SimLink link) {
+        links.remove(link);
+    }
+
+    void flushLater(SimLink link) {
+        unflushed.add(link);
+    }
+
+    @Override
+    public String toString() {
+        return process.machine().name() + (group == Link.STEWARD ? "" : "/" + group);
+    }
+}

@@ -1,0 +1,108 @@
+package dev.hopmail.sim.world;
+
+import dev.hopmail.core.node.Identity;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a process, with its nodes. */
+public final class SimProcess {
+    private final World world;
+    private final Network network;
+    private final SimMachine machine;
+    private final Identity identity;
+    private final long nanosOrigin;
+    private final int driftPerThousand;
+    private final Map<Integer, SimNode> nodes = new TreeMap<>();
+    private boolean alive = true;
+    private long pausedUntil;
+
+    SimProcess(World world, Network network, SimMachine machine, Identity identity, int driftPerThousand) {
+        this.world = world;
+        this.network = network;
+        this.machine = machine;
+        this.identity = identity;
+        this.driftPerThousand = driftPerThousand;
+        // Like System.nanoTime, whose origin means nothing.
+        nanosOrigin = world.dice().between(0, 1_000_000 * World.SECOND);
+    }
+
+    /** Makes the thread for a group's member, or with {@link Link#STEWARD} for any other node. */
+    public SimNode newNode(int group) {
+        SimNode node = new SimNode(world, network, this, group);
+        SimNode replaced = nodes.put(group, node);
+        if (replaced != null) {
+            replaced.end(true);
+        }
+        return node;
+    }
+
+    public void stopNode(int group) {
+        SimNode node = nodes.remove(group);
+        if (node != null) {
+            node.end(true);
+        }
+    }
+
+    public SimMachine machine() {
+        return machine;
+    }
+
+    public boolean alive() {
+        return alive;
+    }
+
+    /** Freezes every thread while the clocks run on, as a stop signal or a long collection does. */
+    public void pause(long nanos) {
+        world.trace(() -> machine.name() + " pauses for " + nanos / World.MILLI + " ms");
+        pausedUntil = Math.max(pausedUntil, world.now() + nanos);
+    }
+
+    /** Runs a task on some other thread of this process: late if it is paused, and never if it has ended. */
+    public void background(long delayNanos, Runnable task) {
+        world.after(delayNanos, () -> {
+            if (alive && world.now() < pausedUntil) {
+                background(pausedUntil - world.now(), task);
+            } else if (alive) {
+                task.run();
+            }
+        });
+    }
+
+    /** Breaks each of this process's links with that probability. */
+    public void breakLinks(double probability) {
+        nodes.values().forEach(node -> node.breakLinks(probability));
+    }
+
+    public int links() {
+        return nodes.values().stream().mapToInt(SimNode::links).sum();
+    }
+
+    void end(boolean closingLinks) {
+        alive = false;
+        nodes.values().forEach(node -> node.end(closingLinks));
+        nodes.clear();
+    }
+
+    @Nullable
+    SimNode node(int group) {
+        return nodes.get(group);
+    }
+
+    Identity identity() {
+        return identity;
+    }
+
+    long pausedUntil() {
+        return pausedUntil;
+    }
+
+    long nanos() {
+        return nanosOrigin + world.now() + world.now() * driftPerThousand / 1_000;
+    }
+
+    /** The true time in which this process's clock advances by at least that much. */
+    long trueDelay(long nanos) {
+        return driftPerThousand == 0 ? nanos : (long) (nanos * 1_000.0 / (1_000 + driftPerThousand)) + 2;
+    }
+}

@@ -1,0 +1,98 @@
+package dev.hopmail.sim.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.Connector;
+import dev.hopmail.api.Payload;
+import dev.hopmail.sim.world.World;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Plants each kind of wrong answer, and sees the right checker catch it. */
+class LedgerTest {
+    private final World world = new World(1);
+    private final Ledger ledger = new Ledger(world);
+
+    private void commit(String agent, Step.Deed... deeds) {
+        int turns = ledger.oneIncarnation().turns(agent);
+        commit(agent, turns + 1, new Step("h", 1, turns, turns + 1, List.of(deeds)));
+    }
+
+    private void commit(String agent, long turn, Step step) {
+        ledger.turnCommitted(agent, step.incarnation(), turn, step.host(), Step.CODEC.encode(step));
+    }
+
+    private void expect(String message) {
+        assertThatThrownBy(() -> world.runFor(1)).isInstanceOf(Violation.class).hasMessageContaining(message);
+    }
+
+    @Test
+    void aDouble() {
+        commit("s", new Step.Sent("a", 1));
+        commit("a", new Step.Applied("s", 1));
+        world.runFor(1);
+        commit("a", new Step.Applied("s", 1));
+        expect("AppliedOnce");
+    }
+
+    @Test
+    void aReordering() {
+        commit("s", new Step.Sent("a", 1), new Step.Sent("a", 2));
+        commit("a", new Step.Applied("s", 2));
+        commit("a", new Step.Applied("s", 1));
+        expect("SenderOrder");
+    }
+
+    @Test
+    void aLoss() {
+        commit("s", new Step.Sent("a", 1));
+        assertThat(ledger.owed().orElseThrow()).startsWith("NeverLost");
+        ledger.appliedOnce().acknowledged(ledger.outsideLetter("ops", "ops", "a"));
+        assertThat(ledger.owed().orElseThrow()).startsWith("AppliedOnce");
+    }
+
+    @Test
+    void mailForAnotherAgent() {
+        commit("s", new Step.Sent("a", 1));
+        commit("b", new Step.Applied("s", 1));
+        expect("NeverLost");
+    }
+
+    @Test
+    void mailFromATurnThatNeverCommitted() {
+        commit("a", new Step.Applied("s", 1));
+        expect("never committed");
+    }
+
+    @Test
+    void anOlderIncarnationsTurn() {
+        commit("a", 1, new Step("h2", 2, 0, 5, List.of()));
+        commit("a", 2, new Step("h1", 1, 5, 6, List.of()));
+        expect("OneIncarnation");
+    }
+
+    @Test
+    void aTurnOnAStaleState() {
+        commit("a", 1, new Step("h", 1, 0, 5, List.of()));
+        commit("a", 2, new Step("h", 1, 0, 6, List.of()));
+        expect("ran on a state");
+    }
+
+    @Test
+    void aCancelledTimerThatFires() {
+        commit("a", new Step.TimerSet("t", 1), new Step.TimerCancelled("t"));
+        commit("a", new Step.TimerFired("t", 1));
+        expect("TimersOnce");
+    }
+
+    @Test
+    void aCoilThatIsRetried() {
+        commit("a", new Step.Commanded("a#1", "coil-1", 1, false));
+        var command = new Connector.Command("a#1", "a", 1, "coil-1", Payload.of(Letter.encode(1, 0)));
+        ledger.effectsOnce().handedOver(command);
+        world.runFor(1);
+        ledger.effectsOnce().handedOver(command);
+        expect("EffectsOnce");
+    }
+}

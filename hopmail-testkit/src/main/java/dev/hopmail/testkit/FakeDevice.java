@@ -1,0 +1,73 @@
+package dev.hopmail.testkit;
+
+import dev.hopmail.api.Connector;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+
+/** A connector that remembers what it was told to do, and can be made to misbehave. */
+public final class FakeDevice implements Connector {
+    private final boolean storesIds;
+    private final Map<String, Result> results = new HashMap<>();
+    private final List<Command> actions = new ArrayList<>();
+    private final Queue<String> refusals = new ArrayDeque<>();
+    private int answersToLose;
+
+    private FakeDevice(boolean storesIds) {
+        this.storesIds = storesIds;
+    }
+
+    /** Like a gateway that recognises a repeated command. Hopmail retries it until it answers. */
+    public static FakeDevice storingIds() {
+        return new FakeDevice(true);
+    }
+
+    /** Like a Modbus coil. Hopmail never retries it, so a lost answer makes the outcome unknown. */
+    public static FakeDevice withoutIds() {
+        return new FakeDevice(false);
+    }
+
+    /** The commands that it has carried out, in order. */
+    public List<Command> actions() {
+        return List.copyOf(actions);
+    }
+
+    /** The next command is dealt with as usual, but its answer never arrives. */
+    public void loseNextAnswer() {
+        answersToLose++;
+    }
+
+    /** The next new command is refused, and not carried out. */
+    public void refuseNext(String reason) {
+        refusals.add(reason);
+    }
+
+    @Override
+    public boolean storesIds() {
+        return storesIds;
+    }
+
+    @Override
+    public CompletableFuture<Result> perform(Command command) {
+        Result result = storesIds ? results.computeIfAbsent(command.id(), _ -> act(command)) : act(command);
+        if (answersToLose > 0) {
+            answersToLose--;
+            return CompletableFuture.failedFuture(new TimeoutException("the device's answer was lost"));
+        }
+        return CompletableFuture.completedFuture(result);
+    }
+
+    private Result act(Command command) {
+        String refusal = refusals.poll();
+        if (refusal != null) {
+            return new Result(false, refusal);
+        }
+        actions.add(command);
+        return new Result(true, "");
+    }
+}

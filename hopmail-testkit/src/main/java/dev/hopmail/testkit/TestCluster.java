@@ -1,0 +1,310 @@
+package dev.hopmail.testkit;
+
+import dev.hopmail.api.Agent;
+import dev.hopmail.api.Connector;
+import dev.hopmail.api.Payload;
+import dev.hopmail.api.StateKey;
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.AgentState;
+import dev.hopmail.client.Client;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.client.Sender;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.log.LogTuning;
+import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.sim.cluster.Shape;
+import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.cluster.Software;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.World;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A whole Hopmail cluster inside a test: the production servers, hosts and client, on one thread and in simulated
+ * time. Time passes only inside this class's methods, so a test needs no sleeps and does the same on every run. There
+ * is nothing to close.
+ *
+ * <pre>{@code
+ * TestCluster cluster = TestCluster.start(Counter.class);
+ * cluster.create("c", Counter.class);
+ * cluster.send("c", new Add(2));
+ * cluster.crash(cluster.hostOf("c"));
+ * assertEquals(2, cluster.ask("c", new Total(), Integer.class));
+ * }</pre>
+ *
+ * A handler that throws until its agent is paused fails the test with the handler's exception.
+ */
+public final class TestCluster {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
+    private static final long QUIET_NANOS = 100 * World.MILLI;
+    private static final long SETTLE_LIMIT_NANOS = 10 * World.SECOND;
+
+    private final World world;
+    private final SimCluster cluster;
+    private final ClientNode client;
+    private final Sender sender;
+    private final Mishaps mishaps = new Mishaps();
+    private final boolean pausesAllowed;
+    private @Nullable Ambush ambush;
+    private long lastActivity;
+    private long skippedMicros;
+
+    private record Ambush(String agent, Observer.HopStep step, SimCluster.Party party) {}
+
+    private TestCluster(Builder builder) {
+        world = new World(builder.seed);
+        pausesAllowed = builder.pausesAllowed;
+        Map<String, Function<SimHost, Agent>> agents = new HashMap<>();
+        builder.agents.forEach((type, maker) -> agents.put(type, _ -> mishaps.watching(maker.get())));
+        Map<String, Connector> connectors = Map.copyOf(builder.connectors);
+        Shape shape = new Shape(
+                3, 3, 1, builder.hosts, builder.districtSize, World.MILLI, 1 << 20, Tuning.DEFAULT, LogTuning.DEFAULT);
+        cluster = new SimCluster(world, shape, new Software(agents, _ -> connectors));
+        cluster.observe(new Watch());
+        cluster.start();
+        client = cluster.connect(cluster.addClientMachine(), CALL_TIMEOUT);
+        sender = client.sender("ops/test");
+    }
+
+    /** Starts hosts {@code host-1} to {@code host-6}, two to a district, that can run these agents. */
+    @SafeVarargs
+    public static TestCluster start(Class<? extends Agent>... agents) {
+        return builder().agents(agents).start();
+    }
+
+    public static Builder builder() {
+        return new Builder();
+    }
+
+    /** Creates an agent on any host. */
+    public void create(String name, Class<? extends Agent> type) {
+        create(name, type, null, null);
+    }
+
+    public void create(String name, Class<? extends Agent> type, String host) {
+        create(name, type, host, null);
+    }
+
+    public void create(String name, Class<? extends Agent> type, @Nullable String host, @Nullable Object firstMessage) {
+        await(client.create(name, type.getSimpleName(), host, firstMessage));
+        settle();
+    }
+
+    /** Sends a message, and returns once it is saved and all that follows from it at once has happened. */
+    public void send(String agent, Object message) {
+        Receipt receipt = await(sender.send(agent, message));
+        if (!receipt.acknowledged()) {
+            throw new HopmailException(Objects.requireNonNull(receipt.problem()), receipt.detail());
+        }
+        settle();
+    }
+
+    /** As {@link #send}, and gives the reply of the turn that handled it. */
+    public <T> T ask(String agent, Object message, Class<T> replyType) {
+        Optional<Payload> reply = await(sender.ask(agent, message));
+        settle();
+        return reply.orElseThrow(() -> new AssertionError(agent + " handled " + message + " and gave no reply"))
+                .as(replyType);
+    }
+
+    /** One value of an agent's committed state. */
+    public <T> Optional<T> get(String agent, StateKey<T> key) {
+        return read(agent).get(key);
+    }
+
+    public AgentState read(String agent) {
+        return await(client.read(agent));
+    }
+
+    public AgentInfo inspect(String agent) {
+        return await(client.inspect(agent));
+    }
+
+    public String hostOf(String agent) {
+        return inspect(agent).location().host();
+    }
+
+    public void move(String agent, String host) {
+        await(client.move(agent, host));
+        settle();
+    }
+
+    /** The hosts' wall clock. */
+    public Instant now() {
+        return Instant.EPOCH.plusNanos((SimMachine.trueMicros(world) + skippedMicros) * 1_000);
+    }
+
+    /** Lives through that much time, in which timers fire when they are due. An hour takes some seconds. */
+    public void advance(Duration time) {
+        world.runFor(time.toNanos());
+        settle();
+    }
+
+    /** Sets every wall clock forward at once. Timers that fall due in between fire late, as after an outage. */
+    public void skip(Duration time) {
+        skippedMicros += time.toNanos() / 1_000;
+        cluster.machines().forEach(machine -> machine.skewClock(skippedMicros));
+        advance(Duration.ofSeconds(1));
+    }
+
+    /** Kills a host, and returns once its agents have been recovered on others. It stays down. */
+    public void crash(String host) {
+        cluster.host(host).machine().kill();
+        settle();
+    }
+
+    public void restart(String host) {
+        SimHost restarted = cluster.host(host);
+        cluster.restart(restarted.machine());
+        world.runUntil(restarted::ready, SETTLE_LIMIT_NANOS);
+        settle();
+    }
+
+    /** Arranges that the agent's next hop loses its destination, just after the hop has committed. */
+    public void crashMidHop(String agent) {
+        crashMidHop(agent, Observer.HopStep.COMMITTED, SimCluster.Party.TARGET_HOST);
+    }
+
+    /** Arranges to kill that party when a hop of the agent next reaches that step. It stays down. */
+    public void crashMidHop(String agent, Observer.HopStep step, SimCluster.Party party) {
+        ambush = new Ambush(agent, step, party);
+    }
+
+    public boolean isUp(String host) {
+        return cluster.host(host).machine().up();
+    }
+
+    /** The whole client API. Pass its futures to {@link #await}: time stands still while a test blocks on one. */
+    public Client client() {
+        return client;
+    }
+
+    /** Lets time pass until the future completes, and gives its value or throws its failure. */
+    public <T extends @Nullable Object> T await(CompletableFuture<T> future) {
+        world.runUntil(future::isDone, 2 * CALL_TIMEOUT.toNanos());
+        failIfPaused();
+        return world.await(future, 0);
+    }
+
+    /**
+     * Lets time pass until no agent has had a turn for a tenth of a second and no mail, effect, hop or recovery is
+     * under way, or for ten seconds if that never happens.
+     */
+    public void settle() {
+        long limit = world.now() + SETTLE_LIMIT_NANOS;
+        lastActivity = world.now();
+        while (world.now() < limit && (world.now() - lastActivity < QUIET_NANOS || !Lull.in(cluster))) {
+            world.runFor(QUIET_NANOS / 5);
+        }
+        failIfPaused();
+    }
+
+    private void failIfPaused() {
+        if (!pausesAllowed) {
+            Lull.alerts(cluster).filter(alert -> alert.kind().equals("paused")).forEach(mishaps::report);
+        }
+    }
+
+    private final class Watch implements Observer {
+        @Override
+        public void hopReached(HopStep step, Hop hop) {
+            lastActivity = world.now();
+            Ambush set = ambush;
+            if (set != null && set.agent.equals(hop.agent()) && set.step == step) {
+                ambush = null;
+                cluster.partyTo(hop, set.party).ifPresent(SimMachine::kill);
+            }
+        }
+
+        @Override
+        public void turnCommitted(String agent, long incarnation, long turn, String host, byte[] note) {
+            lastActivity = world.now();
+            mishaps.recovered(agent);
+        }
+    }
+
+    /** Describes a cluster that differs from the usual one. */
+    public static final class Builder {
+        private final Map<String, Supplier<? extends Agent>> agents = new HashMap<>();
+        private final Map<String, Connector> connectors = new HashMap<>();
+        private List<String> hosts = Shape.numberedHosts(6);
+        private int districtSize = 2;
+        private long seed = 1;
+        private boolean pausesAllowed;
+
+        private Builder() {}
+
+        @SafeVarargs
+        public final Builder agents(Class<? extends Agent>... types) {
+            for (Class<? extends Agent> type : types) {
+                agents.put(type.getSimpleName(), constructorOf(type));
+            }
+            return this;
+        }
+
+        public Builder hosts(String... names) {
+            hosts = List.of(names);
+            return this;
+        }
+
+        /** Hosts are put into districts in their order. A hop between districts moves the mailbox. */
+        public Builder districtSize(int size) {
+            if (size < 1) {
+                throw new IllegalArgumentException("a district needs at least one host, not " + size);
+            }
+            districtSize = size;
+            return this;
+        }
+
+        /** Gives every host this connector. It must complete its futures on the test's thread. */
+        public Builder connector(String name, Connector connector) {
+            connectors.put(name, connector);
+            return this;
+        }
+
+        /** Chooses another interleaving of events. */
+        public Builder seed(long value) {
+            seed = value;
+            return this;
+        }
+
+        /** Lets failing agents be paused, as in production, instead of failing the test. */
+        public Builder allowPauses() {
+            pausesAllowed = true;
+            return this;
+        }
+
+        public TestCluster start() {
+            return new TestCluster(this);
+        }
+
+        private static Supplier<Agent> constructorOf(Class<? extends Agent> type) {
+            Supplier<Agent> maker = () -> {
+                try {
+                    return type.getConstructor().newInstance();
+                } catch (ReflectiveOperationException e) {
+                    throw new IllegalArgumentException(
+                            type.getName()
+                                    + " must be a public class with a public constructor that takes no arguments",
+                            e);
+                }
+            };
+            // Once now, so that a mistake is reported here and not as a paused agent.
+            var _ = maker.get();
+            return maker;
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package dev.hopmail.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.Agent;
+import dev.hopmail.api.Arrival;
+import dev.hopmail.api.Connector;
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.Message;
+import dev.hopmail.api.Outcome;
+import dev.hopmail.api.StateKey;
+import dev.hopmail.api.Timer;
+import dev.hopmail.api.Turn;
+import dev.hopmail.client.AgentInfo;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class TestClusterTest {
+    private static final StateKey<Integer> TOTAL = StateKey.of("total", Integer.class);
+    private static final StateKey<String> OUTCOME = StateKey.of("outcome", String.class);
+
+    public record Add(int amount) {}
+
+    public record Go(String host) {}
+
+    public record Later(int seconds) {}
+
+    public record Trip() {}
+
+    public static final class Adder implements Agent {
+        @Override
+        public void onMessage(Turn turn, Message message) {
+            if (message.is(Go.class)) {
+                turn.hop(message.as(Go.class).host());
+            } else if (message.is(Later.class)) {
+                turn.setTimer("add", Duration.ofSeconds(message.as(Later.class).seconds()));
+            } else if (message.is(Trip.class)) {
+                turn.effect(Effect.of("breakers", "feeder-7", "open"));
+            } else {
+                turn.set(
+                        TOTAL,
+                        Math.addExact(turn.get(TOTAL, 0), message.as(Add.class).amount()));
+                turn.reply(turn.get(TOTAL, 0));
+            }
+        }
+
+        @Override
+        public void onTimer(Turn turn, Timer timer) {
+            turn.set(TOTAL, turn.get(TOTAL, 0) + 100);
+        }
+
+        @Override
+        public void onOutcome(Turn turn, Outcome outcome) {
+            turn.set(OUTCOME, outcome.status().name());
+        }
+    }
+
+    private static TestCluster withAdder(TestCluster.Builder builder) {
+        TestCluster cluster = builder.agents(Adder.class).start();
+        cluster.create("a", Adder.class, "host-1");
+        return cluster;
+    }
+
+    @Test
+    void stateOutlivesItsHost() {
+        TestCluster cluster = withAdder(TestCluster.builder());
+        cluster.send("a", new Add(2));
+        cluster.crash("host-1");
+
+        assertThat(cluster.hostOf("a")).isNotEqualTo("host-1");
+        assertThat(cluster.ask("a", new Add(3), Integer.class)).isEqualTo(5);
+        cluster.restart("host-1");
+        cluster.move("a", "host-1");
+        assertThat(cluster.hostOf("a")).isEqualTo("host-1");
+    }
+
+    @Test
+    void aHopThatLosesItsDestinationEndsElsewhere() {
+        TestCluster cluster = withAdder(TestCluster.builder());
+        cluster.send("a", new Add(2));
+        cluster.crashMidHop("a");
+        cluster.send("a", new Go("host-5"));
+
+        assertThat(cluster.isUp("host-5")).isFalse();
+        assertThat(cluster.inspect("a").trail().getLast().cause()).isEqualTo(Arrival.Cause.DIVERTED);
+        assertThat(cluster.get("a", TOTAL)).contains(2);
+    }
+
+    @Test
+    void timersFollowTheClock() {
+        TestCluster cluster = withAdder(TestCluster.builder());
+        Instant start = cluster.now();
+        cluster.send("a", new Later(60));
+        cluster.advance(Duration.ofSeconds(59));
+        assertThat(cluster.get("a", TOTAL)).isEmpty();
+        cluster.advance(Duration.ofSeconds(1));
+        assertThat(cluster.get("a", TOTAL)).contains(100);
+
+        cluster.send("a", new Later(86_400));
+        cluster.skip(Duration.ofDays(1));
+        assertThat(cluster.get("a", TOTAL)).contains(200);
+        assertThat(cluster.now()).isAfter(start.plus(Duration.ofDays(1)));
+    }
+
+    @Test
+    void aLostAnswerIsRetriedOnlyWhereTheDeviceStoresIds() {
+        Map.of("CONFIRMED", FakeDevice.storingIds(), "UNKNOWN", FakeDevice.withoutIds())
+                .forEach((outcome, device) -> {
+                    TestCluster cluster = withAdder(TestCluster.builder().connector("breakers", device));
+                    device.loseNextAnswer();
+                    cluster.send("a", new Trip());
+
+                    assertThat(cluster.get("a", OUTCOME)).contains(outcome);
+                    assertThat(device.actions()).map(Connector.Command::device).containsExactly("feeder-7");
+                });
+    }
+
+    @Test
+    void aRefusalReachesTheAgent() {
+        FakeDevice device = FakeDevice.storingIds();
+        TestCluster cluster = withAdder(TestCluster.builder().connector("breakers", device));
+        device.refuseNext("locked out");
+        cluster.send("a", new Trip());
+
+        assertThat(cluster.get("a", OUTCOME)).contains("REFUSED");
+        assertThat(device.actions()).isEmpty();
+    }
+
+    @Test
+    void aHandlerThatThrowsFailsTheTestWithItsException() {
+        TestCluster cluster = withAdder(TestCluster.builder());
+        cluster.send("a", new Add(1));
+        assertThatThrownBy(() -> cluster.send("a", new Add(Integer.MAX_VALUE)))
+                .isInstanceOf(AssertionError.class)
+                .hasCauseInstanceOf(ArithmeticException.class);
+    }
+
+    @Test
+    void pausesCanBeAllowed() {
+        TestCluster cluster = withAdder(TestCluster.builder().allowPauses());
+        cluster.send("a", new Add(1));
+        cluster.send("a", new Add(Integer.MAX_VALUE));
+        assertThat(cluster.inspect("a").phase()).isEqualTo(AgentInfo.Phase.PAUSED);
+
+        cluster.await(cluster.client().skip("a"));
+        assertThat(cluster.ask("a", new Add(1), Integer.class)).isEqualTo(2);
+    }
+
+    @Test
+    void mistakesAreNamed() {
+        TestCluster cluster = withAdder(TestCluster.builder());
+        assertThatThrownBy(() -> cluster.send("nobody", new Add(1))).hasMessageContaining("no agent is named nobody");
+        assertThatThrownBy(() -> cluster.crash("host-9")).hasMessageContaining("the hosts are [host-1,");
+        assertThatThrownBy(() -> TestCluster.start(Agent.class)).hasMessageContaining("public constructor");
+    }
+}
