@@ -4,13 +4,20 @@ import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Out;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
 
 /** Gathers the frames that a link sends in one burst, in the form that {@link FrameReader} reads. */
 final class FrameWriter {
     private static final int SMALL_BYTES = 1 << 10;
     private static final byte[] EMPTY_HEADER = new byte[FrameReader.HEADER_BYTES];
 
+    // A big burst moves into pooled pieces. One array of its size would be copied as it grew, into untouched memory.
+    private static final int PIECE_BYTES = 128 << 10;
+
+    private final ArrayDeque<ByteBuf> pieces = new ArrayDeque<>(1);
     private Out out = new Out(SMALL_BYTES);
+    private long pieceBytes;
     private int peak;
 
     /** Returns the frame's length. */
@@ -24,6 +31,9 @@ final class FrameWriter {
         bytes[header + 1] = (byte) (length >>> 16);
         bytes[header + 2] = (byte) (length >>> 8);
         bytes[header + 3] = (byte) length;
+        if (out.size() >= PIECE_BYTES) {
+            cut();
+        }
         return length;
     }
 
@@ -31,15 +41,27 @@ final class FrameWriter {
         out.writeRaw(EMPTY_HEADER, 0, EMPTY_HEADER.length);
     }
 
-    int size() {
-        return out.size();
+    long size() {
+        return pieceBytes + out.size();
     }
 
-    ByteBuf take(ByteBufAllocator allocator) {
-        ByteBuf bytes = allocator.directBuffer(out.size()).writeBytes(out.array(), 0, out.size());
+    private void cut() {
+        for (int at = 0; at < out.size(); at += 2 * PIECE_BYTES) {
+            int length = Math.min(2 * PIECE_BYTES, out.size() - at);
+            pieces.add(ByteBufAllocator.DEFAULT.directBuffer(length).writeBytes(out.array(), at, length));
+        }
+        pieceBytes += out.size();
         peak = Math.max(peak, out.size());
         out.clear();
-        return bytes;
+    }
+
+    /** Hands over all that has been added, in order, and as one buffer unless there is much of it. */
+    void drainTo(Consumer<ByteBuf> taker) {
+        cut();
+        pieceBytes = 0;
+        for (ByteBuf piece = pieces.poll(); piece != null; piece = pieces.poll()) {
+            taker.accept(piece);
+        }
     }
 
     /** Gives back memory that has not been needed since the last call. */
@@ -50,10 +72,10 @@ final class FrameWriter {
         peak = 0;
     }
 
-    /** One frame, by itself. */
-    static <T> ByteBuf single(Codec<T> codec, T value, ByteBufAllocator allocator) {
+    /** Hands over one frame by itself. */
+    static <T> void single(Codec<T> codec, T value, Consumer<ByteBuf> taker) {
         FrameWriter writer = new FrameWriter();
         writer.add(codec, value);
-        return writer.take(allocator);
+        writer.drainTo(taker);
     }
 }

@@ -6,7 +6,6 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
@@ -95,9 +94,8 @@ final class Reception extends ChannelInboundHandlerAdapter {
         if (!routine) {
             network.warn("refused a link from " + machine(context) + ": " + reason);
         }
-        context.writeAndFlush(
-                        FrameWriter.single(Greeting.WELCOME, new Greeting.Welcome(reason, routine), context.alloc()))
-                .addListener(ChannelFutureListener.CLOSE);
+        FrameWriter.single(Greeting.WELCOME, new Greeting.Welcome(reason, routine), context::writeAndFlush);
+        context.close();
     }
 
     @Override

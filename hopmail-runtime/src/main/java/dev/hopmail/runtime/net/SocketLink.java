@@ -118,7 +118,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
         if (phase != Phase.OPEN || writer.size() == 0) {
             return;
         }
-        transmit(writer.take(channel.alloc()));
+        writer.drainTo(this::transmit);
         if (backlogBytes() > MAX_BACKLOG_BYTES) {
             refuseBacklog();
         }
@@ -157,6 +157,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
         if (phase != Phase.ENDED) {
             phase = Phase.ENDED;
             loop.forget(this);
+            writer.drainTo(ByteBuf::release);
             if (impairer != null) {
                 impairer.close();
             }
@@ -226,7 +227,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
                 peer = proved;
                 impairer = network.faults().impairer(channel, peer.name(), this);
                 Greeting.Hello hello = new Greeting.Hello(Frame.VERSION, network.cluster(), peerGroup, loop.group());
-                transmit(FrameWriter.single(Greeting.HELLO, hello, channel.alloc()));
+                FrameWriter.single(Greeting.HELLO, hello, this::transmit);
             }
         }
     }

@@ -7,10 +7,9 @@ import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.codec.Union;
 import dev.hopmail.core.node.Frame;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.io.ByteArrayOutputStream;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.InvocationTargetException;
@@ -84,10 +83,12 @@ final class FrameFuzzTest {
                 writer.addHeartbeat();
             }
         }
-        ByteBuf bytes = writer.take(ByteBufAllocator.DEFAULT);
-        byte[] stream = ByteBufUtil.getBytes(bytes);
-        bytes.release();
-        return stream;
+        ByteArrayOutputStream stream = new ByteArrayOutputStream();
+        writer.drainTo(bytes -> {
+            stream.writeBytes(ByteBufUtil.getBytes(bytes));
+            bytes.release();
+        });
+        return stream.toByteArray();
     }
 
     private static List<Frame> parse(byte[] stream, Random random) {
