@@ -6,6 +6,7 @@ import dev.hopmail.cli.agent.InspectCommand;
 import dev.hopmail.cli.agent.Orders;
 import dev.hopmail.cli.agent.SendCommand;
 import dev.hopmail.cli.agent.SpawnCommand;
+import dev.hopmail.cli.bench.BenchCommand;
 import dev.hopmail.cli.cluster.CredentialsCommand;
 import dev.hopmail.cli.cluster.DrainCommand;
 import dev.hopmail.cli.cluster.HostCommand;
@@ -65,6 +66,7 @@ public final class Main {
             JoinCommand.class,
             TrustDiskCommand.class,
             SimCommand.class,
+            BenchCommand.class,
             CommandLine.HelpCommand.class);
 
     private Main() {}

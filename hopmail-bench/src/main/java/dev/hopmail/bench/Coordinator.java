@@ -1,0 +1,319 @@
+package dev.hopmail.bench;
+
+import dev.hopmail.api.Connector;
+import dev.hopmail.bench.agent.Cue;
+import dev.hopmail.bench.agent.Naming;
+import dev.hopmail.bench.agent.Noticeboard;
+import dev.hopmail.bench.breaker.Breaker;
+import dev.hopmail.bench.breaker.BreakerServer;
+import dev.hopmail.bench.check.Inquiry;
+import dev.hopmail.bench.check.Rows;
+import dev.hopmail.bench.check.Tally;
+import dev.hopmail.bench.crew.Clients;
+import dev.hopmail.bench.crew.Crew;
+import dev.hopmail.bench.crew.Participant;
+import dev.hopmail.bench.crew.Reply;
+import dev.hopmail.bench.crew.Task;
+import dev.hopmail.bench.deploy.Deployment;
+import dev.hopmail.bench.event.BreakerRoute;
+import dev.hopmail.bench.event.Director;
+import dev.hopmail.bench.event.Occurrence;
+import dev.hopmail.bench.event.Stage;
+import dev.hopmail.bench.outside.Locator;
+import dev.hopmail.bench.outside.Outsiders;
+import dev.hopmail.bench.report.Bounds;
+import dev.hopmail.bench.report.Evidence;
+import dev.hopmail.bench.report.Report;
+import dev.hopmail.bench.report.ReportText;
+import dev.hopmail.bench.report.Reporter;
+import dev.hopmail.bench.watch.Census;
+import dev.hopmail.bench.watch.ClockSync;
+import dev.hopmail.bench.watch.Gauges;
+import dev.hopmail.bench.watch.Groups;
+import dev.hopmail.bench.wire.Futures;
+import dev.hopmail.bench.workload.Workload;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.fault.Clocks;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Leads a run through its phases: start, create, load, settle, read, check. */
+final class Coordinator {
+    /** How long participants wait for each other. */
+    static final Duration GATHERING = Duration.ofMinutes(2);
+
+    private static final Duration LONG_TASK = Duration.ofMinutes(10);
+    private static final long SECOND = 1_000_000;
+    private static final int MOST_PROBLEMS = 20;
+
+    /** The time that waking each agent is allowed before warm-up begins. */
+    private static final long WAKE_MICROS = 15;
+
+    private final Participant participant;
+    private final Deployment deployment;
+    private final Workload workload;
+    private final Crew crew;
+    private final Noticeboard board;
+    private final Consumer<String> progress;
+    private final List<String> problems = new CopyOnWriteArrayList<>();
+    private final Map<String, Double> phaseSeconds = new LinkedHashMap<>();
+    private final Jobs jobs = new Jobs(this::problem);
+    private final Breaker breaker = new Breaker();
+    private final BreakerRoute breakerRoute = new BreakerRoute();
+    private final Census census;
+    private final Gauges gauges;
+    private final ClockSync clocks;
+    private final List<Occurrence> occurrences;
+    private long phaseStart = System.nanoTime();
+
+    Coordinator(Participant participant, Consumer<String> progress) {
+        this.participant = participant;
+        this.progress = progress;
+        deployment = participant.deployment();
+        workload = deployment.workload();
+        crew = participant.crew();
+        board = participant.board();
+        census = new Census(deployment, crew);
+        gauges = new Gauges(deployment, crew);
+        clocks = new ClockSync(deployment, crew);
+        occurrences = Occurrence.of(workload);
+    }
+
+    Report run() throws InterruptedException {
+        Evidence evidence = null;
+        try (jobs) {
+            evidence = gatherEvidence();
+        } catch (IOException | RuntimeException e) {
+            problem(Futures.cause(e));
+        }
+        Report report = Reporter.report(deployment, List.copyOf(problems), evidence);
+        List<CompletableFuture<Boolean>> told = deployment.everyone().stream()
+                .map(index -> crew.ask(index, new Task.Finish(report.status()))
+                        .orTimeout(5, TimeUnit.SECONDS)
+                        .handle((_, failure) -> failure == null))
+                .toList();
+        // One that is not reached gives up by itself.
+        Futures.await("finishing", LONG_TASK, Futures.all(told));
+        return report;
+    }
+
+    private void problem(String problem) {
+        if (problems.size() < MOST_PROBLEMS) {
+            problems.add(problem);
+            progress.accept("PROBLEM " + problem);
+        }
+    }
+
+    private void endPhase(String name) {
+        long now = System.nanoTime();
+        phaseSeconds.put(name, (now - phaseStart) / 1e9);
+        progress.accept(name + " took " + ReportText.number((now - phaseStart) / 1e9) + " s");
+        phaseStart = now;
+    }
+
+    private Evidence gatherEvidence() throws IOException, InterruptedException {
+        startProcesses();
+        endPhase("start");
+
+        Duration wholeRun = Duration.ofNanos(1_000 * (workload.warmup() + workload.duration() + workload.settle()))
+                .plus(GATHERING);
+        Groups groups = new Groups(participant.admins(0, Duration.ofSeconds(1)).get(0), deployment.map());
+        Stage stage = new Stage(
+                deployment,
+                crew,
+                board,
+                census,
+                groups,
+                new Outsiders(participant, wholeRun),
+                participant.admins(0, wholeRun).get(0));
+        Locator locator = new Locator(participant, wholeRun);
+        jobs.repeat("reading the trace", Duration.ofMillis(100), census::refresh);
+        createAgents();
+        endPhase("create");
+
+        Groups.Counts counts = applyLoad(stage, locator);
+        endPhase("load");
+
+        Settling settling = new Settling(stage);
+        boolean quiet = settling.await();
+        endPhase("settle");
+
+        long readAt = board.now();
+        crew.ask(deployment.checkers(), new Task.ReadStates(quiet ? 30_000 : 10_000), Reply.Done.class, LONG_TASK);
+        endPhase("read");
+
+        Tally tally = check(stage, Bounds.inquiry(workload, occurrences, quiet, readAt));
+        List<String> remarks = settling.report(tally);
+        endPhase("check");
+        return new Evidence(
+                workload,
+                board.zero(),
+                tally,
+                occurrences,
+                gauges,
+                counts,
+                locator,
+                breaker,
+                stage.outsiders().refusals(),
+                clocks,
+                remarks,
+                phaseSeconds);
+    }
+
+    private void startProcesses() throws IOException, InterruptedException {
+        long deadline = System.nanoTime() + GATHERING.toNanos();
+        for (int index : deployment.everyone()) {
+            greet(index, deadline);
+        }
+        jobs.repeat("comparing clocks", Duration.ofSeconds(2), clocks::round);
+        participant.own(new BreakerServer(breaker, participant.breakerAddress(), breakerRoute));
+        progress.accept(
+                "starting " + deployment.map().servers().size() + " servers and " + workload.hosts() + " hosts");
+        crew.ask(deployment.tracers(), new Task.Start(), Reply.Done.class, LONG_TASK);
+        List<Integer> rest = deployment.everyone().stream()
+                .filter(index -> !deployment.tracers().contains(index))
+                .toList();
+        crew.ask(rest, new Task.Start(), Reply.Done.class, LONG_TASK);
+        gauges.sample().forEach(this::problem);
+    }
+
+    private void greet(int index, long deadline) throws InterruptedException {
+        Task hello = new Task.Hello(deployment.fingerprint());
+        while (true) {
+            try {
+                crew.tell(List.of(index), hello);
+                return;
+            } catch (IllegalStateException e) {
+                boolean notUpYet = e.getCause() != null && e.getCause().getCause() instanceof IOException;
+                if (!notUpYet || System.nanoTime() > deadline) {
+                    throw e;
+                }
+                Thread.sleep(200);
+            }
+        }
+    }
+
+    private void createAgents() throws InterruptedException {
+        try (Jobs watching = new Jobs(this::problem)) {
+            watching.repeat("watching creation", Duration.ZERO, () -> {
+                Thread.sleep(2_000);
+                gauges.sample().forEach(this::problem);
+                progress.accept(census.ready() + " of " + workload.agents() + " agents exist");
+            });
+            try (Clients clients = participant.admins(workload.agents(), Duration.ofMinutes(1))) {
+                Population.create(board.script(), clients, census);
+            }
+        }
+    }
+
+    /** Returns what the servers counted in the measured period. */
+    private Groups.Counts applyLoad(Stage stage, Locator locator) throws InterruptedException {
+        clocks.begin(Clocks.trueMicros() + SECOND / 4 + WAKE_MICROS * workload.agents() + workload.warmup());
+        Receipt woken = Futures.await(
+                "waking the agents",
+                GATHERING,
+                stage.admin()
+                        .sender(ClusterFolder.ADMIN + "/start")
+                        .send(board.script().name(0), new Cue.Wake(true).payload()));
+        if (!woken.acknowledged()) {
+            throw new IllegalStateException("cannot wake the agents: " + woken.detail());
+        }
+        jobs.start("measuring", this::tick);
+        jobs.repeat("asking for status", Duration.ofSeconds(1), () -> {
+            stage.groups().refresh();
+            stage.groups().counts();
+        });
+        List<Thread> load = new ArrayList<>();
+        load.add(jobs.start("lookups", locator::play));
+        IntStream.range(0, workload.traffic().size())
+                .filter(stream -> workload.traffic().get(stream).clients() > 0)
+                .forEach(stream -> load.add(jobs.start(
+                        "stream " + workload.traffic().get(stream).name(),
+                        () -> stage.outsiders().play(stream))));
+        Director director = new Director(stage, occurrences, breakerRoute, progress);
+        load.add(jobs.start("copying disks", director::saveOldDisks));
+        List<Thread> events = new CopyOnWriteArrayList<>();
+        load.add(jobs.start("events", () -> {
+            for (Occurrence occurrence : occurrences) {
+                board.sleepUntil(occurrence.start() - SECOND);
+                events.add(jobs.start(occurrence.describe(), () -> director.play(occurrence)));
+            }
+        }));
+        Groups.Counts atZero = countsAt(0, stage.groups());
+        Groups.Counts atEnd = countsAt(workload.duration(), stage.groups());
+        for (List<Thread> threads : List.of(load, events)) {
+            for (Thread thread : threads) {
+                thread.join();
+            }
+        }
+        return atEnd.since(atZero);
+    }
+
+    private Groups.Counts countsAt(long time, Groups groups) throws InterruptedException {
+        board.sleepUntil(time);
+        groups.refresh();
+        return groups.counts();
+    }
+
+    /** Samples and prints a line at each whole second. Its latencies are of what committed in that second. */
+    private void tick() throws InterruptedException {
+        while (true) {
+            long second = Math.floorDiv(board.now(), SECOND) + 1;
+            board.sleepUntil(second * SECOND);
+            gauges.sample().forEach(this::problem);
+            census.refresh();
+            Census.Interval interval = census.takeInterval();
+            Report.Latency latency = Report.Latency.of(interval.latency());
+            Gauges.Use use = gauges.latest();
+            if (second * SECOND > -workload.warmup()
+                    && (second * SECOND <= workload.duration() || latency.count() > 0)) {
+                progress.accept(String.format(
+                        Locale.ROOT,
+                        "%4d s %,9d msg %,6d hops | ms p50 %6s p99 %6s max %6s | cores servers %5.1f hosts %5.1f bench %4.1f | busiest %3d%%",
+                        second,
+                        latency.count(),
+                        interval.landings(),
+                        ReportText.number(latency.p50()),
+                        ReportText.number(latency.p99()),
+                        ReportText.number(latency.max()),
+                        use.serverCores(),
+                        use.hostCores(),
+                        use.benchCores(),
+                        use.busiestMachinePercent()));
+            }
+        }
+    }
+
+    private Tally check(Stage stage, Inquiry inquiry) throws InterruptedException {
+        // The breaker's record is taken first, so that every operation in it has its turn in the trace.
+        Rows rows = new Rows(deployment.buckets(), participant.courier());
+        for (Breaker.Operation operation : breaker.operations()) {
+            Connector.Command command = operation.command();
+            rows.operated(
+                    Naming.number(command.agent()),
+                    ByteBuffer.wrap(command.payload().bytes()).getLong(),
+                    command.incarnation(),
+                    operation.micros() - board.zero());
+        }
+        rows.flush();
+        stage.outsiders().handOverRows();
+        participant.courier().awaitDelivery();
+        crew.ask(deployment.tracers(), new Task.HandOverRows(), Reply.Done.class, LONG_TASK);
+        Tally tally = new Tally();
+        crew.ask(deployment.checkers(), new Task.Check(inquiry), Reply.Findings.class, LONG_TASK)
+                .forEach(found -> tally.merge(found.tally()));
+        return tally;
+    }
+}

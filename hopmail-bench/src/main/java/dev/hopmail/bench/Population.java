@@ -1,0 +1,49 @@
+package dev.hopmail.bench;
+
+import dev.hopmail.bench.agent.BenchAgent;
+import dev.hopmail.bench.agent.Naming;
+import dev.hopmail.bench.agent.Script;
+import dev.hopmail.bench.crew.Clients;
+import dev.hopmail.bench.watch.Census;
+import dev.hopmail.bench.wire.Futures;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Creates a workload's agents. */
+final class Population {
+    private static final int IN_FLIGHT = 8_192;
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    private Population() {}
+
+    /** Returns once every agent has committed all its state. */
+    static void create(Script script, Clients clients, Census census) throws InterruptedException {
+        int[] hosts = script.startingHosts();
+        Semaphore room = new Semaphore(IN_FLIGHT);
+        AtomicReference<@Nullable String> failure = new AtomicReference<>();
+        for (int agent = 0; agent < hosts.length && failure.get() == null; agent++) {
+            String name = script.name(agent);
+            room.acquire();
+            Futures.handle(
+                    clients.get(agent).create(name, BenchAgent.TYPE, Naming.host(hosts[agent]), null), (_, cause) -> {
+                        if (cause != null) {
+                            failure.compareAndSet(null, "cannot create " + name + ": " + Futures.cause(cause));
+                        }
+                        room.release();
+                    });
+        }
+        long progressAt = System.nanoTime();
+        for (int ready = 0; ready < hosts.length; Thread.sleep(20)) {
+            if (failure.get() != null) {
+                throw new IllegalStateException(failure.get());
+            } else if (census.ready() > ready) {
+                ready = census.ready();
+                progressAt = System.nanoTime();
+            } else if (System.nanoTime() - progressAt > PATIENCE.toNanos()) {
+                throw new IllegalStateException("only " + ready + " of " + hosts.length + " agents ever started");
+            }
+        }
+    }
+}

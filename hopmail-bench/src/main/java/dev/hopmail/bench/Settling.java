@@ -1,0 +1,111 @@
+package dev.hopmail.bench;
+
+import dev.hopmail.bench.check.Tally;
+import dev.hopmail.bench.check.Violation;
+import dev.hopmail.bench.event.Stage;
+import dev.hopmail.bench.watch.Groups;
+import dev.hopmail.bench.workload.Workload;
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.ServerAnswer.MemberStatus;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Waits, after the load, until the system has nothing left to do. */
+final class Settling {
+    private static final int ALERTS = 5;
+
+    private final Stage stage;
+    private final List<String> outstanding = new ArrayList<>();
+    private long residents;
+    private boolean allLed;
+
+    Settling(Stage stage) {
+        this.stage = stage;
+    }
+
+    /** Returns whether it went quiet before the end of {@code settle}. */
+    boolean await() throws InterruptedException {
+        Workload workload = stage.deployment().workload();
+        while (true) {
+            boolean last = stage.board().now() >= workload.duration() + workload.settle();
+            look();
+            if (outstanding.isEmpty() || last) {
+                return outstanding.isEmpty();
+            }
+            Thread.sleep(100);
+        }
+    }
+
+    private void look() throws InterruptedException {
+        outstanding.clear();
+        int agents = stage.deployment().workload().agents();
+        stage.census().refresh();
+        long turns = stage.census().turns();
+        note(agents - stage.census().done(), "agents with messages or hops still due");
+        note(stage.outsiders().unacknowledged(), "external messages unacknowledged");
+        Groups.Leaders leaders = stage.groups().refresh();
+        residents = 0;
+        allLed = true;
+        for (int depot : stage.groups().topology().depots()) {
+            look(depot, leaders.byGroup().get(depot));
+        }
+        note(Math.abs(agents - residents), "agents too few or too many in the depots");
+        // Depots answer at different moments. With no turn in between, nothing can have slipped from one to another.
+        stage.census().refresh();
+        note(stage.census().turns() - turns, "turns during the last look");
+        if (!outstanding.isEmpty()) {
+            outstanding.addAll(stage.groups().stalls());
+        }
+    }
+
+    private void look(int depot, @Nullable MemberStatus leader) {
+        DepotStatus status = leader == null ? null : leader.depot();
+        if (leader == null || status == null) {
+            allLed = false;
+            outstanding.add("depot " + depot + " has no leader");
+            return;
+        }
+        residents += leader.agents();
+        int before = outstanding.size();
+        note(status.mailbox(), "entries in mailboxes of depot " + depot);
+        note(status.outbox(), "entries in outboxes of depot " + depot);
+        note(status.effects(), "unfinished effects in depot " + depot);
+        note(status.parcels(), "parcels from depot " + depot);
+        note(
+                leader.agents()
+                        - status.hosts().stream()
+                                .filter(DepotStatus.HostStatus::up)
+                                .mapToLong(DepotStatus.HostStatus::agents)
+                                .sum(),
+                "agents on no live host in depot " + depot);
+        if (outstanding.size() > before) {
+            status.alerts().stream()
+                    .limit(ALERTS)
+                    .forEach(alert -> outstanding.add(
+                            "alert " + alert.kind() + " for " + alert.subject() + ": " + alert.detail()));
+        }
+    }
+
+    private void note(long count, String what) {
+        if (count > 0) {
+            outstanding.add(count + " " + what);
+        }
+    }
+
+    /** Adds what the last look found, and returns it in words. */
+    List<String> report(Tally tally) {
+        int agents = stage.deployment().workload().agents();
+        if (!outstanding.isEmpty()) {
+            tally.violation(Violation.OUTSTANDING, () -> "the system never went quiet");
+        }
+        // Each agent is also read by name, so with the right total none can be in two depots.
+        if (allLed && residents != agents) {
+            tally.violation(Violation.NOT_ONE_COPY, () -> "the depots hold " + residents + " agents, not " + agents);
+        }
+        return outstanding.stream()
+                .limit(20)
+                .map(what -> "at the end of settle: " + what)
+                .toList();
+    }
+}

@@ -1,0 +1,14 @@
+package dev.hopmail.bench.agent;
+
+/** All that a bench agent knows from outside its turn. */
+public interface Surroundings {
+    Script script();
+
+    /** This machine's true wall clock at time zero, in microseconds. */
+    long zero();
+
+    /** Microseconds since time zero. */
+    long now();
+
+    boolean draining(int host);
+}

@@ -1,0 +1,50 @@
+package dev.hopmail.bench.breaker;
+
+import dev.hopmail.api.Connector;
+import dev.hopmail.bench.wire.Caller;
+import dev.hopmail.core.cluster.Names;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A host's way to a {@link BreakerServer}. */
+public final class BreakerConnector implements Connector {
+    public static final String NAME = "breaker";
+
+    private static final int TIMEOUT_MILLIS = 2_000;
+
+    private final String host;
+    private final Caller<BreakerServer.Call, Result> caller;
+
+    /** Connects to the setting {@code address} on first use. The setting {@code host} names the host that runs this. */
+    public BreakerConnector(Map<String, String> settings) {
+        host = settings.getOrDefault("host", "");
+        String address = Names.checkAddress(settings.getOrDefault("address", ""));
+        caller = new Caller<>(BreakerServer.Call.class, Result.class, "the breaker", () -> {
+            Socket socket = new Socket();
+            socket.connect(new InetSocketAddress(Names.hostOf(address), Names.portOf(address)), TIMEOUT_MILLIS);
+            return socket;
+        });
+    }
+
+    /** The flags that give a host this connector. */
+    public static List<String> hostArguments(String host, String address) {
+        return List.of(
+                "--connector", NAME + ".class=" + BreakerConnector.class.getName(),
+                "--connector", NAME + ".address=" + address,
+                "--connector", NAME + ".host=" + host);
+    }
+
+    @Override
+    public boolean storesIds() {
+        return true;
+    }
+
+    @Override
+    public CompletableFuture<Result> perform(Command command) {
+        return caller.call(new BreakerServer.Call(host, command)).orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+}

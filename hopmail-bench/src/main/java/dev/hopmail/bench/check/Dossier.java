@@ -1,0 +1,46 @@
+package dev.hopmail.bench.check;
+
+import dev.hopmail.core.codec.In;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** Where one agent's rows are in its bucket's bytes. */
+final class Dossier {
+    private final byte[] data;
+
+    /** Each is a turn's number above its row's position, so that they sort by turn. */
+    final Longs turns = new Longs();
+
+    final Longs sent = new Longs();
+    final Longs operated = new Longs();
+
+    private Dossier(byte[] data) {
+        this.data = data;
+    }
+
+    /** Element i is for the bucket's i-th agent. */
+    static Dossier[] index(byte[] data, int bucketCount, int agentsInBucket) {
+        Dossier[] all = new Dossier[agentsInBucket];
+        Arrays.setAll(all, _ -> new Dossier(data));
+        ByteBuffer rows = ByteBuffer.wrap(data);
+        for (int at = 0; at < data.length; at += Rows.HEADER_BYTES + rows.getChar(at + Integer.BYTES)) {
+            Dossier dossier = all[rows.getInt(at) / bucketCount];
+            switch (data[at + Rows.HEADER_BYTES]) {
+                case Rows.TURN -> dossier.turns.add(dossier.open(at).readLong() << 32 | at);
+                case Rows.SENT -> dossier.sent.add(at);
+                default -> dossier.operated.add(at);
+            }
+        }
+        return all;
+    }
+
+    /** The row that an element of one of the lists points to, after its kind. */
+    In open(long pointer) {
+        int at = (int) pointer;
+        return new In(data, at + Rows.HEADER_BYTES + 1, length(at) - 1);
+    }
+
+    private int length(int at) {
+        return (data[at + Integer.BYTES] & 0xFF) << 8 | (data[at + Integer.BYTES + 1] & 0xFF);
+    }
+}

@@ -1,0 +1,29 @@
+package dev.hopmail.bench.check;
+
+/** What a {@link Tally} holds. Each has a sum, a histogram of microseconds or both, for each of its indexes. */
+public enum Figure {
+    /** By {@link Violation}. */
+    VIOLATIONS,
+    /** All messages applied, with warm-up and probes. */
+    APPLIED,
+    OPERATIONS,
+    /** Messages committed in the measured period. */
+    ACHIEVED,
+    /** By stream, for the measured period. */
+    STREAM_LATENCY,
+    /** By the second, from the start of warm-up, in which they fell due. */
+    SECOND_LATENCY,
+    /** By window, as are the next two. */
+    WINDOW_LATENCY,
+    WINDOW_HOPS_DUE,
+    WINDOW_HOPS_DONE,
+    /** From a message's due time to its breaker operation. */
+    BREAKER_LATENCY,
+    HOPS_DUE,
+    HOPS_SKIPPED,
+    /** From a hop's due time to the commit of its arrival. */
+    HOP_TIME,
+    /** By occurrence times the number of groups, plus group; as is the next. */
+    PROBE_LATENCY,
+    DRAIN_TIME
+}

@@ -1,0 +1,91 @@
+package dev.hopmail.bench.check;
+
+import dev.hopmail.api.Arrival;
+import dev.hopmail.bench.agent.Naming;
+import dev.hopmail.bench.agent.Note;
+import dev.hopmail.bench.workload.Workload;
+import dev.hopmail.core.codec.In;
+import java.util.ArrayList;
+import java.util.List;
+import org.HdrHistogram.Histogram;
+
+/** Turns committed turns into rows as they happen, and gathers the little that is needed during the run. */
+public final class Recorder implements Note.Reader {
+    /**
+     * What has happened since the last news. A turn that two leaders applied counts twice.
+     *
+     * @param latency a histogram with one value for each message applied
+     * @param ready agents that have all their state
+     * @param done agents to which nothing more falls due
+     */
+    public record News(long turns, byte[] latency, List<Landing> landings, List<Integer> ready, List<Integer> done) {}
+
+    /** An agent's first turn on a host. */
+    public record Landing(int agent, long incarnation, int host, long time) {}
+
+    private final Rows rows;
+    private final int streams;
+    private final Histogram latency = new Histogram(2);
+    private final List<Landing> landings = new ArrayList<>();
+    private final List<Integer> ready = new ArrayList<>();
+    private final List<Integer> done = new ArrayList<>();
+    private long turns;
+
+    private int agent;
+    private long incarnation;
+    private int host;
+    private long time;
+
+    public Recorder(Workload workload, Rows rows) {
+        this.rows = rows;
+        streams = workload.traffic().size();
+    }
+
+    public void turn(long commitTime, String agentName, long turnIncarnation, long turn, String hostName, byte[] note) {
+        agent = Naming.number(agentName);
+        incarnation = turnIncarnation;
+        host = Naming.number(hostName);
+        time = commitTime;
+        turns++;
+        rows.turn(agent, turn, incarnation, host, time, note);
+        Note.read(new In(note), this);
+    }
+
+    @Override
+    public void applied(int stream, int sender, int seq, long due, boolean breaker, boolean intact) {
+        if (stream < streams) {
+            latency.recordValue(Math.max(0, time - due));
+        }
+    }
+
+    @Override
+    public void sent(int stream, int receiver, int seq, long due) {
+        rows.sent(receiver, agent, seq, stream, due);
+    }
+
+    @Override
+    public void arrived(Arrival.Cause cause) {
+        landings.add(new Landing(agent, incarnation, host, time));
+    }
+
+    @Override
+    public void ready() {
+        ready.add(agent);
+    }
+
+    @Override
+    public void done() {
+        done.add(agent);
+    }
+
+    public News takeNews() {
+        News news = new News(
+                turns, Histograms.encode(latency), List.copyOf(landings), List.copyOf(ready), List.copyOf(done));
+        turns = 0;
+        latency.reset();
+        landings.clear();
+        ready.clear();
+        done.clear();
+        return news;
+    }
+}

@@ -1,0 +1,52 @@
+package dev.hopmail.bench.check;
+
+import dev.hopmail.bench.workload.Workload;
+import java.util.List;
+
+/** Files each message's latency under its stream, its second and the windows that it falls in. */
+final class Stopwatch {
+    private static final long SECOND = 1_000_000;
+
+    private final Workload workload;
+    private final List<Inquiry.Window> windows;
+    private final Tally tally;
+
+    Stopwatch(Workload workload, Inquiry inquiry, Tally tally) {
+        this.workload = workload;
+        this.windows = inquiry.windows();
+        this.tally = tally;
+    }
+
+    /** {@code commit} is {@link Timing#ENDLESS} for a message that was never applied. */
+    void message(int stream, int sender, int receiver, long due, long commit) {
+        long latency = commit > workload.duration() + workload.settle() ? Histograms.NEVER : commit - due;
+        int group = workload.groupOf(receiver);
+        int occurrence = stream - workload.traffic().size();
+        if (occurrence >= 0) {
+            tally.time(Figure.PROBE_LATENCY, occurrence * workload.groups().size() + group, latency);
+            return;
+        }
+        tally.time(
+                Figure.SECOND_LATENCY,
+                (int) Math.max(0, Math.floorDiv(due, SECOND) + Math.ceilDiv(workload.warmup(), SECOND)),
+                latency);
+        if (commit >= 0 && commit < workload.duration()) {
+            tally.add(Figure.ACHIEVED, 0, 1);
+        }
+        if (due < 0) {
+            return;
+        }
+        tally.time(Figure.STREAM_LATENCY, stream, latency);
+        for (int i = 0; i < windows.size(); i++) {
+            Inquiry.Window window = windows.get(i);
+            if (due >= window.from()
+                    && due < window.to()
+                    && (window.stream() == Inquiry.ANY || window.stream() == stream)
+                    && (window.group() == Inquiry.ANY || window.group() == group)
+                    && !Inquiry.has(window.hit(), sender)
+                    && !Inquiry.has(window.hit(), receiver)) {
+                tally.time(Figure.WINDOW_LATENCY, i, latency);
+            }
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package dev.hopmail.bench.crew;
+
+import dev.hopmail.bench.agent.Naming;
+import dev.hopmail.bench.workload.Event;
+import dev.hopmail.runtime.fault.Impairable;
+import dev.hopmail.runtime.fault.NetworkFaults;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** This machine's part in network events. */
+final class Impairments {
+    private final NetworkFaults hubs = new NetworkFaults();
+    private final NetworkFaults hosts = new NetworkFaults();
+    private final Set<String> ownHosts = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, List<Runnable>> undo = new ConcurrentHashMap<>();
+
+    void add(String name, Impairable process) {
+        if (Naming.isHost(name)) {
+            ownHosts.add(name);
+        }
+        (Naming.isHost(name) ? hosts : hubs).add(name, process);
+    }
+
+    void impair(Task.Impair task) {
+        // Hosts never talk to each other, so each is spared the names of thousands.
+        Predicate<String> matters = name -> !Naming.isHost(name) || ownHosts.contains(name);
+        undo.put(
+                task.occurrence(),
+                List.of(
+                        apply(hubs, task.event(), Set.copyOf(task.on()), Set.copyOf(task.peers())),
+                        apply(
+                                hosts,
+                                task.event(),
+                                task.on().stream().filter(matters).collect(Collectors.toSet()),
+                                task.peers().stream().filter(matters).collect(Collectors.toSet()))));
+    }
+
+    private static Runnable apply(NetworkFaults faults, Event event, Set<String> on, Set<String> peers) {
+        return switch (event.action()) {
+            case BLACKOUT -> faults.silence(on);
+            case PARTITION -> faults.partition(on, peers);
+            case ONE_WAY -> faults.oneWay(on, peers);
+            case LINK ->
+                faults.link(
+                        on,
+                        peers,
+                        Duration.ofNanos(event.delay() * 1_000),
+                        Duration.ofNanos(event.jitter() * 1_000),
+                        event.loss().value(),
+                        event.mbit().value());
+            default -> throw new IllegalArgumentException(event.describe() + " does nothing to the network");
+        };
+    }
+
+    void heal(int occurrence) {
+        Objects.requireNonNullElse(undo.remove(occurrence), List.<Runnable>of()).forEach(Runnable::run);
+    }
+}

@@ -1,0 +1,202 @@
+package dev.hopmail.bench.crew;
+
+import dev.hopmail.bench.agent.Noticeboard;
+import dev.hopmail.bench.check.Checker;
+import dev.hopmail.bench.check.Inquiry;
+import dev.hopmail.bench.check.Rows;
+import dev.hopmail.bench.check.Spool;
+import dev.hopmail.bench.check.StateReader;
+import dev.hopmail.bench.check.Tally;
+import dev.hopmail.bench.deploy.Deployment;
+import dev.hopmail.bench.deploy.Site;
+import dev.hopmail.core.cluster.Names;
+import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.fault.Clocks;
+import dev.hopmail.runtime.fault.Faults;
+import dev.hopmail.runtime.tls.Credentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The bench on one machine. It owns that machine's processes and files, and does the tasks that it is given. */
+public final class Participant implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
+    private static final int AGENTS_PER_CLIENT = 20_000;
+    private static final int MOST_CLIENTS = 6;
+
+    private final Deployment deployment;
+    private final Seating seating;
+    private final Deque<AutoCloseable> owned = new java.util.concurrent.ConcurrentLinkedDeque<>();
+    private final Faults outside = new Faults();
+    private final CompletableFuture<Integer> finished = new CompletableFuture<>();
+    private final ClusterFolder folder;
+    private final Noticeboard board;
+    private final Spool spool;
+    private final Crew crew;
+    private final Courier courier;
+    private final Scribe scribe;
+    private final Processes processes;
+    private volatile @Nullable StateReader states;
+    private volatile long lastTaskNanos = System.nanoTime();
+
+    public Participant(Deployment deployment, Seating seating) throws IOException {
+        this.deployment = deployment;
+        this.seating = seating;
+        try {
+            Workspace workspace = own(new Workspace(deployment, seating));
+            folder = workspace.openCluster(deployment, seating.prepared());
+            board = Noticeboard.create(workspace.noticeboard(), deployment.workload());
+            spool = own(new Spool(workspace.spool()));
+            crew = own(new Crew(
+                    deployment,
+                    seating.index(),
+                    Credentials.load(folder.credentials(ClusterFolder.ADMIN)),
+                    this::perform));
+            courier = new Courier(deployment, seating.index(), crew, spool);
+            scribe = own(new Scribe(workspace.trace(), board, new Rows(deployment.buckets(), courier)));
+            processes = own(new Processes(deployment, seating, folder, workspace, board, outside));
+            if (deployment.sites().size() > 1) {
+                crew.listen(seating.listenAddress(site(), site().port()));
+            }
+        } catch (IOException | RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /** Closes something along with this participant, before all that it owns already. */
+    public <T extends AutoCloseable> T own(T resource) {
+        owned.push(resource);
+        return resource;
+    }
+
+    private Site site() {
+        return deployment.sites().get(seating.index());
+    }
+
+    public InetSocketAddress breakerAddress() {
+        return seating.listenAddress(site(), Names.portOf(site().breakerAddress()));
+    }
+
+    public Deployment deployment() {
+        return deployment;
+    }
+
+    public Crew crew() {
+        return crew;
+    }
+
+    public Noticeboard board() {
+        return board;
+    }
+
+    public Courier courier() {
+        return courier;
+    }
+
+    /** Enough admin clients to work through that many agents quickly. No network event touches them. */
+    public Clients admins(int agents, Duration timeout) {
+        return own(new Clients(
+                folder.credentials(ClusterFolder.ADMIN),
+                Faults.none(),
+                deployment.map().seeds(),
+                timeout,
+                Math.min(MOST_CLIENTS, 1 + agents / AGENTS_PER_CLIENT)));
+    }
+
+    /** Clients that network events treat as external. */
+    public Clients outsiders(int count, Duration timeout) {
+        return own(new Clients(
+                folder.credentials(Deployment.OUTSIDE.name()),
+                outside,
+                deployment.map().seeds(),
+                timeout,
+                Math.min(MOST_CLIENTS, count)));
+    }
+
+    private Reply perform(Task task) throws IOException, InterruptedException {
+        lastTaskNanos = System.nanoTime();
+        return switch (task) {
+            case Task.Fault fault -> processes.perform(fault);
+            case Task.TellTime() -> new Reply.Time(Clocks.trueMicros());
+            case Task.ReadTrace() -> new Reply.Traced(scribe.read());
+            case Task.Measure() -> processes.measure();
+            case Task.Check(var inquiry) -> check(inquiry);
+            case Task.Hello(long fingerprint) ->
+                done(() -> {
+                    if (fingerprint != deployment.fingerprint()) {
+                        throw new IllegalStateException("it was started with another workload, machine list or flags");
+                    }
+                });
+            case Task.Start() -> done(processes::start);
+            case Task.SetZero(long wallMicros) -> done(() -> board.setZero(wallMicros));
+            case Task.Keep(int bucket, byte[] chunk) -> done(() -> spool.accept(bucket, chunk));
+            case Task.HandOverRows() ->
+                done(() -> {
+                    scribe.finish();
+                    courier.awaitDelivery();
+                });
+            case Task.ReadStates(long patienceMillis) -> done(() -> readStates(Duration.ofMillis(patienceMillis)));
+            case Task.Finish(int status) -> done(() -> finished.complete(status));
+        };
+    }
+
+    private interface Work {
+        void run() throws IOException, InterruptedException;
+    }
+
+    private static Reply done(Work work) throws IOException, InterruptedException {
+        work.run();
+        return new Reply.Done();
+    }
+
+    private boolean checks(int bucket) {
+        return courier.checkerOf(bucket) == seating.index();
+    }
+
+    private void readStates(Duration patience) throws InterruptedException {
+        int buckets = deployment.buckets();
+        int[] agents = IntStream.range(0, deployment.workload().agents())
+                .filter(agent -> checks(agent % buckets))
+                .toArray();
+        states = new StateReader(board.script(), admins(agents.length, patience).all(), agents, patience);
+    }
+
+    private Reply check(Inquiry inquiry) {
+        StateReader read = Objects.requireNonNull(states, "the states have not been read");
+        Tally tally = Checker.check(board.script(), inquiry, spool, deployment.buckets(), this::checks, read::state);
+        read.reportFailures(board.script(), tally);
+        return new Reply.Findings(tally.pack());
+    }
+
+    /** Serves the coordinator until it finishes the run, and returns the run's exit status. */
+    public int serve(Duration patience) throws IOException, InterruptedException {
+        while (!finished.isDone()) {
+            if (System.nanoTime() - lastTaskNanos > patience.toNanos()) {
+                throw new IOException("nothing has come from the coordinator, "
+                        + deployment.sites().get(deployment.coordinator()).name() + ", for " + patience.toSeconds()
+                        + " s");
+            }
+            Thread.sleep(100);
+        }
+        return finished.join();
+    }
+
+    @Override
+    public synchronized void close() {
+        for (AutoCloseable resource = owned.poll(); resource != null; resource = owned.poll()) {
+            try {
+                resource.close();
+            } catch (Exception e) {
+                LOG.warn("cannot clean up {}", resource.getClass().getSimpleName(), e);
+            }
+        }
+    }
+}

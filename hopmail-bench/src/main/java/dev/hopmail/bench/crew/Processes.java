@@ -1,0 +1,225 @@
+package dev.hopmail.bench.crew;
+
+import dev.hopmail.bench.agent.Naming;
+import dev.hopmail.bench.agent.Noticeboard;
+import dev.hopmail.bench.breaker.BreakerConnector;
+import dev.hopmail.bench.deploy.Choices;
+import dev.hopmail.bench.deploy.Deployment;
+import dev.hopmail.bench.wire.Futures;
+import dev.hopmail.bench.workload.Event;
+import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.cluster.LocalCluster;
+import dev.hopmail.runtime.fault.Faults;
+import dev.hopmail.runtime.fault.Puppet;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** This machine's servers and hosts, and the faults done to them. */
+final class Processes implements AutoCloseable {
+    private static final Duration START = Duration.ofMinutes(2);
+
+    private final ClusterFolder folder;
+    private final Workspace workspace;
+    private final Noticeboard board;
+    private final @Nullable Path logs;
+    private final LocalCluster cluster;
+    private final Map<String, Puppet> started = new ConcurrentHashMap<>();
+    private final Set<String> stopped = ConcurrentHashMap.newKeySet();
+    private final Map<String, Mirror> oldDisks = new ConcurrentHashMap<>();
+    private final Impairments impairments = new Impairments();
+    private final Traps traps = new Traps();
+    private final Meter meter = new Meter();
+
+    Processes(
+            Deployment deployment,
+            Seating seating,
+            ClusterFolder folder,
+            Workspace workspace,
+            Noticeboard board,
+            Faults outside) {
+        this.folder = folder;
+        this.workspace = workspace;
+        this.board = board;
+        logs = seating.logs();
+        Choices choices = deployment.choices();
+        List<String> tuning = choices.tuning().stream()
+                .flatMap(setting -> Stream.of("--tuning", setting))
+                .toList();
+        String breaker = deployment.sites().get(deployment.coordinator()).breakerAddress();
+        cluster = LocalCluster.of(folder)
+                .machine(deployment.sites().get(seating.index()).name())
+                .testing()
+                .serverArguments("--trace", workspace.trace().toString(), "--http", "off")
+                .serverArguments(server -> join(tuning, seating.listenOnAll() ? listenOnAll(server) : List.of()))
+                .hostArguments(host -> join(tuning, BreakerConnector.hostArguments(host, breaker)))
+                .serverJvm(choices.serverJvm().toArray(String[]::new))
+                .hostJvm(choices.hostJvm().toArray(String[]::new))
+                .hostJvm("-D" + Noticeboard.PROPERTY + "=" + workspace.noticeboard())
+                .hostProfile(deployment.hostProfile())
+                .build();
+        impairments.add(Deployment.OUTSIDE.name(), outside);
+    }
+
+    private List<String> listenOnAll(String server) {
+        String address = Objects.requireNonNull(new Topology(folder.map()).server(server))
+                .address();
+        return List.of("--listen", Names.address("0.0.0.0", Names.portOf(address)));
+    }
+
+    private static List<String> join(List<String> first, List<String> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+
+    void start() throws IOException {
+        cluster.start();
+        cluster.processes().forEach(this::enrol);
+    }
+
+    private void enrol(Puppet process) {
+        started.put(process.name(), process);
+        impairments.add(process.name(), process);
+    }
+
+    Reply.Usage measure() {
+        return meter.measure(started.values(), process -> !stopped.contains(process.name()));
+    }
+
+    private List<Puppet> own(List<String> names) {
+        return names.stream().map(started::get).filter(Objects::nonNull).toList();
+    }
+
+    private List<Puppet> servers() {
+        return started.values().stream()
+                .filter(process -> !Naming.isHost(process.name()))
+                .toList();
+    }
+
+    Reply perform(Task.Fault fault) throws IOException, InterruptedException {
+        switch (fault) {
+            case Task.Stop(var names, var how) -> stop(own(names), how);
+            case Task.Revive(var names, var disk) -> revive(own(names), disk);
+            case Task.SaveDisks(boolean rehearsal) -> saveDisks(rehearsal);
+            case Task.Impair impair -> impairments.impair(impair);
+            case Task.Heal(int occurrence) -> impairments.heal(occurrence);
+            case Task.Afflict afflict -> afflict(afflict);
+            case Task.NoticeDraining(var hosts, boolean draining) ->
+                hosts.forEach(host -> board.setDraining(host, draining));
+            case Task.Trap trap -> {
+                return traps.set(
+                                trap,
+                                servers().stream()
+                                        .filter(server -> !stopped.contains(server.name()))
+                                        .toList())
+                        .join();
+            }
+            case Task.Release(int occurrence) -> traps.release(occurrence);
+            case Task.StartSpare(var server) -> {
+                cluster.addServer(server);
+                enrol(cluster.process(server.name()));
+            }
+        }
+        return new Reply.Done();
+    }
+
+    private synchronized void stop(List<Puppet> processes, Event.Action how) throws InterruptedException {
+        processes.forEach(process -> stopped.add(process.name()));
+        Futures.await(
+                "stopping processes",
+                START,
+                Futures.all(processes.stream()
+                        .map(process -> switch (how) {
+                            case BLACKOUT -> process.powerCut();
+                            case PAUSE -> CompletableFuture.runAsync(process::pause, Thread::startVirtualThread);
+                            default -> CompletableFuture.runAsync(process::kill, Thread::startVirtualThread);
+                        })
+                        .toList()));
+    }
+
+    private void revive(List<Puppet> processes, Event.Disk disk) throws IOException {
+        for (Puppet process : processes) {
+            // A host keeps nothing on disk.
+            if (disk != Event.Disk.INTACT && !Naming.isHost(process.name())) {
+                replaceDisk(process.name(), disk);
+            }
+            process.resume();
+            process.start();
+            stopped.remove(process.name());
+        }
+    }
+
+    private void replaceDisk(String server, Event.Disk disk) throws IOException {
+        if (disk == Event.Disk.OLD && !oldDisks.containsKey(server)) {
+            throw new IllegalStateException(
+                    server + " cannot get back its disk of time zero, since it has had none yet");
+        }
+        Workspace.delete(folder.data(server));
+        if (disk == Event.Disk.OLD) {
+            new Mirror(workspace.oldDisk(server), folder.data(server)).pass();
+        }
+    }
+
+    private void saveDisks(boolean rehearsal) throws IOException {
+        // One at a time, so that every group keeps its majority.
+        for (Puppet server : servers()) {
+            Mirror mirror = oldDisks.computeIfAbsent(
+                    server.name(), name -> new Mirror(folder.data(name), workspace.oldDisk(name)));
+            mirror.pass();
+            if (!rehearsal) {
+                saveFrozen(server, mirror);
+            }
+        }
+    }
+
+    private synchronized void saveFrozen(Puppet server, Mirror mirror) throws IOException {
+        boolean runs = !stopped.contains(server.name());
+        server.pause();
+        try {
+            mirror.pass();
+        } finally {
+            if (runs) {
+                server.resume();
+            }
+        }
+    }
+
+    private void afflict(Task.Afflict task) throws InterruptedException {
+        Futures.await(
+                "setting disks and clocks",
+                START,
+                Futures.all(own(task.processes()).stream()
+                        .flatMap(process -> Stream.of(
+                                process.slowDisk(Duration.ofNanos(task.syncDelay() * 1_000)),
+                                process.clock(
+                                        Duration.ofNanos(task.skew() * 1_000),
+                                        task.drift().value())))
+                        .toList()));
+    }
+
+    @Override
+    public void close() throws IOException {
+        stopped.addAll(started.keySet());
+        cluster.close();
+        for (Puppet process : cluster.processes()) {
+            Path log = process.log();
+            if (logs != null && Files.exists(log)) {
+                Files.copy(
+                        log,
+                        Files.createDirectories(logs).resolve(log.getFileName()),
+                        StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+    }
+}

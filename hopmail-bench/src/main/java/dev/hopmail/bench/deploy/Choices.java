@@ -1,0 +1,26 @@
+package dev.hopmail.bench.deploy;
+
+import java.util.List;
+
+/**
+ * What the person running the bench says about the deployment. 0 asks for a default that suits the load.
+ *
+ * @param servers on one machine: how many run depots. On several, each server machine runs one.
+ * @param homeServers how many servers run only homes
+ * @param tuning {@code KEY=VALUE} overrides for servers and hosts
+ */
+public record Choices(
+        int districtSize,
+        int servers,
+        int groupSize,
+        int homes,
+        int homeServers,
+        List<String> serverJvm,
+        List<String> hostJvm,
+        List<String> tuning) {
+    public static final Choices DEFAULT = new Choices(0, 0, 0, 0, 0, List.of(), List.of(), List.of());
+
+    public Choices withDistrictSize(int hosts) {
+        return new Choices(hosts, servers, groupSize, homes, homeServers, serverJvm, hostJvm, tuning);
+    }
+}

@@ -1,0 +1,161 @@
+package dev.hopmail.bench.deploy;
+
+import dev.hopmail.bench.agent.BenchAgent;
+import dev.hopmail.bench.agent.Naming;
+import dev.hopmail.bench.check.Checker;
+import dev.hopmail.bench.workload.Workload;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Layout;
+import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.Planner;
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.runtime.Jvm;
+import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.cluster.Ports;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+
+/**
+ * A workload laid out on machines. Every participant works out the same one from the same arguments.
+ *
+ * @param sites the machines, in the order of their participants' indexes
+ */
+public record Deployment(Workload workload, Choices choices, List<Site> sites, ClusterMap map) {
+    /** The client that sends external streams and probes, and that network events can hit. */
+    public static final Identity OUTSIDE = new Identity(Identity.Role.SEND, "outside");
+
+    /** About what a depot's one leader thread can take. */
+    private static final double DEPOT_RATE = 35_000;
+
+    private static final double BUSY_HOST_RATE = 1_000;
+    private static final double BUSY_HOST_BYTES = 64 << 20;
+    private static final int MOST_DEFAULT_SERVERS = 7;
+    private static final List<String> TYPES = List.of(BenchAgent.TYPE);
+
+    /** Everything on this machine, on free loopback ports. */
+    public static Deployment local(Workload workload, Choices choices) throws IOException {
+        Layout layout = layout(workload, choices, 0);
+        int servers = choices.servers() != 0
+                ? choices.servers()
+                : Math.clamp(workload.regions().size(), layout.groupSize(), MOST_DEFAULT_SERVERS);
+        if (servers < layout.groupSize()) {
+            throw new IllegalArgumentException(
+                    "groups of " + layout.groupSize() + " need at least that many servers, not " + servers);
+        }
+        List<String> addresses = Ports.free(servers + layout.homeServers() + 1);
+        String own = addresses.getLast();
+        return new Deployment(
+                workload,
+                choices,
+                List.of(new Site(Planner.LOCAL_MACHINE, 0, Site.Role.DRIVER, Names.hostOf(own), Names.portOf(own))),
+                Planner.local(workload.regions(), addresses.subList(0, addresses.size() - 1), layout, TYPES));
+    }
+
+    /** One server on each server machine, and each region's hosts shared out among its host machines. */
+    public static Deployment across(Workload workload, Choices choices, List<Site> sites) {
+        if (choices.servers() != 0) {
+            throw new IllegalArgumentException(
+                    "with a machine list each server machine runs one server, so leave out --servers");
+        }
+        List<ClusterMap.Server> servers = new ArrayList<>();
+        for (Site site : sites) {
+            if (site.role() == Site.Role.SERVER) {
+                servers.add(new ClusterMap.Server(
+                        "server-" + servers.size(), site.serverAddress(0), region(site.region()), site.name()));
+            }
+        }
+        List<ClusterMap.Host> hosts = new ArrayList<>();
+        for (int region = 0; region < workload.regions().size(); region++) {
+            int wanted = region;
+            List<Site> here = sites.stream()
+                    .filter(site -> site.role() == Site.Role.HOST && site.region() == wanted)
+                    .toList();
+            if (here.isEmpty()) {
+                throw new IllegalArgumentException("the machine list has no host machine in region " + region);
+            }
+            int count = workload.regions().get(region);
+            for (int i = 0; i < count; i++) {
+                String machine =
+                        here.get((int) ((long) i * here.size() / count)).name();
+                hosts.add(new ClusterMap.Host(Naming.host(hosts.size()), region(region), machine, 0, false));
+            }
+        }
+        Layout layout = layout(workload, choices, servers.size() - choices.homeServers());
+        return new Deployment(workload, choices, sites, Planner.plan("bench", servers, hosts, layout, TYPES));
+    }
+
+    private static Layout layout(Workload workload, Choices choices, int leastDepots) {
+        int depots = Math.max(leastDepots, (int) Math.ceil(workload.peakRate() / DEPOT_RATE));
+        int size = depots <= Math.max(3, workload.regions().size())
+                ? 0
+                : Math.clamp(workload.hosts() / depots, 1, Layout.DISTRICT_HOSTS);
+        return new Layout(
+                choices.districtSize() != 0 ? choices.districtSize() : size,
+                choices.groupSize(),
+                choices.homes(),
+                choices.homeServers(),
+                0);
+    }
+
+    public static String region(int number) {
+        return "region-" + number;
+    }
+
+    public Jvm.Profile hostProfile() {
+        double bytes = workload.groups().stream()
+                .mapToDouble(group -> group.agents().size() * group.state().mean())
+                .sum();
+        boolean busy =
+                workload.peakRate() / workload.hosts() > BUSY_HOST_RATE || bytes / workload.hosts() > BUSY_HOST_BYTES;
+        return busy ? Jvm.Profile.LARGE_HOST : Jvm.Profile.HOST;
+    }
+
+    /** The participant that leads the run: the first driver, or else the first host machine. */
+    public int coordinator() {
+        List<Integer> drivers = withRole(Site.Role.DRIVER);
+        return (drivers.isEmpty() ? withRole(Site.Role.HOST) : drivers).getFirst();
+    }
+
+    public List<Integer> everyone() {
+        return IntStream.range(0, sites.size()).boxed().toList();
+    }
+
+    /** The participants that read servers' traces. */
+    public List<Integer> tracers() {
+        return sites.size() == 1 ? everyone() : withRole(Site.Role.SERVER);
+    }
+
+    /** The participants among which the record is split. */
+    public List<Integer> checkers() {
+        return sites.size() == 1 ? everyone() : withRole(Site.Role.HOST);
+    }
+
+    public int buckets() {
+        return Checker.buckets(workload, checkers().size());
+    }
+
+    private List<Integer> withRole(Site.Role role) {
+        return everyone().stream()
+                .filter(index -> sites.get(index).role() == role)
+                .toList();
+    }
+
+    /** Differs between participants that were started with different files or flags. */
+    public long fingerprint() {
+        CRC32C crc = new CRC32C();
+        crc.update(Codec.of(Workload.class).encode(workload));
+        crc.update(Codec.of(ClusterMap.class).encode(map));
+        crc.update(Codec.of(Choices.class).encode(choices));
+        return crc.getValue();
+    }
+
+    /** Writes the cluster file and all credentials. */
+    public void prepare(Path folder) throws IOException {
+        ClusterFolder.create(folder, map).issue(OUTSIDE);
+    }
+}

@@ -1,0 +1,52 @@
+package dev.hopmail.bench.event;
+
+import dev.hopmail.bench.breaker.BreakerServer;
+import dev.hopmail.bench.crew.Task;
+import dev.hopmail.bench.deploy.Deployment;
+import dev.hopmail.bench.workload.Event;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
+
+/** Applies network events to packets between hosts and the breaker. Commands are too small for a cap to matter. */
+public final class BreakerRoute implements BreakerServer.Route {
+    /** Linux's least wait before it sends a lost packet again. */
+    private static final long RETRANSMIT_MICROS = 200_000;
+
+    private record Rule(Event event, Set<String> hosts) {}
+
+    private final Map<Integer, Rule> rules = new ConcurrentHashMap<>();
+
+    void add(Task.Impair impair) {
+        if (impair.peers().contains(Deployment.OUTSIDE.name())) {
+            rules.put(impair.occurrence(), new Rule(impair.event(), Set.copyOf(impair.on())));
+        }
+    }
+
+    void remove(int occurrence) {
+        rules.remove(occurrence);
+    }
+
+    @Override
+    public long transit(String host, boolean toBreaker) {
+        RandomGenerator random = java.util.concurrent.ThreadLocalRandom.current();
+        long micros = 0;
+        for (Rule rule : rules.values()) {
+            Event event = rule.event();
+            if (!rule.hosts().contains(host)) {
+                continue;
+            }
+            if (event.action() == Event.Action.PARTITION
+                    || (event.action() == Event.Action.ONE_WAY && toBreaker)
+                    || event.loss().value() == 1) {
+                return -1;
+            }
+            micros += event.delay() + random.nextLong(event.jitter() + 1);
+            while (random.nextDouble() < event.loss().value()) {
+                micros += RETRANSMIT_MICROS;
+            }
+        }
+        return micros;
+    }
+}

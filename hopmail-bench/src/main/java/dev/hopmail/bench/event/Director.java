@@ -1,0 +1,157 @@
+package dev.hopmail.bench.event;
+
+import dev.hopmail.bench.agent.Dice;
+import dev.hopmail.bench.crew.Reply;
+import dev.hopmail.bench.crew.Task;
+import dev.hopmail.bench.watch.Groups;
+import dev.hopmail.bench.workload.Event;
+import dev.hopmail.bench.workload.Selector;
+import dev.hopmail.core.cluster.Topology;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Takes each occurrence from its start to its end. */
+public final class Director {
+    private static final int PROBES_PER_DEPOT = 1_000;
+    private static final long REHEARSAL_MICROS = 4_000_000;
+    private static final Duration COPY_WAIT = Duration.ofMinutes(5);
+
+    private final Stage stage;
+    private final List<Occurrence> occurrences;
+    private final Chooser chooser;
+    private final Ambush ambush;
+    private final Actions actions;
+    private final Consumer<String> progress;
+    private final Set<Occurrence> begun = ConcurrentHashMap.newKeySet();
+
+    public Director(Stage stage, List<Occurrence> occurrences, BreakerRoute breaker, Consumer<String> progress) {
+        this.stage = stage;
+        this.occurrences = occurrences;
+        this.progress = progress;
+        Roll roll = new Roll(stage.deployment());
+        chooser = new Chooser(stage, roll);
+        ambush = new Ambush(stage, chooser);
+        actions = new Actions(stage, roll, breaker, occurrences);
+        stage.census().onLanding(landing -> begun.forEach(occurrence -> occurrence.saw(landing)));
+    }
+
+    /** Copies the servers' disks at time zero, if an event may need them. */
+    public void saveOldDisks() throws InterruptedException {
+        Set<Selector.Kind> onlyHosts = EnumSet.of(
+                Selector.Kind.HOST,
+                Selector.Kind.ANY,
+                Selector.Kind.BUSIEST,
+                Selector.Kind.HOP_SOURCE,
+                Selector.Kind.HOP_DEST);
+        if (occurrences.stream()
+                .map(Occurrence::event)
+                .anyMatch(event -> event.disk() == Event.Disk.OLD
+                        && !onlyHosts.contains(event.on().kind()))) {
+            for (long time : new long[] {-REHEARSAL_MICROS, 0}) {
+                stage.board().sleepUntil(time);
+                stage.crew()
+                        .ask(stage.deployment().tracers(), new Task.SaveDisks(time < 0), Reply.Done.class, COPY_WAIT);
+            }
+        }
+    }
+
+    /** Returns once the occurrence has ended. */
+    public void play(Occurrence occurrence) throws InterruptedException {
+        Event event = occurrence.event();
+        Dice dice = stage.script().dice(Dice.Purpose.EVENT, occurrence.number(), 0);
+        stage.board().sleepUntil(occurrence.start());
+        Groups.Leaders before = stage.groups().refresh();
+        List<Actions.Ending> ending = new ArrayList<>();
+        if (event.on().kind().awaitsHop()) {
+            ambush.spring(occurrence, dice, (target, traveller) -> {
+                stage.census().refresh();
+                ending.add(land(occurrence, target, traveller, dice));
+            });
+        } else {
+            stage.census().refresh();
+            ending.add(land(occurrence, chooser.choose(event, dice), -1, dice));
+        }
+        progress.accept(event.describe() + ": " + occurrence.target().describe());
+        if (!occurrence.destroys()) {
+            stage.board()
+                    .sleepUntil(Math.min(
+                            stage.workload().duration(),
+                            occurrence.landed() + event.timing().length()));
+            if (!event.action().stops() && !occurrence.target().servers().isEmpty()) {
+                hitDeposed(occurrence, before);
+            }
+            occurrence.end(stage.board().now());
+        }
+        ending.getFirst().run();
+        if (!occurrence.destroys()) {
+            stage.census().refresh();
+            begun.remove(occurrence);
+        }
+    }
+
+    private Actions.Ending land(Occurrence occurrence, Target target, int traveller, Dice dice)
+            throws InterruptedException {
+        Event.Action action = occurrence.event().action();
+        int[] hosts = stage.census().hosts();
+        Groups.Leaders leaders = stage.groups().leaders();
+        occurrence.land(target, stage.board().now());
+        begun.add(occurrence);
+        Actions.Ending ending = actions.begin(occurrence, dice);
+
+        BitSet selected = target.hosts();
+        BitSet struck = agents(agent -> selected.get(hosts[agent]) || agent == traveller);
+        occurrence.hit(struck);
+        if (action.stops()) {
+            Set<Integer> beheaded = ledBy(leaders, target.servers());
+            occurrence.hit(dependants(beheaded, hosts));
+            for (int depot : beheaded) {
+                List<Integer> residents = agents(agent -> stage.depotOf(hosts[agent]) == depot).stream()
+                        .boxed()
+                        .toList();
+                dice.shuffled(residents).stream().limit(PROBES_PER_DEPOT).forEach(struck::set);
+            }
+            stage.outsiders().probe(occurrence.number(), occurrence.landed(), struck);
+        }
+        return ending;
+    }
+
+    /** An action that stops nothing may still have cost a group its leader. */
+    private void hitDeposed(Occurrence occurrence, Groups.Leaders before) {
+        Groups.Leaders after = stage.groups().leaders();
+        Set<Integer> deposed = ledBy(before, occurrence.target().servers());
+        deposed.removeIf(group -> Objects.equals(after.of(group), before.of(group)));
+        occurrence.hit(dependants(deposed, stage.census().hosts()));
+    }
+
+    private static Set<Integer> ledBy(Groups.Leaders leaders, List<String> servers) {
+        return leaders.byGroup().keySet().stream()
+                .filter(group -> servers.contains(leaders.of(group)))
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** The agents whose depot or home is one of those groups. */
+    private BitSet dependants(Set<Integer> groups, int[] hosts) {
+        Topology topology = stage.groups().topology();
+        return groups.isEmpty()
+                ? new BitSet()
+                : agents(agent -> groups.contains(stage.depotOf(hosts[agent]))
+                        || groups.contains(topology.homeOf(stage.script().name(agent))));
+    }
+
+    private BitSet agents(IntPredicate wanted) {
+        BitSet agents = new BitSet();
+        IntStream.range(0, stage.workload().agents()).filter(wanted).forEach(agents::set);
+        return agents;
+    }
+}

@@ -1,0 +1,33 @@
+package dev.hopmail.bench.event;
+
+import dev.hopmail.bench.agent.Noticeboard;
+import dev.hopmail.bench.agent.Script;
+import dev.hopmail.bench.crew.Crew;
+import dev.hopmail.bench.deploy.Deployment;
+import dev.hopmail.bench.outside.Outsiders;
+import dev.hopmail.bench.watch.Census;
+import dev.hopmail.bench.watch.Groups;
+import dev.hopmail.bench.workload.Workload;
+import dev.hopmail.core.client.ClientNode;
+
+/** What events act through. {@code admin} is a client whose calls are retried for as long as the run lasts. */
+public record Stage(
+        Deployment deployment,
+        Crew crew,
+        Noticeboard board,
+        Census census,
+        Groups groups,
+        Outsiders outsiders,
+        ClientNode admin) {
+    Workload workload() {
+        return deployment.workload();
+    }
+
+    Script script() {
+        return board.script();
+    }
+
+    int depotOf(int host) {
+        return deployment.map().hosts().get(host).depot();
+    }
+}

@@ -1,0 +1,125 @@
+package dev.hopmail.bench.outside;
+
+import dev.hopmail.bench.agent.Dice;
+import dev.hopmail.bench.agent.Letter;
+import dev.hopmail.bench.agent.Noticeboard;
+import dev.hopmail.bench.agent.Script;
+import dev.hopmail.bench.check.Rows;
+import dev.hopmail.bench.crew.Clients;
+import dev.hopmail.bench.crew.Participant;
+import dev.hopmail.bench.deploy.Deployment;
+import dev.hopmail.bench.wire.Futures;
+import dev.hopmail.bench.workload.Traffic;
+import dev.hopmail.bench.workload.Units;
+import dev.hopmail.bench.workload.Workload;
+import dev.hopmail.client.Sender;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Sends the external streams and the probes, and adds what it sends to the record. */
+public final class Outsiders {
+    /** One outside sender. It numbers its messages in the order in which they reach the client. */
+    private final class Voice {
+        private final int number;
+        private final Sender sender;
+        private int sent;
+
+        Voice(int number) {
+            this.number = number;
+            sender = clients.get(number).sender(Deployment.OUTSIDE.name() + "/" + number);
+        }
+
+        synchronized void send(int stream, int receiver, long due, long luck) {
+            Letter letter = new Letter(stream, number, ++sent, due, luck);
+            boolean probe = stream >= script.workload().traffic().size();
+            synchronized (rows) {
+                rows.sent(receiver, number, sent, stream, due);
+            }
+            unacknowledged.incrementAndGet();
+            Futures.handle(
+                    sender.send(
+                            script.name(receiver), probe ? letter.seal(receiver, 0) : script.seal(letter, receiver)),
+                    (receipt, _) -> {
+                        if (receipt.acknowledged()) {
+                            unacknowledged.decrementAndGet();
+                        } else {
+                            refusals.merge(Units.word(receipt.status()) + ": " + receipt.problem(), 1L, Long::sum);
+                        }
+                    });
+        }
+    }
+
+    private final Noticeboard board;
+    private final Script script;
+    private final Clients clients;
+    private final Rows rows;
+    private final Map<Integer, Voice> voices = new ConcurrentHashMap<>();
+    private final AtomicLong unacknowledged = new AtomicLong();
+    private final Map<String, Long> refusals = new ConcurrentHashMap<>();
+
+    public Outsiders(Participant participant, Duration timeout) {
+        board = participant.board();
+        script = board.script();
+        rows = new Rows(participant.deployment().buckets(), participant.courier());
+        double rate = script.workload().traffic().stream()
+                .filter(stream -> stream.clients() > 0)
+                .mapToDouble(Traffic::timerRate)
+                .sum();
+        clients = participant.outsiders(1 + (int) (rate / 10_000), timeout);
+    }
+
+    /** Sends an external stream, each message when it falls due, and returns at its end. */
+    public void play(int streamIndex) throws InterruptedException {
+        Workload workload = script.workload();
+        Traffic stream = workload.traffic().get(streamIndex);
+        // The first number after the agents' is the prober's.
+        int first = workload.agents()
+                + 1
+                + workload.traffic().stream()
+                        .limit(streamIndex)
+                        .mapToInt(Traffic::clients)
+                        .sum();
+        Dice dice = script.dice(Dice.Purpose.EXTERNAL, streamIndex, 0);
+        for (int occurrence = 0; occurrence < stream.timing().times() && stream.timerRate() > 0; occurrence++) {
+            long start = stream.timing().start(occurrence);
+            long end = Math.min(workload.duration(), start + stream.timing().length());
+            for (long due = start + dice.gap(stream.timerRate()); due < end; due += dice.gap(stream.timerRate())) {
+                board.sleepUntil(due);
+                int sender = first + dice.below(stream.clients());
+                voices.computeIfAbsent(sender, Voice::new)
+                        .send(streamIndex, script.pick(streamIndex, sender, dice), due, dice.next());
+            }
+        }
+    }
+
+    /** Sends one probe to each agent, for that occurrence. */
+    public void probe(int occurrence, long due, BitSet agents) {
+        Voice prober = voices.computeIfAbsent(script.workload().agents(), Voice::new);
+        int stream = script.workload().traffic().size() + occurrence;
+        agents.stream()
+                .forEach(agent -> prober.send(
+                        stream,
+                        agent,
+                        due,
+                        script.dice(Dice.Purpose.EXTERNAL, stream, agent).next()));
+    }
+
+    public long unacknowledged() {
+        return unacknowledged.get();
+    }
+
+    /** The receipts that acknowledged nothing although the client had the whole run to retry, by their kind. */
+    public Map<String, Long> refusals() {
+        return new TreeMap<>(refusals);
+    }
+
+    public void handOverRows() {
+        synchronized (rows) {
+            rows.flush();
+        }
+    }
+}

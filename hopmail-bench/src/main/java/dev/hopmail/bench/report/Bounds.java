@@ -1,0 +1,123 @@
+package dev.hopmail.bench.report;
+
+import dev.hopmail.bench.check.Figure;
+import dev.hopmail.bench.check.Histograms;
+import dev.hopmail.bench.check.Inquiry;
+import dev.hopmail.bench.check.Tally;
+import dev.hopmail.bench.event.Occurrence;
+import dev.hopmail.bench.watch.Gauges;
+import dev.hopmail.bench.workload.AgentGroup;
+import dev.hopmail.bench.workload.Event;
+import dev.hopmail.bench.workload.Expect;
+import dev.hopmail.bench.workload.Traffic;
+import dev.hopmail.bench.workload.Units;
+import dev.hopmail.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.HdrHistogram.Histogram;
+
+/** Turns {@code [[expect]]} tables into questions for the checker, and its answers into verdicts. */
+public final class Bounds {
+    private Bounds() {}
+
+    /** Each table has two windows: its own, and the time before it, for {@code slowdown}. */
+    public static Inquiry inquiry(Workload workload, List<Occurrence> occurrences, boolean quiet, long readAt) {
+        List<Inquiry.Window> windows = new ArrayList<>();
+        for (Expect expect : workload.expects()) {
+            int stream = workload.traffic().stream().map(Traffic::name).toList().indexOf(expect.of());
+            int group =
+                    workload.groups().stream().map(AgentGroup::name).toList().indexOf(expect.of());
+            BitSet hit = new BitSet();
+            for (Occurrence occurrence : occurrences) {
+                if (expect.bystanders()
+                        && occurrence.event().timing().timed()
+                        && occurrence.overlaps(expect.from(), expect.to())) {
+                    hit.or(occurrence.hit());
+                }
+            }
+            long baselineEnd = expect.bounds().containsKey(Expect.Bound.SLOWDOWN) ? expect.from() : 0;
+            windows.add(new Inquiry.Window(expect.from(), expect.to(), stream, group, hit.toByteArray()));
+            windows.add(new Inquiry.Window(0, baselineEnd, stream, group, hit.toByteArray()));
+        }
+        return new Inquiry(
+                quiet,
+                readAt,
+                windows,
+                spells(occurrences, action -> action.stops() || action.cutsOff()),
+                spells(occurrences, action -> action == Event.Action.DRAIN));
+    }
+
+    private static List<Inquiry.Spell> spells(List<Occurrence> occurrences, Predicate<Event.Action> wanted) {
+        return occurrences.stream()
+                .filter(occurrence -> wanted.test(occurrence.event().action()))
+                .map(Occurrence::spell)
+                .toList();
+    }
+
+    static List<Report.Verdict> judge(Evidence evidence) {
+        List<Report.Verdict> verdicts = new ArrayList<>();
+        List<Expect> expects = evidence.workload().expects();
+        for (int i = 0; i < expects.size(); i++) {
+            Expect expect = expects.get(i);
+            for (var bound : expect.bounds().entrySet()) {
+                verdicts.add(verdict(
+                        expect,
+                        bound.getKey(),
+                        bound.getValue().value(),
+                        measure(evidence, expect, 2 * i, bound.getKey())));
+            }
+        }
+        return verdicts;
+    }
+
+    private static Report.Verdict verdict(Expect expect, Expect.Bound bound, double limit, double measured) {
+        String unit = switch (bound) {
+            case P99, P999, MAX, RECOVER, DRAIN -> "ms";
+            case HOST_MEMORY -> "MiB";
+            case SLOWDOWN, HOPS, HOST_CORES, HOST_MBIT -> "";
+        };
+        double scale = unit.isEmpty() ? 1 : unit.equals("ms") ? 1e3 : 1 << 20;
+        String scope = (expect.of().isEmpty() ? "all" : expect.of()) + (expect.bystanders() ? " bystanders" : "") + ", "
+                + ReportText.number(expect.from() / 1e6) + " to " + ReportText.number(expect.to() / 1e6) + " s";
+        // NaN, which is nothing to measure, passes neither comparison.
+        return new Report.Verdict(
+                Units.word(bound),
+                scope,
+                limit / scale,
+                measured / scale,
+                unit,
+                bound == Expect.Bound.HOPS ? measured >= limit : measured <= limit);
+    }
+
+    private static double measure(Evidence evidence, Expect expect, int window, Expect.Bound bound) {
+        Tally tally = evidence.tally();
+        Histogram latency = tally.histogram(Figure.WINDOW_LATENCY, window);
+        Gauges.Use use = evidence.use(expect.from(), expect.to());
+        int hosts = evidence.workload().hosts();
+        return switch (bound) {
+            case P99 -> Histograms.percentile(latency, 99);
+            case P999 -> Histograms.percentile(latency, 99.9);
+            case MAX -> Histograms.percentile(latency, 100);
+            case SLOWDOWN ->
+                Histograms.percentile(latency, 99)
+                        / Histograms.percentile(tally.histogram(Figure.WINDOW_LATENCY, window + 1), 99);
+            case RECOVER -> worst(evidence, expect, Figure.PROBE_LATENCY);
+            case DRAIN -> worst(evidence, expect, Figure.DRAIN_TIME);
+            case HOPS ->
+                (double) tally.sum(Figure.WINDOW_HOPS_DONE, window) / tally.sum(Figure.WINDOW_HOPS_DUE, window);
+            case HOST_CORES -> (use.serverCores() + use.hostCores()) / hosts;
+            case HOST_MEMORY -> use.residentBytes() / hosts;
+            case HOST_MBIT -> use.mbit() / hosts;
+        };
+    }
+
+    private static double worst(Evidence evidence, Expect expect, Figure figure) {
+        Histogram all = Histograms.empty();
+        evidence.occurrences().stream()
+                .filter(occurrence -> expect.covers(occurrence.start()))
+                .forEach(occurrence -> all.add(evidence.byOccurrence(figure, occurrence, expect::concerns)));
+        return Histograms.percentile(all, 100);
+    }
+}

@@ -1,0 +1,92 @@
+package dev.hopmail.bench.watch;
+
+import dev.hopmail.bench.check.Histograms;
+import dev.hopmail.bench.check.Recorder;
+import dev.hopmail.bench.crew.Crew;
+import dev.hopmail.bench.crew.Reply;
+import dev.hopmail.bench.crew.Task;
+import dev.hopmail.bench.deploy.Deployment;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.HdrHistogram.Histogram;
+
+/** Where each agent is, as far as the servers' traces have been read. */
+public final class Census {
+    /** Turns, and the latencies of messages, since the last interval. */
+    public record Interval(long turns, long landings, Histogram latency) {}
+
+    private final Deployment deployment;
+    private final Crew crew;
+    private final int[] hosts;
+    private final long[] incarnations;
+    private final BitSet ready = new BitSet();
+    private final BitSet done = new BitSet();
+    private final List<Consumer<Recorder.Landing>> listeners = new CopyOnWriteArrayList<>();
+    private long turns;
+    private long intervalTurns;
+    private long landings;
+    private Histogram latency = Histograms.empty();
+
+    public Census(Deployment deployment, Crew crew) {
+        this.deployment = deployment;
+        this.crew = crew;
+        hosts = new int[deployment.workload().agents()];
+        incarnations = new long[hosts.length];
+    }
+
+    public void onLanding(Consumer<Recorder.Landing> listener) {
+        listeners.add(listener);
+    }
+
+    /** Reads every trace up to now. */
+    public void refresh() throws InterruptedException {
+        for (Reply.Traced traced :
+                crew.ask(deployment.tracers(), new Task.ReadTrace(), Reply.Traced.class, Duration.ofSeconds(30))) {
+            take(traced.news());
+            listeners.forEach(traced.news().landings()::forEach);
+        }
+    }
+
+    private synchronized void take(Recorder.News news) {
+        turns += news.turns();
+        intervalTurns += news.turns();
+        landings += news.landings().size();
+        latency.add(Histograms.decode(news.latency()));
+        news.ready().forEach(ready::set);
+        news.done().forEach(done::set);
+        for (Recorder.Landing landing : news.landings()) {
+            if (landing.incarnation() >= incarnations[landing.agent()]) {
+                incarnations[landing.agent()] = landing.incarnation();
+                hosts[landing.agent()] = landing.host();
+            }
+        }
+    }
+
+    public synchronized Interval takeInterval() {
+        Interval interval = new Interval(intervalTurns, landings, latency);
+        intervalTurns = 0;
+        landings = 0;
+        latency = Histograms.empty();
+        return interval;
+    }
+
+    /** Each agent's host. */
+    public synchronized int[] hosts() {
+        return hosts.clone();
+    }
+
+    public synchronized long turns() {
+        return turns;
+    }
+
+    public synchronized int ready() {
+        return ready.cardinality();
+    }
+
+    public synchronized int done() {
+        return done.cardinality();
+    }
+}

@@ -1,0 +1,18 @@
+package dev.hopmail.bench.workload;
+
+/**
+ * An {@code [[agents]]} table.
+ *
+ * @param agents their numbers, which run on through all groups
+ * @param hop the mean time between hops, or 0 for never
+ */
+public record AgentGroup(
+        String name,
+        Range agents,
+        Mix state,
+        int dirty,
+        Selector where,
+        long hop,
+        Real local,
+        Mix work,
+        Real breaker) {}

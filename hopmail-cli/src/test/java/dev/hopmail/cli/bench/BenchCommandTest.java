@@ -1,0 +1,152 @@
+package dev.hopmail.cli.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.bench.wire.Futures;
+import dev.hopmail.cli.Main;
+import dev.hopmail.core.cluster.Names;
+import dev.hopmail.runtime.cluster.Ports;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs the command on real processes. */
+class BenchCommandTest {
+    private static final String SMOKE = Path.of("..", "workloads", "smoke.toml").toString();
+
+    private record Ran(int status, String output) {}
+
+    @TempDir
+    Path folder;
+
+    private Ran bench(String... arguments) {
+        String[] all = Stream.concat(
+                        Stream.of("bench", "--work", folder.resolve("work").toString()), Stream.of(arguments))
+                .toArray(String[]::new);
+        StringWriter output = new StringWriter();
+        CommandLine line = Main.commandLine(all).setOut(new PrintWriter(output)).setErr(new PrintWriter(output));
+        return new Ran(line.execute(all), output.toString());
+    }
+
+    private String write(String name, String text) throws IOException {
+        return Files.writeString(folder.resolve(name), text).toString();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 3", "1, 6"})
+    void smokePassesAndLeavesNothingBehind(String districtSize, int depots) {
+        List<ProcessHandle> before = ProcessHandle.current().children().toList();
+        Path json = folder.resolve("report.json");
+        Ran ran = bench(SMOKE, "--district-size", districtSize, "--json", json.toString());
+        assertThat(ran.status()).as(ran.output()).isZero();
+
+        JsonNode report = JsonMapper.shared().readTree(json);
+        assertThat(report.at("/deployment/depots").asInt()).isEqualTo(depots);
+        assertThat(report.at("/results/messages/checked").asInt()).isGreaterThan(1_000);
+        assertThat(report.at("/results/messages/breakerOperations").asInt()).isPositive();
+        assertThat(report.at("/results/events/0/recovery/count").asInt()).isPositive();
+        assertThat(folder.resolve("work")).isEmptyDirectory();
+        assertThat(ProcessHandle.current().children().filter(child -> !before.contains(child)))
+                .isEmpty();
+    }
+
+    @Test
+    void participantsShareOneRunAndABoundWithNothingToMeasureFails() throws Exception {
+        String workload = write("w.toml", """
+                warmup = "1s"
+                duration = "3s"
+                hosts = 2
+                [[agents]]
+                count = 20
+                hop = "1s"
+                breaker = 0.1
+                [[traffic]]
+                rate = 100
+                [[event]]
+                at = "1s"
+                do = "partition"
+                on = "host:1"
+                for = "500ms"
+                [[expect]]
+                recover = "1s"
+                """);
+        List<String> roles = List.of("server", "server", "server", "host", "host");
+        // Each participant needs the ports from its own to its server's.
+        int first = freePorts(3 * roles.size());
+        String machines = write(
+                "machines",
+                IntStream.range(0, roles.size())
+                        .mapToObj(i -> "m" + i + " 0 " + roles.get(i) + " 127.0.0.1:" + (first + 3 * i) + "\r\n")
+                        .collect(Collectors.joining()));
+        String cluster = folder.resolve("cluster").toString();
+        assertThat(bench(workload, "--machines", machines, "--prepare", cluster).status())
+                .isZero();
+
+        List<Ran> all = Futures.all(IntStream.range(0, roles.size())
+                        .mapToObj(i -> CompletableFuture.supplyAsync(
+                                () -> bench(workload, "--machines", machines, "--cluster", cluster, "--index", "" + i),
+                                task -> new Thread(task).start()))
+                        .toList())
+                .get();
+        String report = all.get(3).output();
+        assertThat(all).as(report).extracting(Ran::status).containsOnly(1);
+        assertThat(report)
+                .contains("5 machines", "FAIL recover (all, 0 to 3 s): none", "ok   check 1")
+                .doesNotContain("FAIL check");
+    }
+
+    private static int freePorts(int count) throws IOException {
+        while (true) {
+            int first = Names.portOf(Ports.free(1).getFirst());
+            if (IntStream.range(first, first + count).allMatch(BenchCommandTest::isFree)) {
+                return first;
+            }
+        }
+    }
+
+    private static boolean isFree(int port) {
+        try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException taken) {
+            return false;
+        }
+    }
+
+    @Test
+    void badInputIsRefusedBeforeAnythingStarts() throws IOException {
+        Map<String, Ran> refusals = Map.of(
+                "line 2: hots: unknown key", bench(write("typo.toml", "\nhots = 3")),
+                "there is no workload file", bench("nowhere.toml"),
+                "must be 3 or 5", bench(SMOKE, "--group-size", "4"),
+                "line 1: \"cook\" is not one of", bench(SMOKE, "--machines", write("machines", "m0 0 cook")));
+        refusals.forEach((complaint, ran) -> {
+            assertThat(ran.output()).contains(complaint);
+            assertThat(ran.status()).isEqualTo(2);
+        });
+        assertThat(folder.resolve("work")).doesNotExist();
+    }
+
+    @Test
+    void aFailedStartStillGivesAReport() {
+        Ran ran = bench(SMOKE, "--tuning", "noSuchKey=1");
+        assertThat(ran.output()).contains("Deployment", "could not start", "noSuchKey", "INCOMPLETE");
+        assertThat(ran.status()).isEqualTo(2);
+    }
+}
