@@ -43,8 +43,8 @@ public abstract class ClientCommand implements Callable<Integer> {
     private static String advice(Problem problem) {
         return switch (problem) {
             case UNKNOWN_AGENT -> "; list agents with: hopmail agents";
-            case UNKNOWN_TYPE -> "; see the deployed types with: hopmail deploy --list";
-            case UNKNOWN_HOST -> "; list hosts with: hopmail hosts";
+            case UNKNOWN_TYPE -> "; add one with: hopmail deploy JAR";
+            case UNKNOWN_HOST -> "; list hosts with: hopmail status --all";
             case NAME_TAKEN -> "; a name is used only once, even after retirement, so choose another";
             case DENIED -> "; choose other credentials with --credentials";
             case OVERLOADED -> "; try again later";

@@ -87,8 +87,8 @@ public final class InspectCommand extends AgentCommand {
         String name = Words.quoted(agent);
         if (info.phase() == AgentInfo.Phase.PAUSED) {
             output.line("");
-            output.line("To run it again: hopmail resume " + name);
-            output.line("To drop a message that it fails on: hopmail skip " + name);
+            output.line("To let it run: hopmail resume " + name);
+            output.line("If a message makes it fail, to drop that message: hopmail skip " + name);
         }
         info.effects().stream().filter(AgentInfo.PendingEffect::unknown).forEach(effect -> {
             output.line("");

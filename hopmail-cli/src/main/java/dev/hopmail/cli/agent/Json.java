@@ -29,7 +29,9 @@ final class Json {
         } catch (JacksonException e) {
             var at = e.getLocation();
             String place = at == null ? "" : ", line " + at.getLineNr() + ", column " + at.getColumnNr();
-            throw new IllegalArgumentException(source + place + ": not valid JSON: " + e.getOriginalMessage(), e);
+            // Jackson goes on to name a feature to enable, which a user cannot do.
+            String cause = e.getOriginalMessage().replaceAll("(: enable `| \\(not recognized as one).*", "");
+            throw new IllegalArgumentException(source + place + ": not valid JSON: " + cause, e);
         }
     }
 

@@ -72,7 +72,7 @@ public final class Orders {
                     throw new HopmailException(
                             Problem.CONFLICT,
                             agent + " failed again ("
-                                    + now.problem().lines().findFirst().orElse("")
+                                    + Words.firstLine(now.problem())
                                     + "); deploy a fix and retry, or drop the message with: hopmail skip "
                                     + Words.quoted(agent));
                 }

@@ -33,8 +33,6 @@ import tools.jackson.databind.JsonNode;
             "a number that was saved already is reported as a duplicate, and is not applied twice."
         })
 public final class SendCommand extends AgentCommand {
-    private static final long PAUSE_CHECK_MILLIS = 500;
-
     @Parameters(index = "1", paramLabel = "KIND", description = MessageArguments.KIND)
     private String kind = "";
 
@@ -132,30 +130,15 @@ public final class SendCommand extends AgentCommand {
 
     private @Nullable Reply awaitReply(ClientNode client, Lane lane, Sent sent, Numbering numbering) {
         try {
-            CompletableFuture<Optional<Payload>> handled = client.awaitReply(lane, sent.number());
-            while (!handled.thenApply(_ -> true)
-                    .completeOnTimeout(false, PAUSE_CHECK_MILLIS, TimeUnit.MILLISECONDS)
-                    .join()) {
-                requireRunning(client.inspect(agent).join());
-            }
-            return handled.join()
+            return client.awaitReply(lane, sent.number())
+                    .join()
                     .map(answer -> new Reply(answer.kind(), Json.of(answer.bytes())))
                     .orElse(null);
-        } catch (HopmailException | CompletionException e) {
+        } catch (CompletionException e) {
             output.print(sent, () -> {});
-            throw new HopmailException(
-                    Problem.CONFLICT,
-                    "saved, but no reply yet: " + Failures.describe(e)
-                            + "; to wait again without sending it twice, add " + numbering.flags());
-        }
-    }
-
-    private void requireRunning(AgentInfo info) {
-        if (info.phase() == AgentInfo.Phase.PAUSED) {
-            throw new HopmailException(
-                    Problem.CONFLICT,
-                    agent + " is paused (" + info.problem().lines().findFirst().orElse("") + "); see: hopmail inspect "
-                            + Words.quoted(agent));
+            output.progress("To see why it has not been handled: hopmail inspect " + Words.quoted(agent));
+            output.progress("To wait again without sending it twice, add: " + numbering.flags());
+            throw new HopmailException(Problem.CONFLICT, "saved, but no reply: " + Words.firstLine(Failures.describe(e)));
         }
     }
 }

@@ -26,6 +26,10 @@ public final class Words {
         return PLAIN.matcher(word).matches() ? word : "'" + word.replace("'", "'\\''") + "'";
     }
 
+    static String firstLine(String text) {
+        return text.lines().findFirst().orElse("");
+    }
+
     static String shortened(String text, int most) {
         return text.codePointCount(0, text.length()) <= most
                 ? text

@@ -150,7 +150,7 @@ class AgentCommandsTest {
     void errorsSayWhatToDoNext() {
         assertThat(cli.fails("inspect", "nobody")).contains("nobody", "hopmail agents");
         assertThat(cli.fails("spawn", "x", "Nothing")).contains("Nothing", "hopmail deploy");
-        assertThat(cli.fails("spawn", "x", "Scribe", "--host", "nowhere")).contains("nowhere", "hopmail hosts");
+        assertThat(cli.fails("spawn", "x", "Scribe", "--host", "nowhere")).contains("nowhere", "hopmail status");
         assertThat(cli.fails("send", "x", say("a"))).contains("simple name of its class");
     }
 
