@@ -65,6 +65,7 @@ public final class Main {
             TokenCommand.class,
             JoinCommand.class,
             TrustDiskCommand.class,
+            PrepareCommand.class,
             SimCommand.class,
             BenchCommand.class,
             CommandLine.HelpCommand.class);
