@@ -12,9 +12,9 @@ import dev.hopmail.runtime.cluster.Kit;
 import dev.hopmail.runtime.cluster.MachinesFile;
 import dev.hopmail.runtime.host.BuiltInCode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,10 +44,17 @@ public final class InitCommand implements Callable<Integer> {
         ClusterMap map = file.map();
         Path kits = folder.folder().path().resolve("machines");
         if (!dryRun) {
+            output.progress("Issuing credentials for " + map.servers().size() + " servers and "
+                    + map.hosts().size() + " hosts");
             ClusterFolder here = ClusterFolder.create(folder.folder().path(), map, file.connectors());
-            for (Map.Entry<String, List<String>> machine : map.namesByMachine().entrySet()) {
-                Kit.pack(here, file, machine.getValue()).unpack(ClusterFolder.open(kits.resolve(machine.getKey())));
-            }
+            output.progress("Writing each machine's folder");
+            map.namesByMachine().entrySet().parallelStream().forEach(machine -> {
+                try {
+                    Kit.pack(here, file, machine.getValue()).unpack(ClusterFolder.open(kits.resolve(machine.getKey())));
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
         }
         output.print(map, () -> describe(map, kits));
         return 0;

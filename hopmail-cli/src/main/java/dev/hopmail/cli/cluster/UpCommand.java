@@ -87,7 +87,12 @@ public final class UpCommand implements Callable<Integer> {
         boolean isNew = !here.exists();
         if (isNew) {
             Connectors.open(connectors);
-            ClusterFolder.create(here.path(), plan(), connectors);
+            ClusterMap map = plan();
+            // Checked first, since a cluster keeps its ports once its folder exists.
+            for (String address : map.seeds()) {
+                Ports.requireFree(address);
+            }
+            ClusterFolder.create(here.path(), map, connectors);
         } else {
             reuse(here);
         }
@@ -146,7 +151,7 @@ public final class UpCommand implements Callable<Integer> {
 
     private static void describe(LocalCluster cluster, PrintWriter out) {
         ClusterMap map = cluster.folder().map();
-        Table table = new Table("NAME", "REGION", "PROCESS", "");
+        Table table = new Table("NAME", "REGION", "PROCESS", "AT");
         map.servers()
                 .forEach(server -> table.row(
                         server.name(),

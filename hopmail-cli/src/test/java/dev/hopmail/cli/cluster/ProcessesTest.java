@@ -48,7 +48,9 @@ class ProcessesTest {
     private Launch launch(ClusterMap map) throws IOException {
         return LocalCluster.of(ClusterFolder.create(temp.resolve("cluster"), map))
                 .classPath(Tally.listedIn(temp))
-                .serverArguments("--http", "off");
+                .serverArguments("--http", "off")
+                // These servers live for seconds, and start much sooner without the optimising compiler.
+                .serverJvm("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
     }
 
     private static void delete(Path folder) throws IOException {

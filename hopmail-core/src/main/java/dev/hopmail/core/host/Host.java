@@ -1,6 +1,7 @@
 package dev.hopmail.core.host;
 
 import dev.hopmail.api.Connector;
+import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Env;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,11 @@ public final class Host implements Node {
     /** Completes when its first session begins. */
     public CompletableFuture<Void> ready() {
         return ready;
+    }
+
+    /** Sets who hears, on the host's thread, of its district now and whenever that changes. From any thread. */
+    public void onDistrict(Consumer<District> listener) {
+        env.execute(() -> tether.onDistrict(listener));
     }
 
     /** Whether it is in session with its depot's leader. From any thread. */

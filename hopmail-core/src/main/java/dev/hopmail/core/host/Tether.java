@@ -44,6 +44,7 @@ final class Tether {
     private final Consumer<Link> onLost;
     private final Runnable onCodeReady;
     private final List<Line> lines = new ArrayList<>();
+    private Consumer<District> onDistrict = _ -> {};
     private @Nullable District district;
     private @Nullable Link seed;
     private int seedBeats;
@@ -102,12 +103,20 @@ final class Tether {
         }
     }
 
+    void onDistrict(Consumer<District> listener) {
+        onDistrict = listener;
+        if (district != null) {
+            listener.accept(district);
+        }
+    }
+
     private void adopt(District newer) {
         District older = district;
         if (older != null && newer.version() <= older.version()) {
             return;
         }
         district = newer;
+        onDistrict.accept(newer);
         if (older == null || older.bundle() != newer.bundle()) {
             codePending = true;
             code.require(newer.bundle(), () -> env.execute(() -> codeReady(newer.bundle())));

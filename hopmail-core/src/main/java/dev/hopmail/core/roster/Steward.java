@@ -131,7 +131,9 @@ public final class Steward implements Node {
     }
 
     private void call(Link link, CallFrame.Call call) {
-        Identity caller = link.peer();
+        Identity caller = link.peer().role() == Identity.Role.SERVER && call.onBehalfOf() != null
+                ? call.onBehalfOf()
+                : link.peer();
         Consumer<Answer> reply = answer -> link.send(CallFrame.Return.of(call.id(), answer));
         if (revoked.contains(ClusterMap.revocationOf(caller))) {
             reply.accept(

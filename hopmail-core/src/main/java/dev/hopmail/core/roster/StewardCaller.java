@@ -40,9 +40,10 @@ public final class StewardCaller implements Node {
 
     private record Call(Request request, long deadlineNanos, CompletableFuture<Answer> result) {}
 
+    /** The list of seeds may grow while this runs. */
     public StewardCaller(Env env, List<String> seeds) {
         this.env = env;
-        this.seeds = List.copyOf(seeds);
+        this.seeds = seeds;
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,9 +43,10 @@ public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentia
         return new Kit(new ClusterFile(share, hosts.isEmpty() ? Map.of() : file.connectors()).toToml(), credentials);
     }
 
-    /** Writes the kit into a folder, keeping the hosts that it has already. */
+    /** Writes the kit into a folder, keeping the hosts and connector settings that it has already. */
     public void unpack(ClusterFolder into) throws IOException {
-        List<ClusterMap.Host> earlier = into.exists() ? into.map().hosts() : List.of();
+        ClusterFile file = ClusterFile.parse(into.clusterFile(), clusterFile);
+        ClusterFile earlier = into.exists() ? into.read() : file;
         for (Map.Entry<String, Map<String, byte[]>> identity : credentials.entrySet()) {
             for (String part : FILES) {
                 PrivateFiles.replace(
@@ -52,12 +54,14 @@ public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentia
                         Objects.requireNonNull(identity.getValue().get(part)));
             }
         }
-        ClusterFile file = ClusterFile.parse(into.clusterFile(), clusterFile);
         ClusterMap map = file.map();
         Map<String, ClusterMap.Host> hosts = new LinkedHashMap<>();
-        Stream.concat(earlier.stream(), map.hosts().stream()).forEach(host -> hosts.put(host.name(), host));
+        Stream.concat(earlier.map().hosts().stream(), map.hosts().stream())
+                .forEach(host -> hosts.put(host.name(), host));
         ClusterMap merged = new ClusterMap(
                 map.cluster(), 1, map.servers(), map.groups(), List.copyOf(hosts.values()), map.agentTypes(), 0);
-        into.write(new ClusterFile(merged.replacingAfter(map.replaceAfterSeconds()), file.connectors()));
+        Map<String, String> connectors = new HashMap<>(file.connectors());
+        connectors.putAll(earlier.connectors());
+        into.write(new ClusterFile(merged.replacingAfter(map.replaceAfterSeconds()), connectors));
     }
 }

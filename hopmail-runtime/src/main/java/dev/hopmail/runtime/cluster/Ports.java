@@ -40,6 +40,15 @@ public final class Ports {
         return IntStream.range(0, servers).mapToObj(i -> loopback(port + 2 * i)).toList();
     }
 
+    /** Refuses a server's address if its port or the next is taken. */
+    public static void requireFree(String address) throws IOException {
+        int port = Names.portOf(address);
+        if (!isFree(port) || !isFree(port + 1)) {
+            throw new IOException("port " + (isFree(port) ? port + 1 : port)
+                    + " is in use; choose others with --port, where 0 takes any that are free");
+        }
+    }
+
     private static String loopback(int port) {
         return Names.address("127.0.0.1", port);
     }
