@@ -96,6 +96,9 @@ final class ClientRules {
             return new ServerAnswer.Refused(
                     Problem.OUT_OF_ORDER, "number " + (lane.last() + 1) + " must be saved first");
         }
+        if (agent.mailbox.full()) {
+            return full(agent);
+        }
         long entry = agent.mailbox.nextNumber();
         lane.append(entry, digest);
         rules.save(
@@ -170,6 +173,10 @@ final class ClientRules {
         return new ServerAnswer.Refused(
                 Problem.TOO_OLD,
                 "number " + number + " was saved too long ago for its content and reply to be remembered");
+    }
+
+    static Answer full(Resident agent) {
+        return new ServerAnswer.Refused(Problem.OVERLOADED, "the mailbox of " + agent.name + " is full");
     }
 
     static Answer retired(Resident agent) {

@@ -62,9 +62,9 @@ final class Inquiries {
             OutsideLane lane = agent.outside.get(post.sender());
             if (lane != null && post.number() > lane.last()) {
                 seat.count(Counter.MESSAGES_REFUSED);
-                String what =
-                        agent.mailbox.full() ? "the mailbox of " + agent.name + " is full" : "its depot is overloaded";
-                return new ServerAnswer.Refused(Problem.OVERLOADED, what);
+                return agent.mailbox.full()
+                        ? ClientRules.full(agent)
+                        : new ServerAnswer.Refused(Problem.OVERLOADED, "its depot is overloaded");
             }
         }
         if (op instanceof AgentRequest.Command command

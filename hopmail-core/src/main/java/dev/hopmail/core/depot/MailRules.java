@@ -48,6 +48,10 @@ final class MailRules {
                 if (agent.mailbox.closed()) {
                     yield Body.Verdict.RETIRED;
                 }
+                // The leader looked before it proposed, but could not see the mail that was ahead in the log.
+                if (agent.mailbox.full()) {
+                    yield Body.Verdict.FULL;
+                }
                 agent.lanes.advance(letter.sender(), letter.seq());
                 rules.save(agent, letter);
                 yield Body.Verdict.SAVED;

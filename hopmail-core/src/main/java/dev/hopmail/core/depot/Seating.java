@@ -138,8 +138,9 @@ final class Seating {
         duty.delivered = 0;
         duty.undelivered.clear();
         duty.undelivered.addAll(agent.mailbox.entries());
-        feed(agent, duty);
+        // Word of any backlog goes first, or the host would run the mail without it.
         onLoaded.accept(agent);
+        feed(agent, duty);
     }
 
     void evict(Resident agent) {

@@ -1,12 +1,16 @@
 package dev.hopmail.core.depot;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.group.Seat;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
+import dev.hopmail.core.mail.Strand;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Commits turns, whole or not at all, and counts the ones that fail. */
 final class TurnRules {
@@ -29,7 +33,7 @@ final class TurnRules {
             return;
         }
         state.edit(agent);
-        if (turn.turn() != agent.turns + 1 || !agent.has(turn.input())) {
+        if (turn.turn() != agent.turns + 1 || !agent.has(turn.input()) || overflows(agent, turn)) {
             // The host's copy has strayed from the committed state, so nothing that it runs can count.
             rules.events.turnFenced();
             rules.reattach(agent);
@@ -64,6 +68,28 @@ final class TurnRules {
         }
         rules.events.turned(agent, consumed);
         rules.endIfDrained(agent);
+    }
+
+    /**
+     * A host runs many turns ahead of its word of a backlog, so it cannot keep the outbox's cap alone. The copy that
+     * replaces a rejected one is told of the backlog, and its handler waits for room.
+     */
+    private static boolean overflows(Resident agent, HostFrame.Turned turn) {
+        if (agent.outbox.strands().isEmpty()) {
+            return false;
+        }
+        Map<String, Integer> sends = null;
+        for (Action action : turn.actions()) {
+            Strand strand = action instanceof Action.Send send ? agent.outbox.strand(send.receiver()) : null;
+            if (strand != null && strand.backlogged()) {
+                sends = sends == null ? new HashMap<>() : sends;
+                if (strand.size() + sends.merge(strand.receiver(), 1, Integer::sum) > Limits.OUTBOX_MESSAGES
+                        || strand.bytes() >= Limits.QUEUE_BYTES) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** A timer that failed may since have been cancelled by another turn. */
