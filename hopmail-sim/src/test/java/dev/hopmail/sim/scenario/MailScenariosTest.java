@@ -1,0 +1,189 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Lane;
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.sim.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Failures that other systems have had with duplicates and timers. The numbers are those of docs/testing.md. */
+class MailScenariosTest {
+    private final Rig rig = Rig.brisk();
+
+    @Test
+    void s09ARetryIsNotCalledADuplicateWhileTheOriginalIsNotDurable() {
+        rig.create("a", "host-1");
+        Lane lane = rig.await(rig.client.openLane("ops/n", "a"));
+        int depot = rig.depotOf("host-1");
+        rig.onDisksOf(depot, disk -> disk.fail("input/output error"));
+        CompletableFuture<Receipt> first = rig.client.post(lane, 1, Payload.of("trip"), null);
+        rig.runSeconds(0.1);
+        CompletableFuture<Receipt> retry = rig.client.post(lane, 1, Payload.of("trip"), null);
+        rig.runSeconds(2);
+        assertThat(first).isNotDone();
+        assertThat(retry).isNotDone();
+
+        rig.onDisksOf(depot, disk -> disk.fail(""));
+        assertThat(rig.await(retry)).matches(Receipt::acknowledged);
+        assertThat(rig.awaitDiary("a", 1)).containsExactly("trip");
+    }
+
+    @Test
+    void s10ARetryAfterTwoHopsGetsTheFirstReplyAndRunsNothing() {
+        rig.create("a", "host-1");
+        rig.on("trip", (turn, _) -> turn.reply("tripped on " + turn.host()));
+        Lane lane = rig.await(rig.client.openLane("ops/n", "a"));
+        rig.await(rig.client.post(lane, 1, Payload.of("trip"), null));
+        rig.awaitDiary("a", 1);
+        rig.move("a", "host-3");
+        rig.move("a", "host-5");
+
+        assertThat(rig.await(rig.client.post(lane, 1, Payload.of("trip"), null)).status())
+                .isEqualTo(Receipt.Status.DUPLICATE);
+        assertThat(rig.await(rig.client.awaitReply(lane, 1))).contains(Payload.of("tripped on host-1"));
+        assertThat(rig.await(rig.client.post(lane, 1, Payload.of("other"), null))
+                        .problem())
+                .isEqualTo(Problem.NUMBER_REUSED);
+        assertThat(rig.awaitDiary("a", 1)).containsExactly("trip");
+    }
+
+    @Test
+    void s11OneTimeAgentsLeaveNoLanesBehind() {
+        rig.create("a", "host-1");
+        rig.on("once", (turn, _) -> {
+            turn.send("a", "hello");
+            turn.retire();
+        });
+        int mostLanes = 0;
+        for (int wave = 0; wave < 20; wave++) {
+            Rig.numbered("stranger-" + wave + "-", 250).stream()
+                    .map(name -> rig.client.create(name, Rig.TYPE, null, "once"))
+                    .toList()
+                    .forEach(rig::await);
+            rig.move("a", wave % 2 == 0 ? "host-3" : "host-1");
+            rig.runSeconds(0.5);
+            mostLanes = Math.max(mostLanes, rig.inspect("a").lanes());
+        }
+        assertThat(rig.awaitDiary("a", 5_000)).hasSize(5_000);
+        assertThat(mostLanes).isLessThan(2_000);
+        rig.until(() -> rig.inspect("a").lanes() == 0 && rig.copies() == 1);
+    }
+
+    @Test
+    void s11OutsideSendersPastTheCapAreRefusedUntilOneCloses() {
+        rig.create("a", "host-1");
+        List<Lane> lanes = Rig.numbered("ops/", Limits.OUTSIDE_LANES).stream()
+                .map(name -> rig.client.openLane(name, "a"))
+                .toList()
+                .stream()
+                .map(rig::await)
+                .toList();
+        assertThatThrownBy(() -> rig.await(rig.client.openLane("ops/more", "a")))
+                .isInstanceOf(HopmailException.class)
+                .hasMessageContaining(String.valueOf(Limits.OUTSIDE_LANES));
+
+        rig.await(rig.client.closeLane(lanes.getFirst()));
+        assertThat(rig.await(rig.client.openLane("ops/more", "a")).last()).isZero();
+    }
+
+    @Test
+    void s12ASenderThatNeverHeardItsAnswerIsRememberedPastEveryTimeout() {
+        rig.create("s", "host-1");
+        rig.create("a", "host-3");
+        rig.on("go", (turn, _) -> turn.send("a", "trip"));
+        Runnable mend = rig.drop(frame -> Rig.carries(frame, Body.Response.class));
+        rig.send("s", "go");
+        rig.runSeconds(5);
+        rig.move("a", "host-5");
+        rig.runSeconds(25);
+        assertThat(rig.inspect("s").outbox()).isEqualTo(1);
+
+        mend.run();
+        rig.until(() -> rig.inspect("s").outbox() == 0);
+        assertThat(rig.diary("a")).containsExactly("trip");
+    }
+
+    @Test
+    void s12ANumberThatHasLeftTheWindowIsCalledTooOld() {
+        rig.create("a", "host-1");
+        Lane lane = rig.await(rig.client.openLane("ops/n", "a"));
+        int count = 2 * Limits.LANE_WINDOW;
+        for (int number = 1; number <= count; number++) {
+            rig.await(rig.client.post(lane, number, Payload.of("m" + number), null));
+        }
+        assertThat(rig.await(rig.client.post(lane, 1, Payload.of("m1"), null)).problem())
+                .isEqualTo(Problem.TOO_OLD);
+        assertThat(rig.awaitDiary("a", count)).hasSize(count);
+    }
+
+    @Test
+    void s14ATimerThatFallsDueOnADeadHostFiresLateAndOnce() {
+        rig.create("a", "host-1");
+        rig.on("go", (turn, _) -> {
+            turn.setTimer("check", Duration.ofSeconds(10));
+            turn.hop("host-3");
+        });
+        rig.send("a", "go");
+        rig.runSeconds(9.5);
+        assertThat(rig.diary("a")).containsExactly("go");
+        rig.machine("host-3").cutPower();
+
+        assertThat(rig.awaitDiary("a", 2)).containsExactly("go", "timer check");
+        rig.cluster.restart(rig.machine("host-3"));
+        assertThat(rig.awaitDiary("a", 2)).hasSize(2);
+    }
+
+    @Test
+    void s15ACancelledTimerStaysCancelled() {
+        rig.create("a", "host-1");
+        rig.on("set", (turn, _) -> {
+            turn.setTimer("check", Duration.ofSeconds(5));
+            turn.hop("host-3");
+        });
+        rig.on("cancel", (turn, _) -> turn.cancelTimer("check"));
+        rig.send("a", "set");
+        rig.send("a", "cancel");
+        rig.await(rig.client.read("a"));
+        for (String host : List.of("host-1", "host-3")) {
+            rig.machine(host).kill();
+            rig.cluster.restart(rig.machine(host));
+        }
+        rig.move("a", "host-1");
+        rig.runSeconds(15);
+        assertThat(rig.diary("a")).containsExactly("set", "cancel");
+    }
+
+    @Test
+    void s24ClocksThatJumpAndAFrozenHostRepeatNothing() {
+        rig.create("s", "host-5");
+        rig.create("a", "host-1");
+        rig.on("go", (turn, _) -> turn.send("a", "mail"));
+        rig.on("set", (turn, _) -> turn.setTimer("check", Duration.ofMinutes(30)));
+        rig.send("a", "set");
+        rig.awaitDiary("a", 1);
+        for (long hours : new long[] {1, -1, 1}) {
+            rig.machine("host-1").skewClock(hours * 3_600_000_000L);
+            rig.leaderOf(rig.depotOf("host-5")).machine().skewClock(-hours * 3_600_000_000L);
+            rig.send("s", "go");
+            rig.runSeconds(3);
+        }
+        assertThat(rig.alerts()).contains("clock-skew host-1");
+
+        rig.move("a", "host-3");
+        rig.machine("host-3").process().pause(10 * World.SECOND);
+        rig.send("s", "go");
+        rig.runSeconds(12);
+        assertThat(rig.diary("a")).containsExactlyInAnyOrder("set", "timer check", "mail", "mail", "mail", "mail");
+        assertThat(rig.copies()).as("one each of s and a").isEqualTo(2);
+    }
+}

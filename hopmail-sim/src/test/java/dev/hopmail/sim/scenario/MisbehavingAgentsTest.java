@@ -1,0 +1,131 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.Lane;
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.sim.world.Fiber;
+import dev.hopmail.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One bad agent costs itself, and not its mail or its neighbours. The numbers are those of docs/testing.md. */
+class MisbehavingAgentsTest {
+    private final Rig rig = Rig.brisk();
+
+    @BeforeEach
+    void createNeighbours() {
+        rig.create("bad", "host-1");
+        rig.create("good", "host-1");
+    }
+
+    @Test
+    void s13AHandlerThatAlwaysThrows() {
+        expectPauseThenSkip((_, _) -> {
+            throw new IllegalStateException("cannot parse the reading");
+        });
+    }
+
+    @Test
+    void s06AHandlerThatHangsOnItsWayOut() {
+        rig.allowBlocking();
+        expectPauseThenSkip((turn, _) -> {
+            turn.hop("host-3");
+            Fiber.sleep(3_600 * World.SECOND);
+        });
+        assertThat(rig.count(Counter.HOSTS_FAILED)).isZero();
+    }
+
+    @Test
+    void s13AHandlerThatKillsItsHost() {
+        AtomicInteger kills = new AtomicInteger();
+        expectPauseThenSkip((_, host) -> {
+            kills.incrementAndGet();
+            host.machine().kill();
+            rig.world.after(World.SECOND, () -> rig.cluster.restart(host.machine()));
+        });
+        assertThat(kills.get()).isLessThanOrEqualTo(5);
+    }
+
+    private void expectPauseThenSkip(Rig.Reaction poison) {
+        rig.on("poison", poison);
+        rig.send("bad", "poison");
+        rig.send("bad", "next");
+        List<String> mail = new ArrayList<>();
+        rig.until(() -> {
+            mail.add("m" + mail.size());
+            rig.send("good", mail.getLast());
+            return rig.inspect("bad").phase() == AgentInfo.Phase.PAUSED;
+        });
+        assertThat(rig.awaitDiary("good", mail.size())).isEqualTo(mail);
+        assertThat(rig.alerts()).contains("paused bad").doesNotContain("paused good");
+        assertThat(rig.inspect("bad").mailbox()).isEqualTo(2);
+        assertThat(rig.diary("bad")).isEmpty();
+
+        rig.await(rig.client.skip("bad"));
+        assertThat(rig.awaitDiary("bad", 1)).containsExactly("next");
+        assertThat(rig.await(rig.client.audit())).anySatisfy(entry -> {
+            assertThat(entry.action()).isEqualToIgnoringCase("skip");
+            assertThat(entry.subject()).isEqualTo("bad");
+        });
+    }
+
+    @Test
+    void aBlockedHandlerDelaysNoNeighbour() {
+        rig.allowBlocking();
+        rig.on("slow", (_, _) -> Fiber.sleep(1_500 * World.MILLI));
+        rig.send("bad", "slow");
+        rig.await(rig.sender.ask("good", "quick"));
+        assertThat(rig.diary("bad")).isEmpty();
+        assertThat(rig.awaitDiary("bad", 1)).containsExactly("slow");
+    }
+
+    @Test
+    void twoAgentsThatFloodEachOtherStayWithinTheCapsAndRaiseAnAlert() {
+        rig.create("worse", "host-3");
+        rig.on("flood", (turn, _) -> {
+            for (int i = 0; i < 200; i++) {
+                turn.send(turn.self().equals("bad") ? "worse" : "bad", "flood");
+            }
+        });
+        rig.send("bad", "flood");
+        for (int i = 0; i < 10; i++) {
+            rig.runSeconds(0.3);
+            rig.await(rig.sender.ask("good", "m" + i));
+            for (String agent : List.of("bad", "worse")) {
+                assertThat(rig.inspect(agent).mailbox()).isLessThanOrEqualTo(Limits.MAILBOX_MESSAGES);
+                assertThat(rig.inspect(agent).outbox()).isLessThanOrEqualTo(Limits.OUTBOX_MESSAGES);
+            }
+        }
+        assertThat(rig.diary("good")).isEqualTo(Rig.numbered("m", 10));
+        assertThat(rig.alerts()).anyMatch(alert -> alert.endsWith("bad") || alert.endsWith("worse"));
+    }
+
+    @Test
+    void anOverloadedReceiverRefusesOutsidersAndLosesNothingThatItSaved() {
+        rig.await(rig.client.pause("bad"));
+        Lane lane = rig.await(rig.client.openLane("ops/n", "bad"));
+        Payload large = Payload.of("x".repeat(Limits.MESSAGE_BYTES - 2));
+        int saved = 0;
+        Receipt receipt = rig.await(rig.client.post(lane, 1, large, null));
+        while (receipt.acknowledged()) {
+            assertThat(++saved).isLessThanOrEqualTo(Limits.QUEUE_BYTES / Limits.MESSAGE_BYTES);
+            receipt = rig.await(rig.client.post(lane, saved + 1, large, null));
+        }
+        assertThat(receipt.problem()).isEqualTo(Problem.OVERLOADED);
+        rig.on("go", (turn, _) -> turn.send("bad", "from an agent"));
+        rig.await(rig.sender.ask("good", "go"));
+        assertThat(rig.inspect("good").outbox()).isEqualTo(1);
+
+        rig.await(rig.client.resume("bad"));
+        assertThat(rig.awaitDiary("bad", saved + 1)).hasSize(saved + 1).endsWith("from an agent");
+    }
+}
