@@ -1,6 +1,7 @@
 package dev.hopmail.runtime.host;
 
 import dev.hopmail.api.Connector;
+import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.host.Code;
 import dev.hopmail.core.host.Host;
 import dev.hopmail.core.node.Identity;
@@ -11,6 +12,7 @@ import dev.hopmail.runtime.net.NodeLoop;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A running host. It takes its name from its credentials. */
@@ -65,6 +67,11 @@ public final class HostProcess implements AutoCloseable {
     /** Completes once its depot has first accepted it. */
     public CompletableFuture<Void> ready() {
         return host.ready();
+    }
+
+    /** Sets who hears, on the host's thread, of each district that it learns. */
+    public void onDistrict(Consumer<District> listener) {
+        host.onDistrict(listener);
     }
 
     /** How many agents it runs now. */

@@ -106,9 +106,12 @@ public final class Credentials {
             throw new IllegalArgumentException(file + " is from another cluster than the " + CA_FILE + " beside it");
         }
         Instant expiry = certificate.getNotAfter().toInstant();
+        // One that was always short-lived, such as a join token's, is not meant to be renewed.
+        boolean longLived =
+                certificate.getNotBefore().toInstant().plus(EXPIRY_WARNING).isBefore(expiry);
         if (expiry.isBefore(Instant.now())) {
             throw new IllegalArgumentException(file + " expired at " + expiry + ": have it issued again");
-        } else if (expiry.isBefore(Instant.now().plus(EXPIRY_WARNING))) {
+        } else if (longLived && expiry.isBefore(Instant.now().plus(EXPIRY_WARNING))) {
             LOG.warn("{} expires at {}: have it issued again", file, expiry);
         }
         PrivateKey key = Pem.readKey(folder.resolve(KEY_FILE));
