@@ -18,6 +18,7 @@
     <module>hopmail-gateway</module>
     <module>hopmail-bench</module>
     <module>hopmail-cli</module>
+    <module>examples/feeder</module>
   </modules>
 
   <properties>

@@ -36,12 +36,31 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>dev.hopmail</groupId>
+      <artifactId>hopmail-testkit</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <!-- hopmail new gives these to a project along with the jars. -->
+      <resource>
+        <directory>..</directory>
+        <includes>
+          <include>pom.xml</include>
+          <include>hopmail-*/pom.xml</include>
+        </includes>
+        <targetPath>dev/hopmail/cli/project/poms</targetPath>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

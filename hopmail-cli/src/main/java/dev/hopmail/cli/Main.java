@@ -22,6 +22,7 @@ import dev.hopmail.cli.cluster.TrustDiskCommand;
 import dev.hopmail.cli.cluster.UpCommand;
 import dev.hopmail.cli.demo.DemoCommand;
 import dev.hopmail.cli.project.DeployCommand;
+import dev.hopmail.cli.project.NewCommand;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -40,6 +41,7 @@ public final class Main {
     private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             UpCommand.class,
+            NewCommand.class,
             DeployCommand.class,
             SpawnCommand.class,
             SendCommand.class,

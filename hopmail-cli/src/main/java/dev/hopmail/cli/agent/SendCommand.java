@@ -2,7 +2,6 @@ package dev.hopmail.cli.agent;
 
 import dev.hopmail.api.Payload;
 import dev.hopmail.cli.Failures;
-import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
@@ -10,11 +9,8 @@ import dev.hopmail.client.Receipt;
 import dev.hopmail.core.client.ClientNode;
 import java.io.IOException;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -138,7 +134,8 @@ public final class SendCommand extends AgentCommand {
             output.print(sent, () -> {});
             output.progress("To see why it has not been handled: hopmail inspect " + Words.quoted(agent));
             output.progress("To wait again without sending it twice, add: " + numbering.flags());
-            throw new HopmailException(Problem.CONFLICT, "saved, but no reply: " + Words.firstLine(Failures.describe(e)));
+            throw new HopmailException(
+                    Problem.CONFLICT, "saved, but no reply: " + Words.firstLine(Failures.describe(e)));
         }
     }
 }

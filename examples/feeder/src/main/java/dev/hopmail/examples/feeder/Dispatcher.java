@@ -1,0 +1,132 @@
+package dev.hopmail.examples.feeder;
+
+import dev.hopmail.api.Agent;
+import dev.hopmail.api.Message;
+import dev.hopmail.api.Outcome;
+import dev.hopmail.api.StateKey;
+import dev.hopmail.api.Timer;
+import dev.hopmail.api.Turn;
+import dev.hopmail.examples.feeder.Crew.Task;
+import dev.hopmail.examples.feeder.Feeder.Switch;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Runs one incident. It is created, with the {@link Feeder} as its first message, when the feeder's breaker has tripped
+ * and locked out. It closes nothing until both sides of the fault are confirmed open, and leaves any doubt to a person.
+ */
+public final class Dispatcher implements Agent {
+    public enum Stage {
+        LOCATING,
+        ISOLATING,
+        RESTORING,
+        RESTORED,
+        HANDED_OVER
+    }
+
+    public record Status(Stage stage, String summary) {}
+
+    public static final StateKey<Status> STATUS = StateKey.of("status", Status.class);
+
+    private static final StateKey<Feeder> FEEDER = StateKey.of("feeder", Feeder.class);
+    private static final StateKey<Integer> JOBS_OPEN = StateKey.of("jobs open", Integer.class);
+
+    // The fault lies between the switch at this position and the next.
+    private static final StateKey<Integer> SECTION = StateKey.of("section", Integer.class);
+
+    private static final Duration STAGE_LIMIT = Duration.ofSeconds(60);
+
+    @Override
+    public void onMessage(Turn turn, Message message) {
+        if (turn.get(FEEDER).isEmpty()) {
+            Feeder feeder = message.as(Feeder.class);
+            turn.set(FEEDER, feeder);
+            // The tie is open, so it carried no current.
+            List<Switch> closed = feeder.switches().subList(0, feeder.switches().size() - 1);
+            dispatch(turn, new Status(Stage.LOCATING, "reading the fault indicators"), Task.READ, closed);
+        } else if (turn.get(JOBS_OPEN, 0) > 0) {
+            report(turn, message);
+        }
+    }
+
+    @Override
+    public void onTimer(Turn turn, Timer timer) {
+        end(turn, Stage.HANDED_OVER, "the crew did not report in time");
+    }
+
+    private static void report(Turn turn, Message message) {
+        if (message.is(Crew.Found.class)) {
+            Crew.Found found = message.as(Crew.Found.class);
+            turn.set(sawFault(found.job().site()), found.faultCurrent());
+        } else {
+            Outcome outcome = message.as(Crew.Operated.class).outcome();
+            if (outcome.status() != Outcome.Status.CONFIRMED) {
+                end(turn, Stage.HANDED_OVER, outcome.device() + ": " + outcome.status() + " " + outcome.detail());
+                return;
+            }
+        }
+        int open = turn.get(JOBS_OPEN, 0) - 1;
+        turn.set(JOBS_OPEN, open);
+        if (open == 0) {
+            Status status = turn.get(STATUS).orElseThrow();
+            List<Switch> switches = turn.get(FEEDER).orElseThrow().switches();
+            switch (status.stage()) {
+                case LOCATING -> isolate(turn, switches);
+                case ISOLATING -> restore(turn, switches, status.summary());
+                case RESTORING -> end(turn, Stage.RESTORED, status.summary());
+                case RESTORED, HANDED_OVER -> throw new IllegalStateException("a job is open after the end");
+            }
+        }
+    }
+
+    // Fault current flows from the substation through every switch up to the fault, and through none beyond it.
+    private static void isolate(Turn turn, List<Switch> switches) {
+        List<Boolean> saw =
+                switches.stream().map(site -> turn.get(sawFault(site), false)).toList();
+        int section = saw.lastIndexOf(true);
+        if (section < 0 || saw.indexOf(false) < section) {
+            end(turn, Stage.HANDED_OVER, "the fault indicators do not point to one section");
+            return;
+        }
+        turn.set(SECTION, section);
+        List<Switch> toOpen = switches.subList(section, section + 2);
+        String summary = "fault between " + toOpen.getFirst().name() + " and "
+                + toOpen.getLast().name();
+        dispatch(turn, new Status(Stage.ISOLATING, summary), Task.OPEN, toOpen);
+    }
+
+    // The breaker feeds what lies before the fault and the tie what lies beyond, unless they border on it.
+    private static void restore(Turn turn, List<Switch> switches, String summary) {
+        int section = turn.get(SECTION).orElseThrow();
+        List<Switch> toClose = new ArrayList<>(List.of(switches.getFirst(), switches.getLast()));
+        toClose.removeAll(switches.subList(section, section + 2));
+        if (toClose.isEmpty()) {
+            end(turn, Stage.RESTORED, summary);
+        } else {
+            dispatch(turn, new Status(Stage.RESTORING, summary), Task.CLOSE, toClose);
+        }
+    }
+
+    private static void dispatch(Turn turn, Status status, Task task, List<Switch> sites) {
+        List<String> crew = turn.get(FEEDER).orElseThrow().crew();
+        for (int i = 0; i < sites.size(); i++) {
+            Crew.Job job =
+                    new Crew.Job(turn.self(), task, sites.get(i), turn.now().plus(STAGE_LIMIT));
+            turn.send(crew.get(i % crew.size()), job);
+        }
+        turn.set(STATUS, status);
+        turn.set(JOBS_OPEN, sites.size());
+        turn.setTimer("stage", STAGE_LIMIT);
+    }
+
+    private static void end(Turn turn, Stage stage, String summary) {
+        turn.set(STATUS, new Status(stage, summary));
+        turn.set(JOBS_OPEN, 0);
+        turn.cancelTimer("stage");
+    }
+
+    private static StateKey<Boolean> sawFault(Switch site) {
+        return StateKey.of("saw fault/" + site.name(), Boolean.class);
+    }
+}
