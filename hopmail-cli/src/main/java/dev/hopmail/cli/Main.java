@@ -56,6 +56,7 @@ public final class Main {
             Orders.Resolve.class,
             AuditCommand.class,
             StatusCommand.class,
+            ConsoleCommand.class,
             DrainCommand.class,
             InitCommand.class,
             StartCommand.class,

@@ -6,6 +6,7 @@ import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.gateway.Gateway;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.fault.TraceWriter;
 import dev.hopmail.runtime.net.Network;
@@ -89,13 +90,9 @@ public final class ServerCommand implements Callable<Integer> {
                         restartable ? exit : null));
 
         if (!"off".equals(http)) {
-            serveHttp(http == null ? Names.httpAddressOf(address) : http);
+            Gateway.start(network, http == null ? Names.httpAddressOf(address) : http, seed.seeds());
         }
         network.faults().ready();
         return ProcessOptions.serveForever();
-    }
-
-    private static void serveHttp(String address) {
-        LOG.info("this build has no HTTP API to serve on {}", address);
     }
 }

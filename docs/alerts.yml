@@ -1,0 +1,64 @@
+# Example Prometheus rules for one cluster. docs/monitoring.md explains the metrics.
+groups:
+  - name: hopmail
+    rules:
+      - alert: HopmailServerDown
+        expr: up{job="hopmail"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Bring it back before restarting any other server."
+
+      - alert: HopmailGroupStalled
+        expr: max by (kind, group) (hopmail_member_leading) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.kind }} {{ $labels.group }} has no leader. 'hopmail status' names whom it waits for."
+
+      - alert: HopmailServerNotReady
+        expr: hopmail_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a member that cannot help its group. /readyz says why."
+
+      - alert: HopmailLeaderFlapping
+        expr: max by (kind, group) (delta(hopmail_member_term[10m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.kind }} {{ $labels.group }} keeps holding elections. Check its servers' disks and links."
+
+      - alert: HopmailUnknownEffect
+        expr: sum(hopmail_alerts{cause="unknown-effect"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A command may or may not have acted, and its device is held. Check the device, then resolve it."
+
+      - alert: HopmailAgentsNeedAttention
+        expr: sum by (cause) (hopmail_alerts{cause!="unknown-effect"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} alerts of the kind {{ $labels.cause }}. 'hopmail status' lists them."
+
+      - alert: HopmailManyHostsDown
+        expr: sum(hopmail_hosts{state="down"}) / sum(hopmail_hosts) > 0.05
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of hosts are down."
+
+      - alert: HopmailSlowMail
+        expr: histogram_quantile(0.99, sum by (le) (rate(hopmail_message_latency_seconds_bucket[5m]))) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "One message in a hundred takes over {{ $value | humanizeDuration }} to take effect."
+
+      - alert: HopmailMailRefused
+        expr: sum(rate(hopmail_messages_refused_total[5m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Full mailboxes are refusing mail. Nothing is lost, but their senders wait."

@@ -1,0 +1,280 @@
+package dev.hopmail.cli.http;
+
+import static dev.hopmail.cli.http.Grid.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.runtime.cluster.Ports;
+import dev.hopmail.runtime.tls.Credentials;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URLEncoder;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ApiTest {
+    private static final String NOTE = "{'kind':'Note','value':1}";
+
+    private static HttpServer muteBreaker;
+    private static Grid grid;
+    private static Caller admin;
+
+    @BeforeAll
+    static void start(@TempDir Path home) throws Exception {
+        muteBreaker = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", HttpExchange::close);
+        muteBreaker.start();
+        String url = "http://127.0.0.1:" + muteBreaker.getAddress().getPort();
+        grid = new Grid(home, Map.of("breakers.url", url, "breakers.stores_ids", "false")).deployMeter();
+        admin = grid.admin;
+    }
+
+    @AfterAll
+    static void stop() {
+        muteBreaker.stop(0);
+        grid.close();
+    }
+
+    private static Caller as(Identity.Role role, String name) throws Exception {
+        return new Caller(grid.gateways().getLast(), grid.folder.issue(new Identity(role, name)));
+    }
+
+    @Test
+    void aFailedSendSaysThatItWasNotSaved() {
+        String lane = admin.meter("refusing");
+        admin.call("PUT", lane + "/1", NOTE).expect(201);
+        List<Caller.Answer> refusals = new ArrayList<>();
+        refusals.add(admin.call("PUT", lane + "/1", "{'kind':'Note','value':2}").expect(422, "number-reused"));
+        refusals.add(admin.call("PUT", lane + "/2", "{'kind':").expect(400, "invalid"));
+        refusals.add(admin.call("PUT", lane + "/0", NOTE).expect(400, "invalid"));
+        refusals.add(admin.call("PUT", "/v1/lanes/nonsense/messages/1", NOTE).expect(400, "invalid"));
+        refusals.add(admin.call("PUT", lane + "/2", "{'kind':'A','value':'" + "x".repeat(1 << 20) + "'}")
+                .expect(413));
+        refusals.add(admin.call("PUT", lane + "/5", NOTE).expect(409, "out-of-order"));
+        assertThat(refusals)
+                .allSatisfy(refusal -> assertThat(refusal.at("/outcome")).isEqualTo("not-saved"));
+        assertThat(admin.post("/v1/lanes", "{'agent':'refusing'}").at("/next")).isEqualTo("2");
+    }
+
+    @Test
+    void aBatchFailsIfAnyOfItDoes() {
+        String lane = admin.meter("batched");
+        admin.post(lane, "{'first':1,'messages':[" + NOTE + "," + NOTE + "]}").expect(200);
+        Caller.Answer mixed = admin.post(lane, "{'first':1,'messages':[" + NOTE + ",{'base64':'AA=='}]}")
+                .expect(422);
+        assertThat(List.of(mixed.at("/number"), mixed.at("/receipts/0/outcome"), mixed.at("/receipts/1/outcome")))
+                .containsExactly("2", "duplicate", "not-saved");
+        assertThat(admin.post(lane, "{'first':3,'messages':[" + NOTE + ",{'value':1}]}")
+                        .expect(400)
+                        .at("/detail"))
+                .contains("messages[1].kind");
+        admin.call("DELETE", lane.replace("/messages", ""), "").expect(204);
+        admin.call("PUT", lane + "/3", NOTE).expect(409, "fenced");
+    }
+
+    @Test
+    void bytesAndTraceContextReachTheAgent() {
+        String lane = admin.meter("traced");
+        String trace = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";
+        admin.call("PUT", lane + "/1", "{'kind':'Trace','value':{}}", "traceparent", trace)
+                .expect(201);
+        admin.call("PUT", lane + "/2", "{'kind':'Trace','value':{}}", "traceparent", "00-bad")
+                .expect(201);
+        admin.call("PUT", lane + "/3", "{'base64':'AP8='}").expect(201);
+        admin.call("PUT", lane + "/4", "{'kind':'Reading','value':{'number':4}}")
+                .expect(201);
+        assertThat(admin.get(lane + "/1/reply").at("/value")).isEqualTo(trace);
+        assertThat(admin.get(lane + "/2/reply").at("/value")).isEqualTo("null");
+        assertThat(admin.get(lane + "/3/reply").at("/base64")).isEqualTo("AP8=");
+        admin.get(lane + "/4/reply").expect(204);
+        assertThat(admin.get("/v1/agents/traced/state").at("/values"))
+                .isEqualTo("{\"@admin\":{\"value\":[4]},\"last\":{\"base64\":\"AP8=\"}}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"feeder/7", "Besançon ⚡ 🔌", "50% a+b;c?d#e", "../x//y", "a%2Fb", "<b>", "x/state"})
+    void anyNameFitsInAPath(String name) {
+        admin.meter(name);
+        String path = "/v1/agents/" + URLEncoder.encode(name, UTF_8).replace("+", "%20");
+        assertThat(admin.get(path).expect(200).at("/name")).isEqualTo(name);
+        assertThat(admin.get(path + "/location").expect(200).at("/host")).startsWith("host-");
+    }
+
+    @Test
+    void listingsArePagedInNameOrder() {
+        List<String> names = List.of("page-a", "page-b", "page-c", "page-d");
+        names.forEach(admin::meter);
+        Caller.Answer first = admin.get("/v1/agents?prefix=page-&limit=2").expect(200);
+        Caller.Answer second = admin.get("/v1/agents?prefix=page-&limit=2&after=" + first.at("/next"));
+        assertThat(first.json().findValuesAsString("name")).isEqualTo(names.subList(0, 2));
+        assertThat(second.json().findValuesAsString("name")).isEqualTo(names.subList(2, 4));
+        assertThat(second.at("/next")).isEqualTo("null");
+        assertThat(admin.get("/v1/agents?prefix=page-&phase=paused").at("/agents"))
+                .isEqualTo("[]");
+    }
+
+    @Test
+    void badRequestsNameTheirCause() {
+        admin.get("/v1/agents/nobody").expect(404, "unknown-agent");
+        admin.get("/v1/nothing").expect(404, "no-such-route");
+        admin.call("DELETE", "/v1/status", "").expect(405, "no-such-route");
+        admin.get("/v1/agents/a%00b").expect(400, "invalid");
+        assertThat(admin.get("/v1/agents?limit=many").expect(400).at("/detail")).contains("limit", "many");
+        assertThat(admin.get("/v1/agents?phase=asleep").expect(400).at("/detail"))
+                .contains("paused");
+        assertThat(admin.get("/v1/agents?hots=a").expect(400).at("/detail")).contains("hots", "host");
+        admin.post("/v1/agents", "{'name':'odd','type':'Nothing'}").expect(422, "unknown-type");
+        admin.post("/v1/agents", "{'name':'odd','type':'Meter','host':'nowhere'}")
+                .expect(422, "unknown-host");
+        admin.meter("taken");
+        admin.post("/v1/agents", "{'name':'taken','type':'Meter'}").expect(409, "name-taken");
+        assertThat(admin.post("/v1/bundles", "text").expect(400).at("/detail")).contains("not a jar");
+        admin.post("/v1/drain", "{'hosts':['nowhere']}").expect(422, "unknown-host");
+    }
+
+    @Test
+    void anOperatorSkipsPoisonAndResolvesAnEffect() throws Exception {
+        Caller ada = as(Identity.Role.ADMIN, "ada");
+        String lane = ada.meter("troubled");
+        String agent = "/v1/agents/troubled";
+        ada.post(lane, "{'first':1,'messages':[{'kind':'Poison','value':0},{'kind':'Trip','value':0}]}")
+                .expect(200);
+        await(() -> ada.get(agent), seen -> seen.at("/phase").equals("paused"));
+        await(() -> ada.get("/v1/status"), seen -> seen.at("/alerts").contains("troubled"));
+        ada.post(agent + "/skip", "").expect(204);
+        String effect = await(
+                        () -> ada.get(agent),
+                        seen -> seen.at("/effects/0/unknown").equals("true"))
+                .at("/effects/0/id");
+        ada.post(agent + "/resolve", "{'effect':'" + effect + "','acted':true}").expect(204);
+        ada.post(agent + "/pause", "").expect(204);
+        ada.post(agent + "/resume", "").expect(204);
+        assertThat(ada.post(agent + "/move", "{'host':'host-5'}").at("/host")).isEqualTo("host-5");
+        assertThat(ada.get(agent).at("/effects")).isEqualTo("[]");
+        ada.post(agent + "/retire", "").expect(204);
+        ada.call("PUT", lane + "/3", NOTE).expect(410, "retired");
+        assertThat(admin.get("/v1/audit")
+                        .json()
+                        .get("entries")
+                        .valueStream()
+                        .filter(entry -> entry.get("operator").stringValue().equals("ada"))
+                        .map(entry -> entry.get("action").stringValue()))
+                .containsSubsequence("retire", "pause", "skip");
+    }
+
+    @Test
+    void aCallerCanDoOnlyWhatItsCertificateAllows() throws Exception {
+        String adminsLane = admin.meter("guarded");
+        Caller reader = as(Identity.Role.READ, "rita");
+        reader.get("/v1/agents/guarded/state").expect(200);
+        reader.post("/v1/lanes", "{'agent':'guarded'}").expect(403, "denied");
+        Caller sender = as(Identity.Role.SEND, "sam");
+        sender.call("PUT", sender.lane("guarded") + "/1", NOTE).expect(201);
+        sender.call("PUT", adminsLane + "/1", NOTE).expect(403, "denied");
+        sender.post("/v1/lanes", "{'agent':'guarded','sender':'admin'}").expect(403, "denied");
+        for (String order : List.of("/v1/agents/guarded/pause", "/v1/bundles", "/v1/bundles/0/activate")) {
+            sender.post(order, "").expect(403, "denied");
+        }
+        sender.post("/v1/drain", "{'region':'region-1'}").expect(403, "denied");
+        new Caller(grid.gateways().getFirst(), grid.folder.credentials("host-1"))
+                .get("/v1/status")
+                .expect(403);
+        new Caller(grid.gateways().getFirst(), grid.folder.credentials("server-2"))
+                .get("/v1/status")
+                .expect(403);
+
+        admin.post("/v1/revocations", "{'kind':'client','name':'rita'}").expect(204);
+        await(() -> reader.get("/v1/status"), seen -> seen.status() == 401);
+        reader.get("/metrics").expect(401);
+    }
+
+    @Test
+    void strangersAndOtherSitesGetOnlyHealth() throws Exception {
+        SSLContext tls = SSLContext.getInstance("TLSv1.3");
+        tls.init(
+                null,
+                new TrustManager[] {
+                    Credentials.load(grid.folder.credentials("admin")).trustManager()
+                },
+                null);
+        Caller stranger = new Caller(grid.gateways().getFirst(), tls);
+        stranger.get("/healthz").expect(200);
+        stranger.get("/v1/status").expect(401, "unauthenticated");
+        stranger.get("/metrics").expect(401, "unauthenticated");
+        admin.call("POST", "/v1/drain", "{'region':'region-1'}", "Origin", "https://elsewhere.example")
+                .expect(403);
+        admin.call(
+                        "GET",
+                        "/v1/whoami",
+                        "",
+                        "Origin",
+                        "https://" + grid.gateways().getFirst())
+                .expect(200);
+    }
+
+    @Test
+    void membershipChanges() throws Exception {
+        admin.post("/v1/hosts", "{'hosts':[{'name':'extra','region':'region-1','machine':'local'}]}")
+                .expect(204);
+        await(() -> admin.get("/v1/status"), seen -> seen.at("/hosts").contains("extra"));
+        admin.call("DELETE", "/v1/hosts/extra", "").expect(409, "conflict");
+        admin.post("/v1/drain", "{'hosts':['extra']}").expect(202);
+        await(() -> admin.get("/v1/drain"), seen -> seen.at("/safe").equals("true"));
+        admin.call("DELETE", "/v1/hosts/extra", "").expect(204);
+        String address = Ports.free(1).getFirst();
+        admin.post("/v1/servers", "{'name':'spare','address':'" + address + "','region':'region-1','machine':'local'}")
+                .expect(204);
+        admin.call("DELETE", "/v1/servers/spare", "").expect(202);
+        await(() -> admin.get("/v1/status"), seen -> !seen.text().matches(".*\"(extra|spare)\".*"));
+        assertThat(admin.get("/v1/bundles").at("/active")).isEqualTo("1");
+    }
+
+    @Test
+    void serversMetricsAddUpToTheCluster() {
+        String lane = admin.meter("counted");
+        admin.call("PUT", lane + "/1", NOTE).expect(201);
+        admin.get(lane + "/1/reply").expect(200);
+        List<Caller> servers = grid.gateways().stream()
+                .map(address -> new Caller(address, grid.folder.credentials("admin")))
+                .toList();
+        List<String> lines = await(
+                () -> servers.stream()
+                        .flatMap(server ->
+                                server.get("/metrics").expect(200).text().lines())
+                        .toList(),
+                seen -> sum(seen, "hopmail_message_latency_seconds_count") >= 1
+                        && sum(seen, "hopmail_hosts\\{.*state=\"up\"") == 6);
+        assertThat(sum(lines, "hopmail_member_up"))
+                .isEqualTo(3 * grid.folder.map().groups().size());
+        assertThat(sum(lines, "hopmail_messages_applied_total")).isPositive();
+        assertThat(sum(lines, "hopmail_http_request_duration_seconds_count")).isPositive();
+        assertThat(sum(lines, "jvm_memory_used_bytes")).isPositive();
+        for (Counter counter : Counter.values()) {
+            assertThat(lines)
+                    .contains("# HELP hopmail_" + counter.name().toLowerCase(Locale.ROOT) + "_total " + counter.help());
+        }
+        assertThat(lines).noneMatch(line -> line.contains("\"counted\"") || line.contains("/counted"));
+    }
+
+    private static double sum(List<String> lines, String series) {
+        return lines.stream()
+                .filter(line -> line.matches(series + "[{} ].*"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+    }
+}

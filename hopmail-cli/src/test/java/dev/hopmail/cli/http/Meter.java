@@ -1,0 +1,38 @@
+package dev.hopmail.cli.http;
+
+import dev.hopmail.api.Agent;
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.Message;
+import dev.hopmail.api.StateKey;
+import dev.hopmail.api.Turn;
+import java.util.Arrays;
+
+/** Writes down each sender's readings as they come, so that a loss, a double or a reordering shows. */
+public final class Meter implements Agent {
+    public record Reading(int number, String hopTo) {}
+
+    @Override
+    public void onMessage(Turn turn, Message message) {
+        switch (message.payload().kind()) {
+            case "Reading" -> record(turn, message.sender(), message.as(Reading.class));
+            case "Trace" -> turn.reply(String.valueOf(message.traceparent()));
+            case "Trip" -> turn.effect(Effect.of("breakers", "b-1", "open"));
+            case "Poison" -> throw new IllegalStateException("<b>cannot read this</b>");
+            default -> {
+                turn.set(StateKey.bytes("last"), message.payload().bytes());
+                turn.reply(message.payload());
+            }
+        }
+    }
+
+    private static void record(Turn turn, String sender, Reading reading) {
+        StateKey<int[]> key = StateKey.of(sender, int[].class);
+        int[] before = turn.get(key, new int[0]);
+        int[] after = Arrays.copyOf(before, before.length + 1);
+        after[before.length] = reading.number();
+        turn.set(key, after);
+        if (reading.hopTo() != null) {
+            turn.hop(reading.hopTo());
+        }
+    }
+}

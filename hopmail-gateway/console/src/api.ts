@@ -1,0 +1,55 @@
+// Local storage belongs to one origin. A cookie would be sent to every other port on this machine too.
+const TOKEN = "hopmail-token";
+
+/** A problem+json answer, or status 0 when none came. */
+export class ApiError extends Error {
+  constructor(
+    readonly status: number,
+    detail: string,
+  ) {
+    super(detail);
+  }
+}
+
+/** Calls the API. A body that is a string is sent as it is. */
+export async function call<T>(method: string, path: string, body?: object | string): Promise<T> {
+  const token = localStorage.getItem(TOKEN);
+  const response = await fetch(path, {
+    method,
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    body: typeof body === "object" ? JSON.stringify(body) : body,
+  }).catch(() => {
+    throw new ApiError(0, "The console's server did not answer.");
+  });
+  const text = await response.text();
+  const answer = text ? JSON.parse(text, keepLongIntegers) : undefined;
+  if (!response.ok) {
+    throw new ApiError(response.status, answer?.detail ?? response.statusText);
+  }
+  return answer as T;
+}
+
+/** Where the browser can, keeps the digits of an integer that a double would round, such as a hash in a state. */
+function keepLongIntegers(_key: string, value: unknown, context?: { source?: string }): unknown {
+  const rounded = Number.isInteger(value) && !Number.isSafeInteger(value);
+  const json = JSON as JSON & { rawJSON?: (text: string) => unknown };
+  return rounded && context?.source && json.rawJSON ? json.rawJSON(context.source) : value;
+}
+
+export function agentPath(name: string): string {
+  return `/v1/agents/${encodeURIComponent(name)}`;
+}
+
+/** Trades the one-time code of a sign-in link, if this page was opened by one, for a token. */
+export async function redeemLink(): Promise<void> {
+  const code = new URLSearchParams(location.hash.slice(1)).get("code");
+  if (code) {
+    history.replaceState(null, "", "/");
+    const { token } = await call<{ token: string }>("POST", "/sign-in", { code });
+    localStorage.setItem(TOKEN, token);
+  }
+}
+
+export function describe(error: unknown): string {
+  return error instanceof Error ? error.message : String(error);
+}

@@ -1,0 +1,26 @@
+const WHOLE = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const THREE_DIGITS = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
+const CLOCK = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "medium" });
+
+export function count(value: number): string {
+  return WHOLE.format(value);
+}
+
+export function counted(value: number, noun: string): string {
+  return `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
+}
+
+export function measure(value: number): string {
+  return (value < 100 ? THREE_DIGITS : WHOLE).format(value);
+}
+
+export function bytes(value: number): string {
+  if (value < 1024) {
+    return `${value} B`;
+  }
+  return value < 1 << 20 ? `${measure(value / 1024)} KiB` : `${measure(value / (1 << 20))} MiB`;
+}
+
+export function clock(time: string): string {
+  return CLOCK.format(new Date(time));
+}

@@ -1,0 +1,87 @@
+import { call, describe, redeemLink } from "./api";
+import { badge, el, fill } from "./dom";
+import { Feed } from "./feed";
+import { href } from "./links";
+import type { Caller, Status } from "./model";
+import type { Page } from "./page";
+import { agentPage } from "./pages/agent";
+import { agentsPage } from "./pages/agents";
+import { auditPage } from "./pages/audit";
+import { clusterPage } from "./pages/cluster";
+import { overviewPage } from "./pages/overview";
+
+const PAGES = new Map<string, Page>([
+  ["overview", overviewPage],
+  ["agents", agentsPage],
+  ["agent", agentPage],
+  ["cluster", clusterPage],
+  ["audit", auditPage],
+]);
+const TABS = ["overview", "agents", "cluster", "audit"];
+
+function brand(): HTMLElement {
+  return el("a", { className: "brand", href: href("overview") }, el("img", { src: "icon.svg", alt: "" }), "Hopmail");
+}
+
+function searchBox(): HTMLElement {
+  const input = el("input", { type: "search", placeholder: "Find an agent by name", ariaLabel: "Find an agent" });
+  const onsubmit = (event: Event) => {
+    event.preventDefault();
+    location.hash = href("agents", { prefix: input.value.trim() });
+    input.value = "";
+  };
+  return el("form", { className: "search", onsubmit }, input);
+}
+
+function health(status: Status): HTMLElement {
+  if (status.groups.some((group) => group.health === "stalled")) {
+    return badge("stalled", "A group is stalled");
+  }
+  return status.alerts.length ? badge("degraded", "Needs attention") : badge("healthy", "Healthy");
+}
+
+function start(caller: Caller): void {
+  const tabs = el("nav");
+  const cluster = el("div", "cluster");
+  const banner = el("div", { className: "banner", role: "alert" });
+  const main = el("main");
+  const who = el("div", "caller", caller.name, badge("role", caller.role));
+  fill(document.body, el("header", "", brand(), cluster, tabs, searchBox(), who), banner, main);
+
+  const feed = new Feed((trouble) => {
+    banner.textContent = trouble && `What you see is out of date. ${trouble}`;
+    document.body.classList.toggle("stale", trouble !== "");
+  });
+  feed.watch((status) => {
+    document.title = `${status.cluster} · Hopmail`;
+    fill(cluster, status.cluster, health(status));
+  });
+
+  let leave = new AbortController();
+  const route = () => {
+    if (location.hash.startsWith("#code=")) {
+      location.reload();
+      return;
+    }
+    leave.abort();
+    leave = new AbortController();
+    const url = new URL(location.hash.slice(1), location.origin);
+    const name = url.pathname.slice(1) || "overview";
+    fill(
+      tabs,
+      ...TABS.map((tab) => el("a", { href: href(tab), ariaCurrent: tab.startsWith(name) ? "page" : null }, tab)),
+    );
+    const page = PAGES.get(name) ?? overviewPage;
+    main.replaceChildren(page({ caller, feed, query: url.searchParams, signal: leave.signal }));
+  };
+  addEventListener("hashchange", route);
+  route();
+}
+
+try {
+  await redeemLink();
+  start(await call<Caller>("GET", "/v1/whoami"));
+} catch (error) {
+  fill(document.body, el("div", "locked", brand(), el("p", { role: "alert" }, describe(error))));
+  addEventListener("hashchange", () => location.reload());
+}

@@ -1,0 +1,104 @@
+// The shapes of the API's answers, as openapi.json describes them.
+
+export type Role = "read" | "send" | "admin";
+
+export interface Caller {
+  name: string;
+  role: Role;
+}
+
+export interface Status {
+  cluster: string;
+  time: string;
+  bundle: number;
+  agentTypes: string[];
+  totals: { agents: number; mailbox: number; outbox: number; effects: number; pointers: number; parcels: number };
+  rates: Rates | null;
+  alerts: Alert[];
+  servers: Server[];
+  groups: Group[];
+  hosts: Host[];
+}
+
+export interface Rates {
+  perSecond: Record<string, number>;
+  latency: { p50Millis: number; p99Millis: number; p999Millis: number } | null;
+  flows: Flow[];
+}
+
+export interface Flow {
+  from: string;
+  to: string;
+  perSecond: number;
+}
+
+export interface Alert {
+  kind: string;
+  subject: string;
+  detail: string;
+}
+
+export interface Server {
+  name: string;
+  address: string;
+  region: string;
+  machine: string;
+  up: boolean;
+  retiring: boolean;
+}
+
+export interface Group {
+  id: number;
+  kind: "roster" | "home" | "depot";
+  health: "healthy" | "degraded" | "stalled";
+  agents: number;
+  leader: string;
+  waitingFor: string;
+  members: { server: string; state: "ok" | "down" | "unverified" | "behind" | "joining" | "leaving" }[];
+}
+
+export interface Host {
+  name: string;
+  region: string;
+  depot: number;
+  state: "up" | "down" | "unknown";
+  draining: boolean;
+  agents: number;
+}
+
+export const PHASES = ["running", "hopping", "unseated", "paused", "retiring"] as const;
+
+export interface Agent {
+  name: string;
+  type: string;
+  location: { host: string; depot: number; incarnation: number };
+  phase: (typeof PHASES)[number];
+  problem: string;
+  turns: number;
+  mailbox: number;
+  outbox: number;
+  timers: number;
+  stateBytes: number;
+  trail: { time: string; host: string; incarnation: number; cause: string }[];
+  waiting: { sender: string; kind: string; bytes: number; sent: string }[];
+  effects: { id: string; connector: string; device: string; unknown: boolean }[];
+}
+
+export interface AgentPage {
+  agents: Agent[];
+  next: string | null;
+}
+
+export type Value = { value: unknown } | { base64: string };
+
+export interface AgentState {
+  values: Record<string, Value>;
+}
+
+export interface AuditEntry {
+  time: string;
+  operator: string;
+  action: string;
+  subject: string;
+  detail: string;
+}

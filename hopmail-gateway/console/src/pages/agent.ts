@@ -1,0 +1,114 @@
+import { agentPath, call, describe } from "../api";
+import { badge, card, el, empty, fill, table } from "../dom";
+import { repeat } from "../feed";
+import { bytes, clock, count } from "../format";
+import { hostLink } from "../links";
+import type { Agent, AgentState, Value } from "../model";
+import type { Page } from "../page";
+import { agentButtons, resolveButtons } from "./agent-actions";
+
+/** A larger state is read only on request, since each read copies all of it. */
+const LIVE_STATE_BYTES = 128 << 10;
+const KEYS_SHOWN = 200;
+const CHARS_SHOWN = 4000;
+
+export const agentPage: Page = (visit) => {
+  const name = visit.query.get("name") ?? "";
+  const title = el("div", "title", el("h1", "", name));
+  const problem = el("p", { className: "problem", role: "alert" });
+  const [facts, trail, mailbox, effects, state] = [el("dl", "facts"), el("div"), el("div"), el("div"), el("div")];
+  const details = el(
+    "div",
+    { className: "stack", hidden: true },
+    facts,
+    el(
+      "div",
+      "columns",
+      el("div", "stack", card("State", state), card("Mailbox", mailbox), card("Effects", effects)),
+      card("Trail", trail),
+    ),
+  );
+
+  const complain = (error: unknown) => {
+    problem.textContent = describe(error);
+  };
+  const readState = async () =>
+    fill(state, ...stateList(await call<AgentState>("GET", `${agentPath(name)}/state?wait=false`)));
+  const show = async (agent: Agent) => {
+    details.hidden = false;
+    problem.textContent = agent.problem;
+    fill(title, el("h1", "", name), badge(agent.phase), el("div", "buttons", ...agentButtons(visit, agent)));
+    fill(facts, ...factList(agent));
+    fill(trail, trailList(agent));
+    fill(mailbox, ...mailboxTable(agent));
+    const rows = agent.effects.map(({ id, connector, device, unknown }) => [
+      id,
+      `${connector} / ${device}`,
+      unknown
+        ? el("div", "buttons", badge("unknown-effect", "unknown"), ...resolveButtons(visit, name, id))
+        : "pending",
+    ]);
+    fill(effects, table(["Effect", "Device", "Outcome"], rows, "No effect is unfinished."));
+    if (agent.stateBytes <= LIVE_STATE_BYTES) {
+      await readState();
+    } else if (!state.querySelector("button")) {
+      const onclick = () => readState().then(() => state.prepend(read), complain);
+      const read: HTMLElement = el("button", { type: "button", onclick }, "Read this large state now");
+      fill(state, read);
+    }
+  };
+  repeat(() => call<Agent>("GET", agentPath(name)).then(show).catch(complain), visit.signal);
+  return el("div", "stack", title, problem, details);
+};
+
+function factList(agent: Agent): HTMLElement[] {
+  const facts = {
+    Type: agent.type,
+    Host: hostLink(agent.location.host),
+    Depot: String(agent.location.depot),
+    Incarnation: count(agent.location.incarnation),
+    Turns: count(agent.turns),
+    Mailbox: count(agent.mailbox),
+    Outbox: count(agent.outbox),
+    Timers: count(agent.timers),
+    Size: bytes(agent.stateBytes),
+  };
+  return Object.entries(facts).map(([label, value]) => el("div", "card", el("dt", "", label), el("dd", "", value)));
+}
+
+function trailList(agent: Agent): HTMLElement {
+  const stops = agent.trail
+    .toReversed()
+    .map(({ host, cause, incarnation, time }) =>
+      el(
+        "li",
+        "",
+        hostLink(host),
+        badge(cause),
+        el("p", "muted", `incarnation ${count(incarnation)} · ${clock(time)}`),
+      ),
+    );
+  return stops.length ? el("ol", "trail", ...stops) : empty("It has not arrived anywhere yet.");
+}
+
+function mailboxTable({ waiting, mailbox }: Agent) {
+  const rows = waiting.map((entry) => [entry.sender, entry.kind, bytes(entry.bytes), clock(entry.sent)]);
+  return [
+    table(["From", "Kind", "#Size", "Sent"], rows, "No mail is waiting."),
+    mailbox > rows.length && empty(`and ${count(mailbox - rows.length)} more`),
+  ];
+}
+
+function stateList({ values }: AgentState) {
+  const entries = Object.entries(values);
+  const rows = entries.slice(0, KEYS_SHOWN).map(([key, value]) => [key, el("pre", "", excerpt(value))]);
+  return [
+    table(["Key", "Value"], rows, "The state is empty."),
+    entries.length > KEYS_SHOWN && empty(`and ${count(entries.length - KEYS_SHOWN)} more keys`),
+  ];
+}
+
+function excerpt(value: Value): string {
+  const text = "base64" in value ? `base64 ${value.base64}` : JSON.stringify(value.value, null, 2);
+  return text.length > CHARS_SHOWN ? `${text.slice(0, CHARS_SHOWN)}…` : text;
+}

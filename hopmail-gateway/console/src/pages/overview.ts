@@ -1,0 +1,78 @@
+import { badge, card, el, empty, fill } from "../dom";
+import { count, counted } from "../format";
+import { agentLink, hostLink, href } from "../links";
+import { liveMap } from "../map/map";
+import type { Alert, Group, Host } from "../model";
+import type { Page } from "../page";
+import { regionsOf } from "../regions";
+import { tiles } from "./tiles";
+
+const ALERTS_SHOWN = 50;
+const HOST_ALERTS = ["host-down", "clock-skew"];
+const CLUSTER_ALERTS = ["group-stalled", "group-degraded", "server-down"];
+
+export const overviewPage: Page = (visit) => {
+  const alerts = el("div", "alerts");
+  const groups = el("div", "group-rows");
+  const drains = el("div");
+  const drainCard = card("Drains", drains);
+  const mostToMove = new Map<string, number>();
+  visit.feed.watch((status) => {
+    fill(alerts, ...alertList(status.alerts));
+    fill(groups, ...groupRows(status.groups));
+    fill(drains, ...drainBars(status.hosts, mostToMove));
+    drainCard.hidden = !drains.hasChildNodes();
+  }, visit.signal);
+  const side = el("div", "side", card("Groups", groups), drainCard, card("Alerts", alerts));
+  return el("div", "overview", tiles(visit), liveMap(visit), side);
+};
+
+function alertList(alerts: Alert[]): HTMLElement[] {
+  if (alerts.length === 0) {
+    return [empty("Nothing needs an operator.")];
+  }
+  const shown = alerts
+    .slice(0, ALERTS_SHOWN)
+    .map((alert) => el("div", "alert", badge(alert.kind), subjectLink(alert), el("p", "", alert.detail)));
+  return alerts.length > ALERTS_SHOWN ? [...shown, empty(`and ${count(alerts.length - ALERTS_SHOWN)} more`)] : shown;
+}
+
+function subjectLink({ kind, subject }: Alert): HTMLElement {
+  if (CLUSTER_ALERTS.includes(kind)) {
+    return el("a", { href: href("cluster") }, subject);
+  }
+  return HOST_ALERTS.includes(kind) ? hostLink(subject) : agentLink(subject);
+}
+
+function groupRows(groups: Group[]): HTMLElement[] {
+  return (["roster", "home", "depot"] as const).flatMap((kind) => {
+    const ofKind = groups.filter((group) => group.kind === kind);
+    const cells = ofKind.map(({ id, health }) => {
+      const title = `${kind} ${id}: ${health}`;
+      return el("a", { className: `cell ${health}`, href: href("cluster"), title, ariaLabel: title });
+    });
+    const healthy = ofKind.filter((group) => group.health === "healthy").length;
+    return [el("span", "", kind), el("div", "cells", ...cells), el("span", "muted", `${healthy}/${ofKind.length}`)];
+  });
+}
+
+/** `mostToMove` remembers, for each region, the most agents that this page has seen on its draining hosts. */
+function drainBars(hosts: Host[], mostToMove: Map<string, number>): HTMLElement[] {
+  const regions = regionsOf(hosts.filter((host) => host.draining));
+  if (regions.length === 0) {
+    mostToMove.clear();
+  }
+  return regions.map((region) => {
+    const max = Math.max(mostToMove.get(region.name) ?? 1, region.agents);
+    mostToMove.set(region.name, max);
+    const heard = region.hosts.every((host) => host.state !== "unknown");
+    const left = region.agents ? `${counted(region.agents, "agent")} to go` : "safe to switch off";
+    return el(
+      "div",
+      "drain",
+      el("span", "", `${region.name} · ${counted(region.hosts.length, "host")}`),
+      el("span", "muted", heard ? left : "waiting for a depot"),
+      el("progress", heard ? { max, value: max - region.agents } : {}),
+    );
+  });
+}

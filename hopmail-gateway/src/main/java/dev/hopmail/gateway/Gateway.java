@@ -1,0 +1,89 @@
+package dev.hopmail.gateway;
+
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.gateway.access.CertificateDoor;
+import dev.hopmail.gateway.api.Api;
+import dev.hopmail.gateway.http.HttpProblem;
+import dev.hopmail.gateway.http.Json;
+import dev.hopmail.gateway.http.Site;
+import dev.hopmail.gateway.metrics.Metrics;
+import dev.hopmail.gateway.metrics.OwnMembers;
+import dev.hopmail.gateway.status.Fresh;
+import dev.hopmail.gateway.status.StatusFeed;
+import dev.hopmail.runtime.Hopmail;
+import dev.hopmail.runtime.net.Addresses;
+import dev.hopmail.runtime.net.Network;
+import io.javalin.Javalin;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** A server's HTTPS port: the API, the console, metrics and health. */
+public final class Gateway implements AutoCloseable {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
+    /** Short, so that a scrape or a probe is answered even when a member is not. */
+    private static final Duration WATCH_TIMEOUT = Duration.ofSeconds(2);
+
+    private final CertificateDoor door;
+    private final ClientNode watcher;
+    private final Supplier<OwnMembers> members;
+    private final Metrics metrics;
+    private final Javalin site;
+
+    private Gateway(Network network, String address, List<String> seeds) {
+        String server = network.credentials().identity().name();
+        door = new CertificateDoor(network::isRevoked, caller -> Hopmail.client(network, seeds, CALL_TIMEOUT, caller));
+        watcher = Hopmail.client(network, seeds, WATCH_TIMEOUT, null);
+        members = new Fresh<>(Duration.ofMillis(200), System::nanoTime, () -> OwnMembers.ask(watcher, server));
+        metrics = new Metrics(members);
+        Api api = new Api(door, StatusFeed.of(watcher), metrics::served);
+        site = Site.start(Addresses.parse(address), network.credentials().sslContext(), config -> {
+            api.mount(config.routes);
+            mountMonitoring(config.routes);
+        });
+    }
+
+    /**
+     * Starts serving, even if the cluster is not up yet.
+     *
+     * @param network the server's own, since only a server may act on a client's behalf
+     */
+    public static Gateway start(Network network, String address, List<String> seeds) {
+        return new Gateway(network, address, seeds);
+    }
+
+    public int port() {
+        return site.port();
+    }
+
+    private void mountMonitoring(RoutesConfig routes) {
+        routes.get("/healthz", context -> Json.respond(context, 200, Map.of("status", "alive")));
+        routes.get("/readyz", this::readiness);
+        routes.get("/metrics", context -> {
+            door.identify(context);
+            context.contentType(Metrics.CONTENT_TYPE).result(metrics.scrape());
+        });
+    }
+
+    /** Anyone may ask, but the causes name servers, so only a client of the cluster hears them. */
+    private void readiness(Context context) {
+        List<String> obstacles = members.get().obstacles();
+        if (!obstacles.isEmpty()) {
+            String detail =
+                    door.admits(context) ? String.join("; ", obstacles) : "ask with a client certificate to see why";
+            throw new HttpProblem(503, "not-ready", detail);
+        }
+        Json.respond(context, 200, Map.of("status", "ready"));
+    }
+
+    @Override
+    public void close() {
+        site.stop();
+        metrics.close();
+        watcher.close();
+        door.close();
+    }
+}

@@ -1,0 +1,87 @@
+package dev.hopmail.gateway.access;
+
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.gateway.http.HttpProblem;
+import dev.hopmail.runtime.tls.Credentials;
+import io.javalin.http.Context;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Admits the holders of the cluster's client certificates. TLS has already checked who signed them. */
+public final class CertificateDoor implements Door, AutoCloseable {
+    /** Each caller's client has a thread and links of its own. */
+    private static final int MOST_CALLERS = 256;
+    /** Longer than any request lasts, so that no client is closed under one. */
+    private static final long IDLE_NANOS = Duration.ofMinutes(10).toNanos();
+
+    private record Used(ClientNode client, long nanos) {}
+
+    private final Predicate<Identity> revoked;
+    private final Function<Identity, ClientNode> connect;
+    /** Least recently used first. */
+    private final LinkedHashMap<Identity, Used> clients = new LinkedHashMap<>();
+
+    public CertificateDoor(Predicate<Identity> revoked, Function<Identity, ClientNode> connect) {
+        this.revoked = revoked;
+        this.connect = connect;
+    }
+
+    @Override
+    public Identity identify(Context context) {
+        if (!(context.req().getAttribute("jakarta.servlet.request.X509Certificate")
+                instanceof X509Certificate[] chain)) {
+            throw unauthenticated("This needs a client certificate of the cluster. Give curl --cert and --key, "
+                    + "or run 'hopmail console' for a link that a browser can open.");
+        }
+        Identity caller = Credentials.identityOf(chain[0]);
+        // Checked on each request, because a connection or a resumed session outlives its handshake.
+        if (revoked.test(caller) || chain[0].getNotAfter().toInstant().isBefore(Instant.now())) {
+            throw unauthenticated("The certificate of " + caller.name() + " has been revoked or has expired.");
+        }
+        if (!caller.may(Identity.Role.READ)) {
+            throw HttpProblem.of(Problem.DENIED, caller.name() + " is a server or a host; use a client's certificate");
+        }
+        return caller;
+    }
+
+    public boolean admits(Context context) {
+        try {
+            identify(context);
+            return true;
+        } catch (HttpProblem refused) {
+            return false;
+        }
+    }
+
+    private static HttpProblem unauthenticated(String detail) {
+        return new HttpProblem(401, "unauthenticated", detail);
+    }
+
+    @Override
+    public synchronized ClientNode clientFor(Identity caller) {
+        long now = System.nanoTime();
+        Used known = clients.remove(caller);
+        while (!clients.isEmpty() && now - clients.firstEntry().getValue().nanos() > IDLE_NANOS) {
+            clients.pollFirstEntry().getValue().client().close();
+        }
+        if (known == null && clients.size() >= MOST_CALLERS) {
+            throw HttpProblem.of(
+                    Problem.OVERLOADED, "this gateway already acts for " + MOST_CALLERS + " identities; use another");
+        }
+        ClientNode client = known == null ? connect.apply(caller) : known.client();
+        clients.put(caller, new Used(client, now));
+        return client;
+    }
+
+    @Override
+    public synchronized void close() {
+        clients.values().forEach(used -> used.client().close());
+        clients.clear();
+    }
+}

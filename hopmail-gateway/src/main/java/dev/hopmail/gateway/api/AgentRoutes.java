@@ -1,0 +1,94 @@
+package dev.hopmail.gateway.api;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.AgentState;
+import dev.hopmail.client.Client;
+import dev.hopmail.client.Location;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.gateway.http.Fields;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Creating, finding, reading and operating agents. */
+final class AgentRoutes {
+    static final List<Route> ALL = List.of(
+            Route.get("/v1/agents", AgentRoutes::list, "after", "limit", "prefix", "type", "host", "phase"),
+            Route.post("/v1/agents", AgentRoutes::create),
+            Route.get("/v1/agents/{agent}", AgentRoutes::inspect),
+            Route.get("/v1/agents/{agent}/location", AgentRoutes::locate),
+            Route.get("/v1/agents/{agent}/state", AgentRoutes::state, "wait", "base64"),
+            Route.post("/v1/agents/{agent}/move", AgentRoutes::move),
+            Route.post("/v1/agents/{agent}/resolve", AgentRoutes::resolve),
+            action("pause", Client::pause),
+            action("resume", Client::resume),
+            action("skip", Client::skip),
+            action("retire", Client::retire));
+
+    record Page(List<AgentView> agents, @Nullable String next) {}
+
+    record State(Location location, Map<String, Object> values) {}
+
+    private AgentRoutes() {}
+
+    private static Route action(String verb, BiFunction<Client, String, CompletableFuture<Void>> action) {
+        return Route.post("/v1/agents/{agent}/" + verb, call -> call.finish(action.apply(call.client(), call.agent())));
+    }
+
+    private static void list(Call call) {
+        int limit = call.queryNumber("limit", 100, 1000);
+        var request = new ServerRequest.ListAgents(
+                call.query("after"),
+                limit + 1,
+                call.query("prefix"),
+                call.query("type"),
+                call.query("host"),
+                call.queryChoice("phase", AgentInfo.Phase.values()));
+        List<AgentInfo> found = call.client().agents(request).join();
+        List<AgentView> page = found.stream().limit(limit).map(AgentView::of).toList();
+        call.answer(new Page(page, found.size() > limit ? page.getLast().name() : null));
+    }
+
+    private static void create(Call call) {
+        Fields body = call.body("name", "type", "host", "message");
+        String name = Limits.checkName("an agent's", body.text("name"));
+        Payload message = body.has("message") ? Payloads.read(body.object("message", Payloads.FIELDS)) : null;
+        call.client()
+                .create(name, body.text("type"), body.optionalText("host"), message)
+                .join();
+        call.answer(201, Map.of("name", name));
+    }
+
+    private static void inspect(Call call) {
+        call.answer(AgentView.of(call.client().inspect(call.agent()).join()));
+    }
+
+    private static void locate(Call call) {
+        call.answer(call.client().locate(call.agent()).join());
+    }
+
+    private static void state(Call call) {
+        boolean base64 = call.queryFlag("base64", false);
+        Client client = call.client();
+        AgentState state =
+                (call.queryFlag("wait", true) ? client.read(call.agent()) : client.peek(call.agent())).join();
+        Map<String, Object> values = new TreeMap<>();
+        state.values().forEach((key, bytes) -> values.put(key, base64 ? Payloads.raw(bytes) : Payloads.value(bytes)));
+        call.answer(new State(state.location(), values));
+    }
+
+    private static void move(Call call) {
+        call.answer(
+                call.client().move(call.agent(), call.body("host").text("host")).join());
+    }
+
+    private static void resolve(Call call) {
+        Fields body = call.body("effect", "acted");
+        call.finish(call.client().resolve(call.agent(), body.text("effect"), body.bool("acted")));
+    }
+}

@@ -1,0 +1,64 @@
+package dev.hopmail.gateway.api;
+
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.gateway.access.Door;
+import dev.hopmail.gateway.http.Allowance;
+import dev.hopmail.gateway.http.HttpProblem;
+import dev.hopmail.gateway.status.StatusFeed;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Every route under {@code /v1}, and what happens before and after each. */
+public final class Api {
+    /** Hears of each request once it is answered. */
+    public interface Meter {
+        void served(String route, int status, long nanos);
+    }
+
+    private final Door door;
+    private final Meter meter;
+    private final List<Route> routes;
+    private final Allowance allowance = new Allowance();
+
+    public Api(Door door, StatusFeed status, Meter meter) {
+        this.door = door;
+        this.meter = meter;
+        this.routes = routes(status);
+    }
+
+    public static List<Route> routes(StatusFeed status) {
+        return Stream.of(AgentRoutes.ALL, MailRoutes.ALL, ClusterRoutes.all(status), BundleRoutes.ALL)
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    public void mount(RoutesConfig config) {
+        routes.forEach(route -> config.addHttpHandler(route.method(), route.path(), context -> serve(route, context)));
+    }
+
+    private void serve(Route route, Context context) {
+        long start = System.nanoTime();
+        try {
+            Identity caller = door.identify(context);
+            checkQuery(route, context);
+            try (Allowance.Share share = allowance.admit(context, route.bodyBytes())) {
+                route.handler().accept(new Call(context, caller, door.clientFor(caller), share));
+            }
+        } catch (RuntimeException failure) {
+            HttpProblem problem = HttpProblem.from(failure);
+            (route.sends() ? Verdict.explain(problem) : problem).respond(context);
+        }
+        meter.served(route.method() + " " + route.path(), context.statusCode(), System.nanoTime() - start);
+    }
+
+    private static void checkQuery(Route route, Context context) {
+        for (String name : context.queryParamMap().keySet()) {
+            if (!route.query().contains(name)) {
+                String known = route.query().isEmpty() ? "none" : String.join(", ", route.query());
+                throw HttpProblem.invalid("unknown query parameter \"" + name + "\"; this route takes " + known);
+            }
+        }
+    }
+}

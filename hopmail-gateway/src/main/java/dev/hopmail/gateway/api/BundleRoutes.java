@@ -1,0 +1,84 @@
+package dev.hopmail.gateway.api;
+
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.roster.Bundle;
+import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.gateway.http.HttpProblem;
+import dev.hopmail.runtime.bundle.Bundles;
+import io.javalin.http.HandlerType;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+
+/** Deploying agents' code, and rolling it back. */
+final class BundleRoutes {
+    static final List<Route> ALL = List.of(
+            Route.get("/v1/bundles", call -> answer(call, new Bundles(call.client()).list())),
+            new Route(
+                    HandlerType.POST,
+                    "/v1/bundles",
+                    List.of("name", "dropTypes"),
+                    Bundle.MAX_BYTES,
+                    false,
+                    BundleRoutes::deploy),
+            Route.post("/v1/bundles/{version}/activate", BundleRoutes::activate));
+
+    record Shelf(long active, long previous, List<Stored> bundles) {}
+
+    record Stored(
+            long version,
+            String name,
+            String sha256,
+            int bytes,
+            List<String> agentTypes,
+            Instant time,
+            String operator) {
+        static Stored of(Bundle bundle) {
+            return new Stored(
+                    bundle.version(),
+                    bundle.name(),
+                    bundle.sha256(),
+                    bundle.bytes(),
+                    bundle.agentTypes(),
+                    AgentView.time(bundle.micros()),
+                    bundle.operator());
+        }
+    }
+
+    private BundleRoutes() {}
+
+    private static void deploy(Call call) {
+        // The roster checks this too, but only after the jar has been opened in this process.
+        if (!call.caller().may(Identity.Role.ADMIN)) {
+            throw HttpProblem.of(Problem.DENIED, "deploying needs the admin role");
+        }
+        String name = call.query("name").isEmpty() ? "bundle.jar" : call.query("name");
+        boolean dropTypes = call.queryFlag("dropTypes", false);
+        try {
+            Path jar = Files.createTempFile("hopmail-upload", ".jar");
+            try {
+                Files.write(jar, call.share().readBody());
+                answer(call, new Bundles(call.client()).deploy(jar, name, dropTypes));
+            } finally {
+                Files.delete(jar);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void activate(Call call) {
+        answer(call, new Bundles(call.client()).activate(call.pathNumber("version", 0, Integer.MAX_VALUE)));
+    }
+
+    private static void answer(Call call, RosterAnswer.Bundles shelf) {
+        call.answer(new Shelf(
+                shelf.active(),
+                shelf.previous(),
+                shelf.bundles().stream().map(Stored::of).toList()));
+    }
+}

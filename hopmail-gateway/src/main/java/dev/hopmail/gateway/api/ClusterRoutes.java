@@ -1,0 +1,128 @@
+package dev.hopmail.gateway.api;
+
+import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.gateway.http.Fields;
+import dev.hopmail.gateway.http.HttpProblem;
+import dev.hopmail.gateway.status.StatusFeed;
+import dev.hopmail.runtime.net.Addresses;
+import dev.hopmail.runtime.operate.DrainProgress;
+import dev.hopmail.runtime.operate.Operator;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/** Status, the audit trail, drains and membership. */
+final class ClusterRoutes {
+    private static final Map<String, Identity.Role> KINDS =
+            Map.of("client", Identity.Role.READ, "host", Identity.Role.HOST, "server", Identity.Role.SERVER);
+
+    record Who(String name, Identity.Role role) {}
+
+    record Action(Instant time, String operator, String action, String subject, String detail) {}
+
+    record Draining(int hosts, int empty, long agents, boolean safe) {}
+
+    private ClusterRoutes() {}
+
+    static List<Route> all(StatusFeed status) {
+        return List.of(
+                Route.get(
+                        "/v1/whoami",
+                        call -> call.answer(
+                                new Who(call.caller().name(), call.caller().role()))),
+                Route.get("/v1/status", call -> status.latest().respond(call.context())),
+                Route.get("/v1/audit", ClusterRoutes::audit, "limit"),
+                Route.post("/v1/drain", call -> drain(call, true)),
+                Route.post("/v1/undrain", call -> drain(call, false)),
+                Route.get("/v1/drain", ClusterRoutes::drainProgress),
+                Route.post("/v1/hosts", ClusterRoutes::addHosts),
+                Route.delete("/v1/hosts/{host}", ClusterRoutes::removeHost),
+                Route.post("/v1/servers", ClusterRoutes::addServer),
+                Route.delete("/v1/servers/{server}", ClusterRoutes::removeServer, "heir"),
+                Route.post("/v1/servers/{server}/trust-disk", ClusterRoutes::trustDisk),
+                Route.post("/v1/revocations", ClusterRoutes::revoke));
+    }
+
+    private static Operator operator(Call call) {
+        return new Operator(call.client());
+    }
+
+    private static void audit(Call call) {
+        int limit = call.queryNumber("limit", 100, 10_000);
+        List<Action> entries = call.client().audit().join().stream()
+                .sorted(Comparator.comparingLong(AuditEntry::micros).reversed())
+                .limit(limit)
+                .map(e -> new Action(AgentView.time(e.micros()), e.operator(), e.action(), e.subject(), e.detail()))
+                .toList();
+        call.answer(Map.of("entries", entries));
+    }
+
+    private static void drain(Call call, boolean draining) {
+        Fields body = call.body("hosts", "region");
+        body.require(body.has("hosts") != body.has("region"), "hosts", "given, or else region, but not both");
+        List<String> hosts =
+                body.has("hosts") ? body.texts("hosts") : operator(call).hostsOf(body.text("region"));
+        body.require(!hosts.isEmpty(), "hosts", "a list of at least one host");
+        operator(call).drain(hosts, draining);
+        call.context().status(draining ? 202 : 204);
+    }
+
+    /** The roster names the hosts, because a steward's map may not show a drain that has just been accepted. */
+    private static void drainProgress(Call call) {
+        List<String> hosts = operator(call).map().hosts().stream()
+                .filter(ClusterMap.Host::draining)
+                .map(ClusterMap.Host::name)
+                .toList();
+        DrainProgress progress = operator(call).status().drainProgress(hosts);
+        boolean safe = !hosts.isEmpty() && progress.empty() == hosts.size();
+        call.answer(new Draining(hosts.size(), progress.empty(), progress.agents(), safe));
+    }
+
+    private static void addHosts(Call call) {
+        Fields body = call.body("hosts", "newDistrict");
+        List<ClusterMap.Host> hosts = body.objects("hosts", List.of("name", "region", "machine")).stream()
+                .map(host ->
+                        new ClusterMap.Host(host.text("name"), host.text("region"), host.text("machine"), 0, false))
+                .toList();
+        body.require(!hosts.isEmpty(), "hosts", "a list of at least one host");
+        operator(call).addHosts(hosts, body.has("newDistrict") && body.bool("newDistrict"));
+        call.context().status(204);
+    }
+
+    private static void removeHost(Call call) {
+        operator(call).removeHosts(List.of(call.context().pathParam("host")));
+        call.context().status(204);
+    }
+
+    private static void addServer(Call call) {
+        Fields body = call.body("name", "address", "region", "machine");
+        String address = body.text("address").strip();
+        Addresses.parse(address);
+        operator(call)
+                .addServer(
+                        new ClusterMap.Server(body.text("name"), address, body.text("region"), body.text("machine")));
+        call.context().status(204);
+    }
+
+    private static void removeServer(Call call) {
+        operator(call).removeServer(call.context().pathParam("server"), call.query("heir"));
+        call.context().status(202);
+    }
+
+    private static void trustDisk(Call call) {
+        call.answer(Map.of("groups", operator(call).trustDisk(call.context().pathParam("server"))));
+    }
+
+    private static void revoke(Call call) {
+        Fields body = call.body("kind", "name");
+        Identity.Role role = KINDS.get(body.text("kind"));
+        if (role == null) {
+            throw HttpProblem.invalid("kind must be client, host or server");
+        }
+        operator(call).revoke(new Identity(role, body.text("name")));
+        call.context().status(204);
+    }
+}

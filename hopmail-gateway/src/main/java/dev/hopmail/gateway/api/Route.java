@@ -1,0 +1,32 @@
+package dev.hopmail.gateway.api;
+
+import io.javalin.http.HandlerType;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One operation of the API.
+ *
+ * @param query the query parameters that it takes; any other is refused
+ * @param sends whether each of its problems must say what became of the mail
+ */
+public record Route(
+        HandlerType method, String path, List<String> query, int bodyBytes, boolean sends, Consumer<Call> handler) {
+    private static final int JSON_BYTES = 8 << 20;
+
+    static Route get(String path, Consumer<Call> handler, String... query) {
+        return new Route(HandlerType.GET, path, List.of(query), 0, false, handler);
+    }
+
+    static Route post(String path, Consumer<Call> handler) {
+        return new Route(HandlerType.POST, path, List.of(), JSON_BYTES, false, handler);
+    }
+
+    static Route delete(String path, Consumer<Call> handler, String... query) {
+        return new Route(HandlerType.DELETE, path, List.of(query), 0, false, handler);
+    }
+
+    static Route send(HandlerType method, String path, Consumer<Call> handler) {
+        return new Route(method, path, List.of(), JSON_BYTES, true, handler);
+    }
+}

@@ -1,0 +1,65 @@
+package dev.hopmail.gateway.metrics;
+
+import dev.hopmail.core.call.ServerAnswer.MemberStatus;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.LogStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members that one server runs. Each server reports only these, so that sums across servers count nothing twice.
+ *
+ * @param map null while the server has none
+ */
+public record OwnMembers(@Nullable ClusterMap map, List<Member> members) {
+    /** Its status is null if it did not answer. */
+    public record Member(ClusterMap.Group group, @Nullable MemberStatus status) {}
+
+    public static OwnMembers ask(ClientNode client, String server) {
+        ClusterMap map;
+        try {
+            map = client.topology().join().map();
+        } catch (CompletionException unanswered) {
+            return new OwnMembers(null, List.of());
+        }
+        List<CompletableFuture<Member>> members = map.groups().stream()
+                .filter(group -> group.runsOn(server))
+                .map(group -> client.callMember(server, group.id(), new ServerRequest.GetStatus())
+                        .handle((answer, _) ->
+                                new Member(group, answer instanceof MemberStatus status ? status : null)))
+                .toList();
+        return new OwnMembers(map, members.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Why the server cannot yet be counted on; empty once every member can help its group to commit. */
+    public List<String> obstacles() {
+        if (map == null) {
+            return List.of("this server has no cluster map");
+        }
+        List<String> obstacles = new ArrayList<>();
+        for (Member member : members) {
+            String obstacle = member.status() == null
+                    ? "it does not answer"
+                    : obstacle(member.status().log());
+            if (!obstacle.isEmpty()) {
+                obstacles.add(member.group().label() + ": " + obstacle);
+            }
+        }
+        return obstacles;
+    }
+
+    private static String obstacle(LogStatus log) {
+        if (!log.waitingFor().isEmpty()) {
+            return log.waitingFor();
+        }
+        if (log.leader().isEmpty()) {
+            return "it knows of no leader";
+        }
+        return log.verified() ? "" : "it is not verified yet";
+    }
+}

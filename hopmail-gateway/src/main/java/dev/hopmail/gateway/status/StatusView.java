@@ -1,0 +1,154 @@
+package dev.hopmail.gateway.status;
+
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.DepotStatus.Alert;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.runtime.operate.ClusterStatus;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link ClusterStatus} as the API tells it, with totals, rates, and every trouble as an alert. */
+record StatusView(
+        String cluster,
+        Instant time,
+        long bundle,
+        List<String> agentTypes,
+        Totals totals,
+        @Nullable Rates rates,
+        List<Alert> alerts,
+        List<Server> servers,
+        List<Group> groups,
+        List<Host> hosts) {
+    /** The gravest first. Other kinds follow, and then single hosts, which fail as a matter of routine. */
+    private static final List<String> GRAVE = List.of("group-stalled", "unknown-effect", "server-down");
+
+    record Totals(long agents, long mailbox, long outbox, long effects, long pointers, long parcels) {}
+
+    record Server(String name, String address, String region, String machine, boolean up, boolean retiring) {}
+
+    enum Health {
+        HEALTHY,
+        DEGRADED,
+        STALLED
+    }
+
+    record Member(String server, ClusterStatus.State state) {}
+
+    record Group(
+            int id,
+            ClusterMap.Kind kind,
+            Health health,
+            String leader,
+            long agents,
+            String waitingFor,
+            List<Member> members) {}
+
+    enum HostState {
+        UP,
+        DOWN,
+        UNKNOWN
+    }
+
+    record Host(String name, String region, int depot, HostState state, boolean draining, int agents) {}
+
+    static StatusView of(Sample sample, Instant time, @Nullable Rates rates) {
+        ClusterStatus status = sample.summary();
+        ClusterMap map = sample.topology().map();
+        Map<Integer, ClusterMap.Kind> kinds =
+                map.groups().stream().collect(Collectors.toMap(ClusterMap.Group::id, ClusterMap.Group::kind));
+        List<Group> groups = status.groups().stream()
+                .map(group -> group(group, Objects.requireNonNull(kinds.get(group.id()))))
+                .toList();
+        List<Server> servers = status.servers().stream()
+                .map(s -> new Server(s.name(), s.address(), s.region(), s.machine(), s.up(), s.retiring()))
+                .toList();
+        List<Host> hosts = status.hosts().stream().map(StatusView::host).toList();
+        return new StatusView(
+                status.cluster(),
+                time,
+                status.bundle(),
+                map.agentTypes(),
+                totals(sample, groups),
+                rates,
+                alerts(status),
+                servers,
+                groups,
+                hosts);
+    }
+
+    private static Group group(ClusterStatus.Group group, ClusterMap.Kind kind) {
+        List<Member> members = group.members().entrySet().stream()
+                .map(member -> new Member(member.getKey(), member.getValue()))
+                .toList();
+        return new Group(group.id(), kind, health(group), group.leader(), group.agents(), group.waitingFor(), members);
+    }
+
+    private static Health health(ClusterStatus.Group group) {
+        if (group.leader().isEmpty() || !group.waitingFor().isEmpty()) {
+            return Health.STALLED;
+        }
+        return group.healthy() ? Health.HEALTHY : Health.DEGRADED;
+    }
+
+    private static Host host(ClusterStatus.Host host) {
+        HostState seen = host.up() ? HostState.UP : HostState.DOWN;
+        return new Host(
+                host.name(),
+                host.region(),
+                host.depot(),
+                host.known() ? seen : HostState.UNKNOWN,
+                host.draining(),
+                host.agents());
+    }
+
+    private static Totals totals(Sample sample, List<Group> groups) {
+        Map<Integer, String> leaders = groups.stream().collect(Collectors.toMap(Group::id, Group::leader));
+        List<DepotStatus> depots = sample.members().stream()
+                .filter(member -> member.server().equals(leaders.get(member.group())))
+                .map(member -> member.depot())
+                .filter(Objects::nonNull)
+                .toList();
+        return new Totals(
+                groups.stream()
+                        .filter(group -> group.kind() == ClusterMap.Kind.DEPOT)
+                        .mapToLong(Group::agents)
+                        .sum(),
+                sum(depots, DepotStatus::mailbox),
+                sum(depots, DepotStatus::outbox),
+                sum(depots, DepotStatus::effects),
+                sum(depots, DepotStatus::pointers),
+                sum(depots, DepotStatus::parcels));
+    }
+
+    private static long sum(List<DepotStatus> depots, ToLongFunction<DepotStatus> figure) {
+        return depots.stream().mapToLong(figure).sum();
+    }
+
+    private static List<Alert> alerts(ClusterStatus status) {
+        List<Alert> alerts = new ArrayList<>(status.alerts());
+        for (ClusterStatus.Group group : status.groups()) {
+            Health health = health(group);
+            if (health != Health.HEALTHY) {
+                alerts.add(new Alert(
+                        health == Health.STALLED ? "group-stalled" : "group-degraded", group.name(), group.trouble()));
+            }
+        }
+        status.servers().stream()
+                .filter(server -> !server.up())
+                .forEach(server ->
+                        alerts.add(new Alert("server-down", server.name(), server.address() + " does not answer")));
+        status.hosts().stream()
+                .filter(host -> host.known() && !host.up() && !host.draining())
+                .forEach(host -> alerts.add(new Alert("host-down", host.name(), "in " + host.region())));
+        alerts.sort(Comparator.comparingInt(
+                alert -> GRAVE.contains(alert.kind()) ? GRAVE.indexOf(alert.kind()) : GRAVE.size()));
+        return alerts;
+    }
+}

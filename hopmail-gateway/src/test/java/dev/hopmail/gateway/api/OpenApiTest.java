@@ -1,0 +1,59 @@
+package dev.hopmail.gateway.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.client.Problem;
+import dev.hopmail.gateway.http.Document;
+import dev.hopmail.gateway.http.Json;
+import dev.hopmail.gateway.status.StatusFeed;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** The shapes of requests and answers are held to the document by the CLI module's tests, on a real cluster. */
+class OpenApiTest {
+    private final JsonNode document =
+            Json.MAPPER.readTree(Document.resource("", "/openapi.json").plain());
+
+    @Test
+    void describesExactlyTheRoutesAndTheirQueries() {
+        Map<String, List<String>> described = new TreeMap<>();
+        document.get("paths")
+                .forEachEntry((path, item) -> item.forEachEntry((method, operation) -> described.put(
+                        method.toUpperCase(Locale.ROOT) + " " + path,
+                        operation
+                                .path("parameters")
+                                .valueStream()
+                                .filter(parameter ->
+                                        parameter.path("in").asString("").equals("query"))
+                                .map(parameter -> parameter.get("name").stringValue())
+                                .toList())));
+        Map<String, List<String>> served =
+                new TreeMap<>(Map.of("GET /healthz", List.of(), "GET /readyz", List.of(), "GET /metrics", List.of()));
+        Api.routes(new StatusFeed(() -> null))
+                .forEach(route -> served.put(route.method() + " " + route.path(), route.query()));
+        assertThat(described).isEqualTo(served);
+    }
+
+    @Test
+    void namesEveryProblemOfTheCluster() {
+        assertThat(document.at("/components/schemas/Problem/properties/code/enum")
+                        .valueStream()
+                        .map(JsonNode::stringValue))
+                .containsAll(Arrays.stream(Problem.values()).map(Json::word).toList());
+    }
+
+    @Test
+    void everyReferenceResolves() {
+        assertThat(document.findValuesAsString("$ref"))
+                .isNotEmpty()
+                .allSatisfy(reference -> assertThat(
+                                document.at(reference.substring(1)).isObject())
+                        .as(reference)
+                        .isTrue());
+    }
+}
