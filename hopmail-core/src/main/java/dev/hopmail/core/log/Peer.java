@@ -16,6 +16,7 @@ final class Peer {
     private record InFlight(long lastIndex, long bytes) {}
 
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
+    private static final int WIDEST_WINDOW = 8;
 
     final String name;
     private final Replica replica;
@@ -38,6 +39,7 @@ final class Peer {
     private @Nullable SnapshotTransfer transfer;
     private long next;
     private long inFlightBytes;
+    private long windowBytes;
     private long round;
     private long sentAt = LONG_AGO;
     private long sentRound;
@@ -49,6 +51,7 @@ final class Peer {
         this.log = replica.log;
         this.term = replica.term();
         this.next = log.lastIndex() + 1;
+        this.windowBytes = replica.tuning.windowBytes();
         this.attempt = replica.nextAttempt();
     }
 
@@ -128,14 +131,24 @@ final class Peer {
         if (ack.verified()) {
             verifiedMatch = Math.max(verifiedMatch, ack.match());
         }
-        while (!inFlight.isEmpty() && inFlight.element().lastIndex() <= match) {
-            inFlightBytes -= inFlight.remove().bytes();
-        }
+        release();
         if (match >= next || (transfer != null && match >= next - 1)) {
             startOver(match + 1);
             probing = false;
         } else if (ack.attempt() == attempt) {
             probing = false;
+        }
+    }
+
+    /** A member with slow syncs takes in one window a sync, so a full window widens by what comes out of it. */
+    private void release() {
+        boolean wasFull = inFlightBytes >= windowBytes;
+        while (!inFlight.isEmpty() && inFlight.element().lastIndex() <= match) {
+            long bytes = inFlight.remove().bytes();
+            inFlightBytes -= bytes;
+            if (wasFull) {
+                windowBytes = Math.min(windowBytes + bytes, (long) WIDEST_WINDOW * replica.tuning.windowBytes());
+            }
         }
     }
 
@@ -155,6 +168,7 @@ final class Peer {
         next = from;
         inFlight.clear();
         inFlightBytes = 0;
+        windowBytes = replica.tuning.windowBytes();
         if (transfer != null) {
             transfer.end();
             transfer = null;
@@ -200,8 +214,8 @@ final class Peer {
         while (streaming()
                 && !reading
                 && next <= log.lastIndex()
-                && inFlightBytes < tuning.windowBytes()
-                && replica.network.backlogBytes(name) < tuning.windowBytes() / 4) {
+                && inFlightBytes < windowBytes
+                && replica.network.backlogBytes(name) < tuning.windowBytes()) {
             if (next <= log.base()) {
                 sendSnapshot();
             } else if (log.cached(next)) {

@@ -59,7 +59,7 @@ final class SnapshotTransfer {
         next = Math.max(next, Math.min(written, positions.size() - 2));
         if (next < written + WINDOW_PIECES
                 && positions.get(next) != Storage.Piece.END
-                && replica.network.backlogBytes(member) < replica.tuning.windowBytes() / 4) {
+                && replica.network.backlogBytes(member) < replica.tuning.windowBytes()) {
             reading = true;
             replica.storage.readSnapshot(
                     snapshot.index(), positions.get(next), replica.tuning.frameBytes(), this::send);
