@@ -17,10 +17,11 @@ public record Payload(String kind, byte[] bytes) {
 
     // Loaded on first use, so that a host whose agents use only bytes never pays for Jackson.
     private static final class Json {
-        // A field that the code does not know is an error. Otherwise the next write would silently drop it.
+        // An unknown field, or a fraction for a whole number, is an error. Otherwise the next write would drop it.
         static final JsonMapper MAPPER = JsonMapper.builder()
                 .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
                 .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+                .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
                 .build();
     }
 

@@ -46,7 +46,7 @@ final class Download {
             if (!sha256.equals(bundle.sha256())) {
                 throw new IOException("its SHA-256 is " + sha256 + ", not " + bundle.sha256());
             }
-            // The open jar needs no name, so a killed host leaves nothing behind. It closes with its last class.
+            // The jar stays open without its name, and is closed once its classes have been collected.
             return new BundleLoader(file).agents(bundle.agentTypes()::contains);
         } finally {
             Files.deleteIfExists(file);
