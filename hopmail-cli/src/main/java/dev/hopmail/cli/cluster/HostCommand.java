@@ -7,6 +7,7 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.runtime.bundle.BundleCode;
 import dev.hopmail.runtime.cluster.ClusterFile;
+import dev.hopmail.runtime.cluster.KnownServers;
 import dev.hopmail.runtime.host.BuiltInCode;
 import dev.hopmail.runtime.host.HostProcess;
 import dev.hopmail.runtime.net.Network;
@@ -65,9 +66,17 @@ public final class HostCommand implements Callable<Integer> {
         Tuning tuning = process.tuning();
         Map<String, Connector> devices = Connectors.open(settings);
         Network network = process.network(Identity.Role.HOST);
+        KnownServers known = new KnownServers(
+                servers, process.folder.folder().data(process.name).resolve("servers"));
         HostProcess host = HostProcess.start(
-                network, servers, BundleCode.over(new BuiltInCode(), network, servers), devices, health, tuning);
-        ShutdownDrain drain = new ShutdownDrain(network, servers, host::agents);
+                network,
+                known.addresses(),
+                BundleCode.over(new BuiltInCode(), network, known.addresses()),
+                devices,
+                health,
+                tuning);
+        host.onDistrict(known::learn);
+        ShutdownDrain drain = new ShutdownDrain(network, known.addresses(), host::agents);
         drain.undoEarlier();
         if (drainTimeout.isPositive()) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> drain.drain(drainTimeout), "drain"));

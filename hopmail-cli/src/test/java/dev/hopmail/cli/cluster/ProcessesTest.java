@@ -14,19 +14,17 @@ import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Launch;
 import dev.hopmail.runtime.cluster.LocalCluster;
 import dev.hopmail.runtime.cluster.Ports;
+import dev.hopmail.runtime.cluster.PrivateFiles;
 import dev.hopmail.runtime.fault.Puppet;
 import dev.hopmail.runtime.operate.Operator;
-import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -51,12 +49,6 @@ class ProcessesTest {
                 .serverArguments("--http", "off")
                 // These servers live for seconds, and start much sooner without the optimising compiler.
                 .serverJvm("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
-    }
-
-    private static void delete(Path folder) throws IOException {
-        try (Stream<Path> files = Files.walk(folder)) {
-            files.sorted(Comparator.reverseOrder()).map(Path::toFile).forEach(File::delete);
-        }
     }
 
     @Test
@@ -101,9 +93,14 @@ class ProcessesTest {
                 // Its cluster file is from before the last move, and it has no map of its own.
                 Puppet wiped = cluster.process("server-5");
                 wiped.kill();
-                delete(cluster.folder().data("server-5"));
+                PrivateFiles.deleteTree(cluster.folder().data("server-5"));
                 wiped.start();
                 operator.awaitGroupsHealthy(PATIENCE);
+                // None of this host's seeds exists any more.
+                Puppet host = cluster.process("host-0");
+                host.kill();
+                host.start();
+                host.ready().join();
                 cluster.process("server-3").kill();
                 load.awaitMore(10);
 

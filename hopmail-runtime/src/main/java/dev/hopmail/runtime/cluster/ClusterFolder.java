@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * cluster.toml       servers, groups, hosts and connectors
  * authority/         the key that signs credentials; only where the cluster was made
  * credentials/NAME/  one identity's certificate and key
- * data/SERVER/       a server's logs and last map
+ * data/NAME/         a server's logs and last map, or the servers that a host has learned of
  * logs/NAME.log      what a supervised process printed
  * </pre>
  */
@@ -152,8 +152,8 @@ public final class ClusterFolder {
         return topology.host(name) != null ? new Identity(Identity.Role.HOST, name) : identity(name);
     }
 
-    public Path data(String server) {
-        return path.resolve("data").resolve(Names.check("server", server));
+    public Path data(String name) {
+        return path.resolve("data").resolve(Names.check("process", name));
     }
 
     public Path log(String name) {
