@@ -60,6 +60,7 @@ public final class HandlerPool implements Executor, AutoCloseable {
     }
 
     private void staff() {
+        boolean jobsWait;
         synchronized (this) {
             if (queue.isEmpty() || closed) {
                 return;
@@ -81,9 +82,15 @@ public final class HandlerPool implements Executor, AutoCloseable {
             for (int more = Math.min(wanted, queue.size()) - draining.size(); more > 0; more--) {
                 enlist();
             }
+            // A job that a free worker is about to take needs no watching, which spares a quiet host a wake-up.
+            int free = 0;
+            for (Worker worker : draining) {
+                free += worker.jobStart == NO_JOB ? 1 : 0;
+            }
+            jobsWait = queue.size() > free;
         }
         startOne();
-        if (!watching) {
+        if (jobsWait && !watching) {
             watching = true;
             loop.schedule(STUCK_NANOS, () -> {
                 watching = false;

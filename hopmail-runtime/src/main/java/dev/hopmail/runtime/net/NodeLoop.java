@@ -7,6 +7,8 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
 import dev.hopmail.runtime.fault.Clocks;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.security.SecureRandom;
@@ -216,8 +218,10 @@ public final class NodeLoop implements Env, AutoCloseable {
 
     /** Takes over an accepted channel, which no loop holds. Called on a handshake thread. */
     void adopt(Channel channel, Identity peer, int peerGroup) {
-        var _ = io.register(channel).addListener(registered -> {
-            if (!registered.isSuccess()) {
+        // The listener comes first, so that no event can reach the channel between its registration and its link.
+        ChannelPromise registration = new DefaultChannelPromise(channel, io);
+        var _ = registration.addListener(registered -> {
+            if (!registered.isSuccess() || !channel.isActive()) {
                 return;
             }
             SocketLink link = SocketLink.accepted(this, channel, peer, peerGroup);
@@ -230,6 +234,7 @@ public final class NodeLoop implements Env, AutoCloseable {
                 link.greet();
             }
         });
+        channel.unsafe().register(io, registration);
     }
 
     void dropRevoked() {

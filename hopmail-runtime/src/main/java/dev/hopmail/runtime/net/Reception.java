@@ -8,7 +8,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.Future;
@@ -100,7 +99,7 @@ final class Reception extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-        if (failure instanceof IOException && !Sockets.isTlsFailure(failure)) {
+        if (Sockets.isRoutine(failure)) {
             LOG.debug("a link from {} ended before its hello: {}", machine(context), Sockets.describe(failure));
         } else {
             network.warn("refused a link from " + machine(context) + ": " + Sockets.describe(failure));

@@ -14,7 +14,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +27,9 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
     private static final int HEARTBEAT_SECONDS = 3;
     // The protocol notices a silent peer far sooner. This only frees what a vanished one leaves behind.
     private static final int DEAD_SECONDS = 12;
+
+    // How often a dial that a fault has swallowed tries again, as a repeated SYN would.
+    private static final long REDIAL_NANOS = 250_000_000;
 
     private enum Phase {
         /** Dialled, and not yet welcomed. What the node sends waits. */
@@ -198,8 +200,10 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
     void lost(String cause) {
         if (impairer != null) {
             impairer.ended(cause);
-        } else if (!network.faults().isCutOffFrom(peer.name())) {
+        } else if (phase == Phase.ENDED || !network.faults().isCutOffFrom(peer.name())) {
             ended(cause);
+        } else {
+            loop.schedule(REDIAL_NANOS, () -> lost(cause));
         }
     }
 
@@ -299,7 +303,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-        if (failure instanceof IOException && !Sockets.isTlsFailure(failure)) {
+        if (Sockets.isRoutine(failure)) {
             lost(Sockets.describe(failure));
         } else {
             refuse(Sockets.describe(failure));

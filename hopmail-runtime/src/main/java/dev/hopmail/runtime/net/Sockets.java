@@ -16,8 +16,10 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslClosedEngineException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
@@ -67,23 +69,27 @@ final class Sockets {
         }
     }
 
-    /** Whether TLS failed, which an operator must look into, rather than the connection, which is routine. */
-    static boolean isTlsFailure(Throwable failure) {
-        return failure instanceof SSLException || failure.getCause() instanceof SSLException;
+    /** Whether the connection merely broke or closed, which no operator need look into. */
+    static boolean isRoutine(Throwable failure) {
+        Throwable root = rootOf(failure);
+        return root instanceof SslClosedEngineException
+                || (root instanceof IOException && !(root instanceof SSLException));
     }
 
     static String describe(Throwable failure) {
-        Throwable root = failure;
-        while (root.getCause() != null) {
-            root = root.getCause();
-        }
+        Throwable root = rootOf(failure);
         if (root instanceof NotSslRecordException) {
             return "the peer does not speak TLS";
         }
         String text =
                 Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName());
-        return isTlsFailure(failure)
+        boolean inTls = failure instanceof SSLException || failure.getCause() instanceof SSLException;
+        return inTls && !isRoutine(failure)
                 ? "TLS failed, so check that both ends have current credentials of the same cluster (" + text + ")"
                 : text;
+    }
+
+    private static Throwable rootOf(Throwable failure) {
+        return failure.getCause() == null ? failure : rootOf(failure.getCause());
     }
 }

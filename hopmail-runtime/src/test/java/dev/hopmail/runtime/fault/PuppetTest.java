@@ -108,10 +108,10 @@ final class PuppetTest {
         Runnable undo = weather.silence(Set.of("server-0"));
         server.powerCut().join();
         host.send(link, 2, "");
-        host.dial("server-0", address, 1);
+        Link attempt = host.dial("server-0", address, 1);
         host.expectSilence();
         undo.run();
-        host.expectEnd(link);
+        assertThat(List.of(host.next().link(), host.next().link())).containsExactlyInAnyOrder(link, attempt);
     }
 
     @Test
