@@ -26,9 +26,17 @@ public final class Failures {
         // A message or a name may start with @, which picocli would take for a file of arguments.
         return line.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
-                .registerConverter(Duration.class, Durations::parse)
+                .registerConverter(Duration.class, Failures::duration)
                 .setParameterExceptionHandler((problem, _) -> badUsage(problem))
                 .setExecutionExceptionHandler((failure, command, _) -> report(failure, command.getErr()));
+    }
+
+    private static Duration duration(String text) {
+        try {
+            return Durations.parse(text);
+        } catch (IllegalArgumentException e) {
+            throw new CommandLine.TypeConversionException(e.getMessage());
+        }
     }
 
     private static int badUsage(CommandLine.ParameterException problem) {

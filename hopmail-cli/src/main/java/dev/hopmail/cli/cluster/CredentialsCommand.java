@@ -69,7 +69,10 @@ public final class CredentialsCommand {
             description =
                     "Give identities new keys and certificates. Processes that use this folder pick them up as they run.")
     static final class Renew implements Callable<Integer> {
-        @Parameters(paramLabel = "NAME", description = "Default: every identity in the folder.")
+        @Parameters(
+                paramLabel = "NAME",
+                description =
+                        "Default: every client in the folder, and every server and host that is still in the cluster.")
         private List<String> names = List.of();
 
         @Mixin
@@ -81,14 +84,15 @@ public final class CredentialsCommand {
         @Override
         public Integer call() throws IOException {
             ClusterFolder here = folder.folder();
-            Set<String> servers =
-                    here.map().servers().stream().map(ClusterMap.Server::name).collect(Collectors.toSet());
+            Set<String> current = here.map().namesByMachine().values().stream()
+                    .flatMap(List::stream)
+                    .collect(Collectors.toSet());
             List<Identity> identities = (names.isEmpty() ? here.credentialNames() : names)
                     .stream()
                             .map(here::identity)
                             .filter(identity -> !names.isEmpty()
-                                    || identity.role() != Identity.Role.SERVER
-                                    || servers.contains(identity.name()))
+                                    || identity.may(Identity.Role.READ)
+                                    || current.contains(identity.name()))
                             .toList();
             identities.forEach(here::issue);
             List<String> renewed = identities.stream().map(Identity::name).toList();
