@@ -59,7 +59,7 @@ public interface Storage {
     /** Reads synced entries from an index on: about {@code maxBytes}, at least one, or none if it has vanished. */
     void read(long index, int maxBytes, Consumer<List<Entry>> found);
 
-    /** Whether it is this member's turn to take a snapshot, which bounds its replay and frees space. */
+    /** Whether it is this member's turn to take a snapshot, which bounds its replay and frees space. If so it must. */
     boolean wantsSnapshot();
 
     /**

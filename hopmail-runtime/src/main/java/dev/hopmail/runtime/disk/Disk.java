@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -74,7 +75,7 @@ final class Disk {
 
     FileChannel create(Path file) throws IOException {
         faults.beforeWrite();
-        return open(file, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE);
+        return open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 
     void write(FileChannel channel, ByteBuffer blocks, long position) throws IOException {
@@ -105,6 +106,16 @@ final class Disk {
     void rename(Path from, Path to) throws IOException {
         faults.beforeChange();
         Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Gives a file a second name, if the file system can. */
+    void link(Path existing, Path name) throws IOException {
+        faults.beforeChange();
+        try {
+            Files.createLink(name, existing);
+        } catch (FileSystemException | UnsupportedOperationException e) {
+            LOG.debug("Cannot link {}", name, e);
+        }
     }
 
     void delete(Path file) throws IOException {

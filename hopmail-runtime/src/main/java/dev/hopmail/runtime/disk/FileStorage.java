@@ -12,7 +12,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -21,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /** A server's data folder, which gives each of its members a {@link Storage}. Thread-safe. */
 public final class FileStorage implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(FileStorage.class);
-    private static final int READERS = 4;
+    private static final int READERS = 3;
 
     final DiskTuning tuning;
     final SnapshotFiles snapshots;
@@ -32,8 +31,7 @@ public final class FileStorage implements Closeable {
     // One thread, so that all changes to snapshot files happen in the order asked for.
     final ExecutorService snapshotThread = threads("snapshot-writer", 1);
 
-    // Members take their own snapshots in turn, which spreads out their cost.
-    final Semaphore snapshotTurn = new Semaphore(1);
+    final SnapshotTurns snapshotTurns = new SnapshotTurns();
 
     private final ExecutorService housekeeper = threads("wal-housekeeper", 1);
     private final Map<Integer, MemberStorage> members = new ConcurrentHashMap<>();

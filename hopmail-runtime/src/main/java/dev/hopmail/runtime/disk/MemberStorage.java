@@ -44,6 +44,7 @@ final class MemberStorage implements Storage {
     private Ballot ballot;
     private Snapshot snapshot;
     private long logBytes;
+    private boolean hasTurn;
     private long nextTryNanos = System.nanoTime();
 
     MemberStorage(FileStorage files, int group, Recovery.Holding holding) {
@@ -172,11 +173,13 @@ final class MemberStorage implements Storage {
 
     @Override
     public boolean wantsSnapshot() {
-        if (files.snapshotTurn.availablePermits() == 0 || System.nanoTime() - nextTryNanos < 0 || !fault().isEmpty()) {
+        if (System.nanoTime() - nextTryNanos < 0 || !fault().isEmpty()) {
             return false;
         }
         long limitBytes = Math.max(files.tuning.memberLogBytes(), DiskTuning.LOG_TO_SNAPSHOT * snapshotBytes);
-        return logBytes > limitBytes * stagger || files.tooOld(index.oldestNeeded());
+        long oldest = index.oldestNeeded();
+        hasTurn = (logBytes > limitBytes * stagger || files.tooOld(oldest)) && files.snapshotTurns.claim(group, oldest);
+        return hasTurn;
     }
 
     @Override
@@ -187,6 +190,7 @@ final class MemberStorage implements Storage {
                 group,
                 callbacks(),
                 urgent,
+                hasTurn,
                 bytes -> {
                     job = null;
                     snapshot = next;
@@ -199,8 +203,9 @@ final class MemberStorage implements Storage {
                     nextTryNanos = System.nanoTime() + RETRY_NANOS;
                     failed.run();
                 });
+        hasTurn = false;
         job = started;
-        started.begin(next);
+        started.begin(next, snapshotBytes);
         return started;
     }
 

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 
 /**
  * Works out from a data folder what each member holds. Whatever is damaged is skipped. An entry counts only if it
@@ -53,6 +54,9 @@ final class Recovery {
         }
     }
 
+    // More would only lengthen the queue for anything else that syncs on this disk.
+    private static final int SCANS_AT_ONCE = 3;
+
     private final Map<Integer, Holding> holdings = new TreeMap<>();
     private final List<Segment> used = new ArrayList<>();
     private final List<Segment> unused = new ArrayList<>();
@@ -79,19 +83,21 @@ final class Recovery {
 
     private static List<SegmentScan> scan(Path walFolder) throws IOException {
         try {
-            return Disk.list(walFolder).parallelStream()
+            return Disk.list(walFolder).stream()
                     .map(Segment::of)
                     .filter(Objects::nonNull)
-                    .map(segment -> {
-                        try {
-                            return SegmentScan.of(segment);
-                        } catch (IOException e) {
-                            throw new UncheckedIOException(e);
-                        }
-                    })
+                    .gather(Gatherers.mapConcurrent(SCANS_AT_ONCE, Recovery::scan))
                     .toList();
         } catch (UncheckedIOException e) {
             throw new IOException("cannot read the log in " + walFolder + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static SegmentScan scan(Segment segment) {
+        try {
+            return SegmentScan.of(segment);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -67,9 +67,9 @@ final class Segments {
     /**
      * Makes the segment that follows the newest.
      *
-     * @param fill whether a new file is worth filling with zeros first, which doubles the bytes that it costs
+     * @param quiet whether the log grows slowly enough that the disk has time to fill a new file with zeros first
      */
-    Writable prepare(boolean fill) throws IOException {
+    Writable prepare(boolean quiet) throws IOException {
         Segment segment =
                 Segment.in(folder, newest() + 1, ThreadLocalRandom.current().nextInt());
         Path spare = spares.poll();
@@ -77,7 +77,7 @@ final class Segments {
             if (spare != null) {
                 disk.rename(spare, segment.file());
             } else {
-                create(segment.file(), fill ? segmentBytes : 0);
+                create(segment.file(), quiet ? segmentBytes : 0);
             }
             disk.sync(folder);
             return new Writable(segment, disk.open(segment.file(), StandardOpenOption.WRITE, StandardOpenOption.DSYNC));
@@ -111,12 +111,15 @@ final class Segments {
     }
 
     private void retire(Segment segment) throws IOException {
-        if (spares.size() < Math.max(MIN_SPARES, used.size() / 2)) {
-            Path spare = folder.resolve(segment.file().getFileName() + SPARE);
-            disk.rename(segment.file(), spare);
-            spares.add(spare);
-        } else {
-            disk.delete(segment.file());
+        Path spare = folder.resolve(segment.file().getFileName() + SPARE);
+        disk.rename(segment.file(), spare);
+        spares.add(spare);
+    }
+
+    /** Deletes at most one, since freeing many at once can stall every sync on the disk. */
+    void shedSpare() throws IOException {
+        if (spares.size() > Math.max(MIN_SPARES, used.size())) {
+            disk.delete(spares.remove());
         }
     }
 }

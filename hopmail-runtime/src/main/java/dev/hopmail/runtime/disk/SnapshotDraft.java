@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Queue;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Writes what {@link SnapshotFile} reads, in small direct writes: a sync of the log never queues behind much of it. */
 final class SnapshotDraft implements AutoCloseable {
@@ -15,6 +16,7 @@ final class SnapshotDraft implements AutoCloseable {
     private final FileChannel channel;
     private final ByteBuffer buffer;
     private final Queue<ByteBuffer> idleBuffers;
+    private final int salt = ThreadLocalRandom.current().nextInt();
     private long flushed;
 
     SnapshotDraft(Disk disk, Path file, Queue<ByteBuffer> idleBuffers) throws IOException {
@@ -27,7 +29,7 @@ final class SnapshotDraft implements AutoCloseable {
     }
 
     void begin(Snapshot snapshot) throws IOException {
-        buffer.putInt(SnapshotFile.MAGIC).putInt(DataFolder.VERSION);
+        buffer.putInt(SnapshotFile.MAGIC).putInt(DataFolder.VERSION).putInt(salt);
         add(SnapshotFile.DESCRIPTIONS.encode(snapshot));
     }
 
@@ -49,7 +51,7 @@ final class SnapshotDraft implements AutoCloseable {
     private void frame(int length, byte[] bytes) throws IOException {
         put(ByteBuffer.allocate(SnapshotFile.HEADER_BYTES)
                 .putInt(length)
-                .putInt(SnapshotFile.checksum(bytes(), length, bytes))
+                .putInt(SnapshotFile.checksum(bytes(), length, bytes) ^ salt)
                 .array());
         put(bytes);
     }

@@ -16,12 +16,13 @@ import java.util.zip.CRC32C;
  * Reads a snapshot's file.
  *
  * <pre>
- * magic:4 "HSNP"  version:4  frame (the encoded Snapshot)  frame (a chunk) ...  end  zeros
+ * magic:4 "HSNP"  version:4  salt:4  frame (the encoded Snapshot)  frame (a chunk) ...  end  zeros
  * frame = length:4  checksum:4  bytes
  * end   = -1:4      checksum:4
  * </pre>
  *
- * A checksum is the CRC-32C of the frame's offset (8 bytes), its length and its bytes.
+ * A checksum is the CRC-32C of the frame's offset (8 bytes), its length and its bytes, XOR the salt. The file may
+ * have held another snapshot before, whose frames the salt rules out.
  */
 final class SnapshotFile implements AutoCloseable {
     static final int MAGIC = 0x48534E50;
@@ -32,6 +33,7 @@ final class SnapshotFile implements AutoCloseable {
     private final Path file;
     private final FileChannel channel;
     private final long size;
+    private int salt;
     private long position;
     private ByteBuffer window = ByteBuffer.allocate(0);
 
@@ -54,7 +56,8 @@ final class SnapshotFile implements AutoCloseable {
 
     /** Must be read first. */
     Snapshot description() throws IOException {
-        ByteBuffer header = take(HEADER_BYTES, Disk.BLOCK_BYTES);
+        ByteBuffer header = take(HEADER_BYTES + Integer.BYTES, Disk.BLOCK_BYTES);
+        salt = header.getInt(HEADER_BYTES);
         List<byte[]> frames = new ArrayList<>();
         if (header.getInt() != MAGIC || header.getInt() != DataFolder.VERSION || !frame(frames, 0)) {
             throw damaged();
@@ -87,7 +90,7 @@ final class SnapshotFile implements AutoCloseable {
         ByteBuffer body = take(length == END ? 0 : length, 0);
         byte[] bytes = new byte[body.remaining()];
         body.get(bytes);
-        if (header.getInt() != checksum(offset, length, bytes)) {
+        if (header.getInt() != (checksum(offset, length, bytes) ^ salt)) {
             throw damaged();
         }
         return length != END && into.add(bytes);

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 
 /** The folder of snapshots: for each group a finished one, perhaps a draft, and perhaps one set aside as damaged. */
 final class SnapshotFiles {
-    private static final Pattern NAME = Pattern.compile("([0-9]{1,9})\\.(snapshot|draft|damaged)");
+    private static final Pattern NAME = Pattern.compile("([0-9]{1,9})\\.(snapshot|draft|replaced|damaged)");
 
     private final Path folder;
     private final Disk disk;
@@ -23,9 +23,22 @@ final class SnapshotFiles {
     // Direct memory is freed only by a collection, which a quiet server may not have for hours.
     private final Queue<ByteBuffer> idleBuffers = new ArrayDeque<>();
 
-    SnapshotFiles(Path folder, Disk disk) {
+    // A replaced snapshot's file is kept to be overwritten, since freeing a large one can stall every sync on the disk.
+    private long spareBytes;
+
+    SnapshotFiles(Path folder, Disk disk) throws IOException {
         this.folder = folder;
         this.disk = disk;
+        disk.delete(spare());
+    }
+
+    private Path spare() {
+        return folder.resolve("spare");
+    }
+
+    /** A second name for a snapshot that is about to be replaced. */
+    private Path replaced(int group) {
+        return folder.resolve(group + ".replaced");
     }
 
     private Path finished(int group) {
@@ -54,6 +67,7 @@ final class SnapshotFiles {
     /** Fills in what the group's snapshot covers. Its chunks are checked as they are read. */
     void describe(int group, Recovery.Holding holding) throws IOException {
         discardDraft(group);
+        disk.delete(replaced(group));
         if (Files.exists(finished(group))) {
             try (SnapshotFile file = new SnapshotFile(finished(group))) {
                 holding.snapshot = file.description();
@@ -68,6 +82,15 @@ final class SnapshotFiles {
     }
 
     Piece read(int group, long index, long position, int maxBytes) throws IOException {
+        try {
+            return readOnce(group, index, position, maxBytes);
+        } catch (DamageException e) {
+            // The file may have been replaced and reused under this reader. Real damage shows again.
+            return readOnce(group, index, position, maxBytes);
+        }
+    }
+
+    private Piece readOnce(int group, long index, long position, int maxBytes) throws IOException {
         try (SnapshotFile file = new SnapshotFile(finished(group))) {
             return file.description().index() == index
                     ? file.piece(position, maxBytes)
@@ -75,17 +98,29 @@ final class SnapshotFiles {
         }
     }
 
-    SnapshotDraft startDraft(int group) throws IOException {
+    SnapshotDraft startDraft(int group, long expectedBytes) throws IOException {
+        if (spareBytes > 0 && spareBytes <= 2 * expectedBytes) {
+            spareBytes = 0;
+            disk.rename(spare(), draft(group));
+        }
         return new SnapshotDraft(disk, draft(group), idleBuffers);
     }
 
     /** Puts a synced draft in the snapshot's place. That is durable only after {@link #settle}. */
     void promoteDraft(int group) throws IOException {
+        disk.delete(replaced(group));
+        if (Files.exists(finished(group)) && Files.size(finished(group)) > spareBytes) {
+            disk.link(finished(group), replaced(group));
+        }
         disk.rename(draft(group), finished(group));
     }
 
     void settle(int group) throws IOException {
         disk.sync(folder);
+        if (Files.exists(replaced(group))) {
+            disk.rename(replaced(group), spare());
+            spareBytes = Files.size(spare());
+        }
         if (Files.exists(damaged(group))) {
             disk.delete(damaged(group));
         }
@@ -102,7 +137,7 @@ final class SnapshotFiles {
     }
 
     void delete(int group) throws IOException {
-        for (Path file : List.of(draft(group), damaged(group), finished(group))) {
+        for (Path file : List.of(draft(group), replaced(group), damaged(group), finished(group))) {
             disk.delete(file);
         }
     }

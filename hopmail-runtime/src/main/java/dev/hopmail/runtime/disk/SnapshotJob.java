@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /** Takes one snapshot from a member's thread to the disk, by way of the snapshot thread, and sets its pace. */
 final class SnapshotJob implements Storage.SnapshotWriter {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotJob.class);
-    private static final double BASE_BYTES_PER_SECOND = 48e6;
+    private static final double MIN_BYTES_PER_SECOND = 24e6;
     private static final long RETRY_NANOS = 100_000_000;
 
     private final FileStorage files;
@@ -25,7 +25,7 @@ final class SnapshotJob implements Storage.SnapshotWriter {
     private final Runnable onFailed;
     private final AtomicBoolean hasTurn;
     private final long startNanos = System.nanoTime();
-    private final long startLogBytes;
+    private final long startAllowance;
     private volatile boolean abandoned;
     private volatile boolean finishing;
 
@@ -38,6 +38,7 @@ final class SnapshotJob implements Storage.SnapshotWriter {
             int group,
             Callbacks callbacks,
             boolean urgent,
+            boolean hasTurn,
             LongConsumer onDurable,
             Runnable onFailed) {
         this.files = files;
@@ -46,13 +47,13 @@ final class SnapshotJob implements Storage.SnapshotWriter {
         this.urgent = urgent;
         this.onDurable = onDurable;
         this.onFailed = onFailed;
-        this.hasTurn = new AtomicBoolean(!urgent && files.snapshotTurn.tryAcquire());
-        this.startLogBytes = files.writer.bytesWritten();
+        this.hasTurn = new AtomicBoolean(hasTurn);
+        this.startAllowance = files.writer.snapshotAllowance();
     }
 
-    void begin(Snapshot snapshot) {
+    void begin(Snapshot snapshot, long expectedBytes) {
         files.snapshotThread.execute(() -> step(() -> {
-            draft = files.snapshots.startDraft(group);
+            draft = files.snapshots.startDraft(group, expectedBytes);
             draft.begin(snapshot);
         }));
     }
@@ -68,10 +69,12 @@ final class SnapshotJob implements Storage.SnapshotWriter {
         });
     }
 
-    /** It may write at a base rate plus half the log's, so that snapshots keep up with any load without a burst. */
+    /** It keeps step with the log, so that a server's snapshots are a steady trickle rather than bursts. */
     private long nanosAhead(long bytes) {
-        double unearnedBytes = bytes - (files.writer.bytesWritten() - startLogBytes) / 2.0;
-        return (long) (unearnedBytes / BASE_BYTES_PER_SECOND * 1e9) - (System.nanoTime() - startNanos);
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        double allowed =
+                Math.max((double) (files.writer.snapshotAllowance() - startAllowance), seconds * MIN_BYTES_PER_SECOND);
+        return (long) ((bytes - allowed) / MIN_BYTES_PER_SECOND * 1e9);
     }
 
     @Override
@@ -148,7 +151,7 @@ final class SnapshotJob implements Storage.SnapshotWriter {
 
     private void releaseTurn() {
         if (hasTurn.getAndSet(false)) {
-            files.snapshotTurn.release();
+            files.snapshotTurns.release();
         }
     }
 

@@ -27,11 +27,14 @@ final class WalWriter {
     private record Sync(Runnable durable) implements Task {}
 
     private static final Logger LOG = LoggerFactory.getLogger(WalWriter.class);
-    private static final int BATCH_BYTES = 2 << 20;
+
+    // A sync takes all that waits, or slow syncs would cap the log's throughput as well.
+    private static final int MAX_BATCH_BYTES = 64 << 20;
+    private static final int USUAL_BATCH_BYTES = 2 << 20;
+
     private static final Duration RETRY = Duration.ofMillis(100);
 
-    // A segment that fills faster than this belongs to a disk with no bandwidth to spare for zeros.
-    private static final Duration LEISURELY = Duration.ofMillis(500);
+    private static final double QUIET_BYTES_PER_SECOND = 50e6;
 
     private final Disk disk;
     private final Segments segments;
@@ -45,14 +48,14 @@ final class WalWriter {
     private volatile Segments.@Nullable Writable prepared;
     private volatile String prepareFailure = "";
     private volatile String fault = "";
-    private final AtomicLong bytesWritten = new AtomicLong();
+    private final AtomicLong snapshotAllowance = new AtomicLong();
     private volatile boolean closing;
 
     // The rest is the thread's own.
     private final Map<Integer, Ballot> ballots = new TreeMap<>();
     private final List<Task> tasks = new ArrayList<>();
     private final List<WalRecord> records = new ArrayList<>();
-    private final ByteBuffer buffer = Disk.alignedBuffer(2 * BATCH_BYTES);
+    private ByteBuffer buffer = Disk.alignedBuffer(USUAL_BATCH_BYTES);
     private Segments.@Nullable Writable active;
     private long end;
     private long openedAtNanos;
@@ -87,8 +90,9 @@ final class WalWriter {
         return fault;
     }
 
-    long bytesWritten() {
-        return bytesWritten.get();
+    /** The bytes that snapshots may write, in all: a share of the log's, and less of it while the log is behind. */
+    long snapshotAllowance() {
+        return snapshotAllowance.get();
     }
 
     private void run() {
@@ -110,7 +114,7 @@ final class WalWriter {
     private int gather() {
         tasks.clear();
         int bytes = 0;
-        for (Task task; bytes < BATCH_BYTES && (task = queue.poll()) != null; ) {
+        for (Task task; bytes < MAX_BATCH_BYTES && (task = queue.poll()) != null; ) {
             tasks.add(task);
             bytes += task instanceof Write write ? write.record().bytes() : 0;
         }
@@ -177,17 +181,19 @@ final class WalWriter {
                 records.add(write.record());
             }
         }
-        ByteBuffer out = preamble + bytes <= buffer.capacity() ? buffer : Disk.alignedBuffer(preamble + bytes);
-        WalBatch.write(out, records, target.segment().salt(), offset);
-        disk.writeSynced(target.channel(), out, offset);
-        end = offset + out.limit();
-        bytesWritten.addAndGet(out.limit());
+        if (preamble + bytes > buffer.capacity()) {
+            buffer = Disk.alignedBuffer(Math.max(preamble + bytes, Math.min(2 * buffer.capacity(), MAX_BATCH_BYTES)));
+        }
+        WalBatch.write(buffer, records, target.segment().salt(), offset);
+        disk.writeSynced(target.channel(), buffer, offset);
+        end = offset + buffer.limit();
+        snapshotAllowance.addAndGet(buffer.limit() / (bytes < USUAL_BATCH_BYTES ? 1 : 2) / DiskTuning.LOG_TO_SNAPSHOT);
         noteWritten(target.segment(), offset + preamble);
         if (opening) {
             activate(target);
         }
         if (end > segmentBytes / 4) {
-            prepareNext(System.nanoTime() - openedAtNanos > LEISURELY.toNanos() / 4);
+            prepareNext(end < QUIET_BYTES_PER_SECOND * (System.nanoTime() - openedAtNanos) / 1e9);
         }
     }
 
@@ -233,16 +239,17 @@ final class WalWriter {
         preparing.set(false);
     }
 
-    private void prepareNext(boolean fill) {
+    private void prepareNext(boolean quiet) {
         if (preparing.compareAndSet(false, true)) {
             housekeeper.execute(() -> {
                 try {
-                    prepared = segments.prepare(fill);
+                    prepared = segments.prepare(quiet);
                 } catch (IOException e) {
                     prepareFailure = Objects.requireNonNullElse(e.getMessage(), e.toString());
                     pause();
                     preparing.set(false);
                 }
+                FileStorage.attempt("delete a spare log file", segments::shedSpare);
             });
         }
     }
