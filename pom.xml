@@ -17,6 +17,7 @@
     <module>hopmail-connectors</module>
     <module>hopmail-gateway</module>
     <module>hopmail-bench</module>
+    <module>hopmail-verify</module>
     <module>hopmail-cli</module>
     <module>examples/feeder</module>
   </modules>

@@ -71,6 +71,7 @@ public final class Main {
             PrepareCommand.class,
             SimCommand.class,
             BenchCommand.class,
+            VerifyCommand.class,
             CommandLine.HelpCommand.class);
 
     private Main() {}

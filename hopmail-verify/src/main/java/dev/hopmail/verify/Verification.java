@@ -1,0 +1,80 @@
+package dev.hopmail.verify;
+
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Layout;
+import dev.hopmail.core.cluster.Planner;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.cluster.LocalCluster;
+import dev.hopmail.runtime.cluster.Ports;
+import dev.hopmail.runtime.operate.Operator;
+import dev.hopmail.verify.agent.Witness;
+import dev.hopmail.verify.evidence.Evidence;
+import dev.hopmail.verify.evidence.Recorder;
+import dev.hopmail.verify.fault.Fault;
+import dev.hopmail.verify.fault.Nemesis;
+import dev.hopmail.verify.load.Crew;
+import dev.hopmail.verify.load.Devices;
+import dev.hopmail.verify.load.Load;
+import dev.hopmail.verify.load.Target;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Gathers one run's evidence.
+ *
+ * @param seed fixes the faults. The errands also depend on how threads interleave.
+ * @param duration the least time that the load lasts
+ * @param rate pipelined messages a second
+ */
+public record Verification(long seed, Duration duration, int rate, Consumer<String> progress) {
+    private static final List<Integer> REGION_HOSTS = List.of(2, 2, 2);
+
+    /**
+     * Makes a cluster of real processes in an empty folder, and deals it each of those faults at least once.
+     *
+     * @param districtSize 0 for the default
+     */
+    public Evidence onThisMachine(Path place, int districtSize, List<Fault> faults) throws IOException {
+        Recorder recorder = new Recorder(progress);
+        ClusterMap map = Planner.local(
+                REGION_HOSTS, Ports.free(3), Layout.DEFAULT.withDistrictSize(districtSize), List.of(Witness.TYPE));
+        try (Devices devices =
+                new Devices(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), recorder, seed)) {
+            ClusterFolder folder = ClusterFolder.create(place, map, devices.localConnectors());
+            Target target = new Target(
+                    map.seeds(),
+                    folder.credentials(ClusterFolder.ADMIN),
+                    folder.issue(new Identity(Identity.Role.SEND, "sender")),
+                    folder.issue(new Identity(Identity.Role.READ, "reader")));
+            try (LocalCluster cluster = LocalCluster.of(folder).testing().build()) {
+                cluster.start();
+                try (ClientNode client = cluster.connect();
+                        Load load = new Load(target, devices, recorder, seed)) {
+                    Nemesis nemesis = new Nemesis(cluster, new Operator(client), recorder, seed);
+                    return load.run(rate, () -> nemesis.run(faults, duration));
+                }
+            }
+        }
+    }
+
+    /** Loads a cluster that is running already, while someone else breaks it. */
+    public Evidence against(Target target, InetSocketAddress devicesAddress) throws IOException {
+        Recorder recorder = new Recorder(progress);
+        try (Devices devices = new Devices(devicesAddress, recorder, seed);
+                Load load = new Load(target, devices, recorder, seed)) {
+            return load.run(rate, () -> {
+                for (long left = duration.toMillis(); left > 0; left -= 5_000) {
+                    Crew.sleep(Duration.ofMillis(Math.min(left, 5_000)));
+                    recorder.tell("");
+                }
+            });
+        }
+    }
+}

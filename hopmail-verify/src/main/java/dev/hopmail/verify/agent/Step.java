@@ -1,0 +1,50 @@
+package dev.hopmail.verify.agent;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One turn, as its agent wrote it down.
+ *
+ * @param number counts from 0
+ * @param nonce drawn afresh by each run of a handler, so it tells the run that committed from those that did not
+ * @param subject the id of the errand or effect, or the host of a hop
+ * @param detail the sender, the timer's name, the receiver of returned mail, or how it arrived or ended
+ * @param copy the step that a mortal agent sent for safekeeping
+ */
+public record Step(
+        int number,
+        int nonce,
+        long incarnation,
+        String host,
+        Cause cause,
+        String subject,
+        String detail,
+        List<Act> acts,
+        @Nullable Step copy) {
+    public enum Cause {
+        MAIL,
+        TIMER,
+        ARRIVAL,
+        HOP_FAILED,
+        OUTCOME,
+        RETURNED,
+        COPY
+    }
+
+    /**
+     * A task that was done.
+     *
+     * @param effect the id that an effect was given, or else empty
+     */
+    public record Act(Errand.Verb verb, String target, String effect) {}
+
+    /** The id on whatever the act with that index puts out. */
+    public String token(String agent, int act) {
+        return token(agent, number, nonce, act);
+    }
+
+    static String token(String agent, int number, int nonce, int act) {
+        return agent + " " + number + " " + nonce + " " + act;
+    }
+}

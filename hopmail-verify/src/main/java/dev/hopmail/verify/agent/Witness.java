@@ -1,0 +1,129 @@
+package dev.hopmail.verify.agent;
+
+import dev.hopmail.api.Agent;
+import dev.hopmail.api.Arrival;
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.HopFailure;
+import dev.hopmail.api.Message;
+import dev.hopmail.api.Outcome;
+import dev.hopmail.api.StateKey;
+import dev.hopmail.api.Timer;
+import dev.hopmail.api.Turn;
+import dev.hopmail.api.Undeliverable;
+import dev.hopmail.verify.agent.Errand.Task;
+import dev.hopmail.verify.agent.Step.Act;
+import dev.hopmail.verify.agent.Step.Cause;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Does what its errands say, and keeps every turn in its state. It filters no duplicates and sorts nothing.
+ *
+ * <p>State ends with retirement, so a <em>mortal</em> witness, named {@code HEIR~anything}, also sends each step to its
+ * heir.
+ */
+public final class Witness implements Agent {
+    public static final String TYPE = Witness.class.getSimpleName();
+    public static final String CONNECTOR = "verify-ids";
+    public static final String PLAIN_CONNECTOR = "verify-plain";
+    public static final char MORTAL = '~';
+    public static final StateKey<Integer> COUNT = StateKey.of("count", Integer.class);
+
+    /** What an outside sender gets back. */
+    public record Reply(int number, int nonce) {}
+
+    /** What a device gets. */
+    public record Command(String token) {}
+
+    public static StateKey<Step> step(int number) {
+        return StateKey.of("step-" + number, Step.class);
+    }
+
+    public static boolean isMortal(String agent) {
+        return agent.indexOf(MORTAL) >= 0;
+    }
+
+    @Override
+    public void onMessage(Turn turn, Message message) {
+        if (message.is(Step.class)) {
+            take(turn, Cause.COPY, "", message.sender(), List.of(), message.as(Step.class));
+            return;
+        }
+        Errand errand = message.as(Errand.class);
+        Step step = take(turn, Cause.MAIL, errand.id(), message.sender(), errand.tasks(), null);
+        if (message.sender().startsWith("@")) {
+            turn.reply(new Reply(step.number(), step.nonce()));
+        }
+    }
+
+    @Override
+    public void onTimer(Turn turn, Timer timer) {
+        Errand errand = timer.payload().as(Errand.class);
+        take(turn, Cause.TIMER, errand.id(), timer.name(), errand.tasks(), null);
+    }
+
+    @Override
+    public void onArrival(Turn turn, Arrival arrival) {
+        note(turn, Cause.ARRIVAL, arrival.from(), arrival.cause().name());
+    }
+
+    @Override
+    public void onHopFailed(Turn turn, HopFailure failure) {
+        note(turn, Cause.HOP_FAILED, failure.host(), "");
+    }
+
+    @Override
+    public void onOutcome(Turn turn, Outcome outcome) {
+        note(turn, Cause.OUTCOME, outcome.id(), outcome.status().name());
+    }
+
+    @Override
+    public void onUndeliverable(Turn turn, Undeliverable returned) {
+        note(turn, Cause.RETURNED, returned.payload().as(Errand.class).id(), returned.receiver());
+    }
+
+    private static void note(Turn turn, Cause cause, String subject, String detail) {
+        take(turn, cause, subject, detail, List.of(), null);
+    }
+
+    private static Step take(
+            Turn turn, Cause cause, String subject, String detail, List<Task> tasks, @Nullable Step copy) {
+        int number = turn.get(COUNT, 0);
+        int nonce = ThreadLocalRandom.current().nextInt();
+        // One write comes before the acts and one after, so a turn that is cut anywhere shows.
+        turn.set(COUNT, number + 1);
+        List<Act> acts = new ArrayList<>();
+        for (Task task : tasks) {
+            String effect = perform(turn, task, Step.token(turn.self(), number, nonce, acts.size()));
+            acts.add(new Act(task.verb(), task.target(), effect));
+        }
+        Step step = new Step(number, nonce, turn.incarnation(), turn.host(), cause, subject, detail, acts, copy);
+        turn.set(step(number), step);
+        if (isMortal(turn.self())) {
+            turn.send(turn.self().substring(0, turn.self().indexOf(MORTAL)), step);
+        }
+        return step;
+    }
+
+    /** Returns the id of the task's effect, or nothing. */
+    private static String perform(Turn turn, Task task, String token) {
+        Errand next = new Errand(token, task.then());
+        switch (task.verb()) {
+            case SEND -> turn.send(task.target(), next);
+            case CREATE -> turn.create(task.target(), TYPE, turn.host(), next);
+            case HOP -> turn.hop(task.target());
+            case SET_TIMER -> turn.setTimer(task.target(), turn.now().plusMillis(task.millis()), next);
+            case CANCEL_TIMER -> turn.cancelTimer(task.target());
+            case RETIRE -> turn.retire();
+            case OPERATE, OPERATE_PLAIN -> {
+                String connector = task.verb() == Errand.Verb.OPERATE ? CONNECTOR : PLAIN_CONNECTOR;
+                Effect effect = Effect.of(connector, task.target(), new Command(token));
+                return turn.effect(
+                        task.millis() == 0 ? effect : effect.before(turn.now().plusMillis(task.millis())));
+            }
+        }
+        return "";
+    }
+}

@@ -1,0 +1,86 @@
+package dev.hopmail.verify.check;
+
+import dev.hopmail.api.Outcome.Status;
+import dev.hopmail.verify.agent.Errand.Verb;
+import dev.hopmail.verify.agent.Step.Cause;
+import dev.hopmail.verify.check.Ledger.Output;
+import dev.hopmail.verify.evidence.Evidence.Operation;
+import dev.hopmail.verify.evidence.Evidence.Reaction;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Compares the effects that agents recorded, and the outcomes that they heard, with what a device did. */
+final class EffectChecks {
+    private EffectChecks() {}
+
+    static void check(Ledger ledger, Verdict verdict, boolean storesIds) {
+        List<Operation> operations = ledger.evidence.operations().stream()
+                .filter(operation -> operation.storesIds() == storesIds)
+                .toList();
+        Map<String, List<Operation>> byToken = new HashMap<>();
+        operations.forEach(operation -> byToken.computeIfAbsent(operation.token(), _ -> new ArrayList<>())
+                .add(operation));
+        for (Output effect : ledger.outputs.values()) {
+            if (effect.act().verb() == (storesIds ? Verb.OPERATE : Verb.OPERATE_PLAIN)) {
+                List<Operation> got = byToken.getOrDefault(effect.token(), List.of());
+                List<Status> heard = outcomes(ledger, effect);
+                verdict.saw(heard.isEmpty() ? "no outcome" : heard.getFirst());
+                verdict.require(
+                        got.stream().allMatch(operation -> isFor(effect, operation)) && agree(heard, got, storesIds),
+                        () -> effect + " ended as " + heard + ", and the device got " + got);
+            }
+        }
+        order(ledger, verdict, operations);
+    }
+
+    private static List<Status> outcomes(Ledger ledger, Output effect) {
+        return ledger.steps(Cause.OUTCOME, effect.act().effect()).stream()
+                .map(taken -> Status.valueOf(taken.step().detail()))
+                .toList();
+    }
+
+    private static boolean isFor(Output effect, Operation operation) {
+        return operation.id().equals(effect.act().effect())
+                && operation.agent().equals(effect.agent())
+                && operation.device().equals(effect.act().target())
+                && operation.incarnation() >= effect.step().incarnation();
+    }
+
+    private static boolean agree(List<Status> heard, List<Operation> got, boolean storesIds) {
+        if (heard.isEmpty() || (!storesIds && got.size() > 1)) {
+            return false;
+        }
+        long acted = count(got, Reaction.ACTED);
+        return switch (heard.getFirst()) {
+            case CONFIRMED -> heard.size() == 1 && acted == 1;
+            // Without ids, a command that found no connection is refused too. With them, only the device refuses.
+            case REFUSED -> heard.size() == 1 && acted == 0 && (!storesIds || count(got, Reaction.REFUSED) == 1);
+            case EXPIRED -> heard.size() == 1 && got.isEmpty();
+            // The second outcome is the operator's word.
+            case UNKNOWN -> !storesIds && heard.size() == 2 && heard.getLast() != Status.UNKNOWN;
+        };
+    }
+
+    private static long count(List<Operation> operations, Reaction reaction) {
+        return operations.stream()
+                .filter(operation -> operation.reaction() == reaction)
+                .count();
+    }
+
+    /** A command whose outcome was unknown is left out, since a host that wakes late may still send it. */
+    private static void order(Ledger ledger, Verdict verdict, List<Operation> operations) {
+        Map<List<String>, Output> last = new HashMap<>();
+        for (Operation operation : operations) {
+            Output effect = ledger.outputs.get(operation.token());
+            if (effect != null
+                    && operation.reaction() == Reaction.ACTED
+                    && !outcomes(ledger, effect).contains(Status.UNKNOWN)) {
+                Output before = last.put(List.of(operation.agent(), operation.device()), effect);
+                verdict.require(
+                        before == null || before.order() <= effect.order(), () -> operation + " acted after " + before);
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package dev.hopmail.verify.check;
+
+import dev.hopmail.client.Receipt;
+import dev.hopmail.verify.agent.Step;
+import dev.hopmail.verify.agent.Step.Cause;
+import dev.hopmail.verify.agent.Witness;
+import dev.hopmail.verify.check.Ledger.Output;
+import dev.hopmail.verify.check.Ledger.Taken;
+import dev.hopmail.verify.evidence.Evidence.Send;
+import dev.hopmail.verify.evidence.Evidence.Via;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Compares what was sent with what the agents' histories hold. */
+final class MailChecks {
+    private MailChecks() {}
+
+    static void saved(Ledger ledger, Verdict verdict) {
+        verdict.needs(Via.SENDER, Via.JAVA, Via.HTTP);
+        for (Send send : ledger.evidence.sends()) {
+            if (send.acknowledged()) {
+                verdict.saw(send.via());
+                List<Taken> applied = ledger.applied(send.errand().id());
+                verdict.require(
+                        applied.size() == 1 && Ledger.allAt(send.agent(), applied),
+                        () -> send + " was applied as " + applied);
+            }
+        }
+    }
+
+    static void unacknowledged(Ledger ledger, Verdict verdict) {
+        for (Send send : ledger.evidence.sends()) {
+            if (!send.acknowledged()) {
+                List<Taken> applied = ledger.applied(send.errand().id());
+                boolean refused = send.status() == Receipt.Status.REFUSED;
+                verdict.saw(
+                        refused ? "refused" : applied.isEmpty() ? "unknown and not applied" : "unknown and applied");
+                verdict.require(
+                        applied.size() <= (refused ? 0 : 1) && Ledger.allAt(send.agent(), applied),
+                        () -> send + " was applied as " + applied);
+            }
+        }
+    }
+
+    static void betweenAgents(Ledger ledger, Verdict verdict) {
+        for (Output mail : ledger.outputs.values()) {
+            if (mail.isMail()) {
+                List<Taken> applied = ledger.applied(mail.token());
+                List<Taken> returned = ledger.steps(Cause.RETURNED, mail.token());
+                verdict.saw(returned.isEmpty() ? "applied" : "returned");
+                verdict.require(
+                        applied.size() + returned.size() == 1
+                                && Ledger.allAt(mail.act().target(), applied)
+                                && Ledger.allAt(mail.agent(), returned)
+                                && (returned.isEmpty()
+                                        || Witness.isMortal(mail.act().target())),
+                        () -> mail + " was applied as " + applied + " and returned as " + returned);
+            }
+        }
+    }
+
+    static void order(Ledger ledger, Verdict verdict) {
+        record Posted(String kind, String sender, long order) {}
+        Map<String, Posted> posted = new HashMap<>();
+        ledger.sends.forEach((id, send) -> posted.put(id, new Posted("from outside", send.sender(), send.order())));
+        ledger.outputs.forEach((id, mail) -> posted.put(id, new Posted("from agents", mail.agent(), mail.order())));
+        ledger.histories.forEach((agent, steps) -> {
+            Map<String, Posted> lastFrom = new HashMap<>();
+            for (Step step : steps) {
+                Posted mail = step.cause() == Cause.MAIL ? posted.get(step.subject()) : null;
+                Posted last = mail == null ? null : lastFrom.put(mail.sender(), mail);
+                if (mail != null && last != null) {
+                    verdict.saw(mail.kind());
+                    verdict.require(
+                            last.order() <= mail.order(),
+                            () -> agent + " applied later mail from this sender before " + step);
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,32 @@
+package dev.hopmail.verify.check;
+
+import java.util.function.BiConsumer;
+
+/** What is promised, each with the check that judges it. */
+public enum Promise {
+    SAVED("Saved means acknowledged", MailChecks::saved),
+    AGENT_MAIL("Agents' mail arrives once", MailChecks::betweenAgents),
+    ORDER("In order", MailChecks::order),
+    ONE_INCARNATION("One incarnation", TurnChecks::oneIncarnation),
+    NEVER_LOSE("Delay or refuse, never lose", MailChecks::unacknowledged),
+    WHOLE_TURNS("Turns are whole", TurnChecks::whole),
+    TIMERS("Timers fire once", TurnChecks::timers),
+    EFFECTS_ONCE("Effects act once, with ids", (ledger, verdict) -> EffectChecks.check(ledger, verdict, true)),
+    EFFECTS_AT_MOST_ONCE(
+            "Effects act at most once, without ids", (ledger, verdict) -> EffectChecks.check(ledger, verdict, false)),
+    CURRENT_READS("Reads are current", ReadChecks::current),
+    NO_FALSE_RECEIPT("No false receipt", GuardChecks::receipts),
+    NAMES("Names are used once", GuardChecks::names),
+    ROLES("Roles and sender names", GuardChecks::roles),
+    RECOVERY("Faults cost only time", TurnChecks::recovery);
+
+    final String title;
+
+    @SuppressWarnings("ImmutableEnumChecker") // The checks are static methods.
+    final BiConsumer<Ledger, Verdict> check;
+
+    Promise(String title, BiConsumer<Ledger, Verdict> check) {
+        this.title = title;
+        this.check = check;
+    }
+}

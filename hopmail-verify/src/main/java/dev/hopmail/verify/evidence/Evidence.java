@@ -1,0 +1,132 @@
+package dev.hopmail.verify.evidence;
+
+import dev.hopmail.client.Receipt;
+import dev.hopmail.verify.agent.Errand;
+import dev.hopmail.verify.agent.Step;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The record of one run. Times are microseconds since its start, all from the one clock of the recording process.
+ *
+ * @param histories the steps in each lasting agent's state, read after the faults had ended
+ * @param endings for each agent, empty if it came to rest, or else what it was still waiting for
+ * @param faults what was done to the cluster, for people to read
+ */
+public record Evidence(
+        List<Send> sends,
+        List<Sighting> sightings,
+        List<Operation> operations,
+        List<Guard> guards,
+        Map<String, List<Step>> histories,
+        Map<String, String> endings,
+        List<String> faults) {
+    public enum Via {
+        /** The Java client's {@code Sender}. */
+        SENDER,
+        /** The Java client's other calls. */
+        JAVA,
+        HTTP,
+        /** As the first message of a new agent. */
+        CREATION
+    }
+
+    /**
+     * One message from outside, with the last word on it.
+     *
+     * @param order rises with each send
+     */
+    public record Send(
+            Via via,
+            String sender,
+            String agent,
+            Errand errand,
+            long order,
+            long end,
+            Receipt.Status status,
+            String problem) {
+        public boolean acknowledged() {
+            return status == Receipt.Status.SAVED || status == Receipt.Status.DUPLICATE;
+        }
+    }
+
+    public enum Look {
+        READ,
+        PEEK,
+        LOCATE,
+        INSPECT,
+        REPLY
+    }
+
+    /**
+     * An answer about an agent. A number that the answer did not give is -1.
+     *
+     * @param problem empty, or why there is no agent to show
+     * @param count how many steps the agent had taken, by its own count
+     * @param steps how many steps its state held
+     * @param nonce that of its last step
+     * @param errand the id that a reply answers, or else empty
+     */
+    public record Sighting(
+            Via via,
+            Look look,
+            String agent,
+            long start,
+            long end,
+            String problem,
+            long incarnation,
+            String host,
+            int count,
+            int steps,
+            int nonce,
+            String errand) {}
+
+    public enum Reaction {
+        ACTED,
+        REFUSED,
+        /** It knew the id, and gave its first answer again. */
+        REPEATED,
+        /** It had seen a later incarnation. */
+        FENCED
+    }
+
+    /** One command that reached a device. They are listed in order of arrival. */
+    public record Operation(
+            boolean storesIds,
+            String id,
+            String agent,
+            long incarnation,
+            String device,
+            String token,
+            Reaction reaction) {}
+
+    /** Calls that have only one right answer. */
+    public enum Trial {
+        REPEAT,
+        REUSED_NUMBER,
+        SKIPPED_NUMBER,
+        OLD_LANE,
+        OLD_SENDER,
+        REOPENING,
+        READER_SENDS,
+        SENDER_ADMINISTERS,
+        FOREIGN_NAME,
+        FOREIGN_LANE,
+        TAKEN_NAME
+    }
+
+    /** The answer to such a call: a problem's name, a receipt's status, or {@link #ACCEPTED}. */
+    public record Guard(Via via, Trial trial, String subject, String answer) {
+        public static final String ACCEPTED = "ACCEPTED";
+    }
+
+    public static Evidence read(Path file) {
+        return JsonMapper.shared().readValue(file, Evidence.class);
+    }
+
+    public void write(Path file) {
+        JsonMapper.shared().writeValue(file, this);
+    }
+}

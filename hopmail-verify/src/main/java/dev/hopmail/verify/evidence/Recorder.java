@@ -1,0 +1,99 @@
+package dev.hopmail.verify.evidence;
+
+import dev.hopmail.client.Receipt;
+import dev.hopmail.verify.agent.Errand;
+import dev.hopmail.verify.agent.Step;
+import dev.hopmail.verify.evidence.Evidence.Guard;
+import dev.hopmail.verify.evidence.Evidence.Operation;
+import dev.hopmail.verify.evidence.Evidence.Send;
+import dev.hopmail.verify.evidence.Evidence.Sighting;
+import dev.hopmail.verify.evidence.Evidence.Trial;
+import dev.hopmail.verify.evidence.Evidence.Via;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Collects evidence as it happens. Safe for any thread. */
+public final class Recorder {
+    private final long startNanos = System.nanoTime();
+    private final AtomicLong order = new AtomicLong();
+    private final AtomicLong acknowledged = new AtomicLong();
+    private final Map<Long, Send> sends = new ConcurrentHashMap<>();
+    private final Queue<Sighting> sightings = new ConcurrentLinkedQueue<>();
+    private final Queue<Operation> operations = new ConcurrentLinkedQueue<>();
+    private final Queue<Guard> guards = new ConcurrentLinkedQueue<>();
+    private final Queue<String> faults = new ConcurrentLinkedQueue<>();
+    private final Map<String, String> stuck = new ConcurrentHashMap<>();
+    private final Consumer<String> progress;
+
+    public Recorder(Consumer<String> progress) {
+        this.progress = progress;
+    }
+
+    public long now() {
+        return (System.nanoTime() - startNanos) / 1_000;
+    }
+
+    /** Call it just before a send. The send counts as unknown until its receipt is given to the result. */
+    public Consumer<Receipt> sending(Via via, String sender, String agent, Errand errand) {
+        long number = order.incrementAndGet();
+        sends.put(number, new Send(via, sender, agent, errand, number, -1, Receipt.Status.UNKNOWN, "no receipt"));
+        return receipt -> {
+            String problem = Objects.toString(receipt.problem(), "");
+            sends.put(number, new Send(via, sender, agent, errand, number, now(), receipt.status(), problem));
+            acknowledged.addAndGet(receipt.acknowledged() ? 1 : 0);
+        };
+    }
+
+    public void saw(Sighting sighting) {
+        sightings.add(sighting);
+    }
+
+    public void operated(Operation operation) {
+        operations.add(operation);
+    }
+
+    public void tried(Via via, Trial trial, String subject, String answer) {
+        guards.add(new Guard(via, trial, subject, answer));
+    }
+
+    public void fault(String what) {
+        faults.add(tell(what));
+    }
+
+    /** Notes a part of the cluster that did not get over a fault. */
+    public void stuck(String what, String why) {
+        stuck.put(what, why);
+        tell(what + ": " + why);
+    }
+
+    /** Shows progress, and returns the line. */
+    public String tell(String what) {
+        String line = String.format(Locale.ROOT, "%6.1f s %,8d saved  %s", now() / 1e6, acknowledged.get(), what);
+        progress.accept(line);
+        return line;
+    }
+
+    public Evidence finish(Map<String, List<Step>> histories, Map<String, String> endings) {
+        Map<String, String> allEndings = new TreeMap<>(endings);
+        allEndings.putAll(stuck);
+        return new Evidence(
+                sends.values().stream()
+                        .sorted(Comparator.comparingLong(Send::order))
+                        .toList(),
+                List.copyOf(sightings),
+                List.copyOf(operations),
+                List.copyOf(guards),
+                histories,
+                allEndings,
+                List.copyOf(faults));
+    }
+}

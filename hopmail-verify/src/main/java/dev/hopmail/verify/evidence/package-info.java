@@ -1,0 +1,5 @@
+/** All that a run saw from outside the cluster. */
+@NullMarked
+package dev.hopmail.verify.evidence;
+
+import org.jspecify.annotations.NullMarked;

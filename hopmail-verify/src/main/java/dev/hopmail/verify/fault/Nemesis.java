@@ -1,0 +1,229 @@
+package dev.hopmail.verify.fault;
+
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.runtime.cluster.LocalCluster;
+import dev.hopmail.runtime.cluster.PrivateFiles;
+import dev.hopmail.runtime.fault.NetworkFaults;
+import dev.hopmail.runtime.fault.Puppet;
+import dev.hopmail.runtime.operate.Operator;
+import dev.hopmail.verify.evidence.Recorder;
+import dev.hopmail.verify.load.Crew;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Deals seeded faults to a local cluster of three servers. Each episode ends with all its faults undone. */
+public final class Nemesis {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private final LocalCluster cluster;
+    private final Operator operator;
+    private final Recorder recorder;
+    private final Random random;
+    private final NetworkFaults network = new NetworkFaults();
+
+    public Nemesis(LocalCluster cluster, Operator operator, Recorder recorder, long seed) {
+        this.cluster = cluster;
+        this.operator = operator;
+        this.recorder = recorder;
+        random = new Random(seed);
+        cluster.processes().forEach(process -> network.add(process.name(), process));
+    }
+
+    /** Deals each fault once in a shuffled order, and goes on dealing while less than that time has passed. */
+    public void run(List<Fault> faults, Duration atLeast) {
+        long end = System.nanoTime() + atLeast.toNanos();
+        List<Fault> deck = shuffled(faults);
+        try {
+            for (int dealt = 0; dealt < deck.size() || System.nanoTime() - end < 0; dealt++) {
+                rest(1_000, 2_500);
+                noteDeaths();
+                episode(deck.get(dealt % deck.size()));
+            }
+            operator.awaitGroupsHealthy(PATIENCE);
+        } catch (HopmailException e) {
+            // The evidence so far is still worth judging.
+            recorder.stuck("the groups", String.valueOf(e.getMessage()));
+        }
+        rest(1_000, 2_500);
+        noteDeaths();
+    }
+
+    /** Between episodes every process runs, unless it has crashed by itself. */
+    private void noteDeaths() {
+        for (Puppet process : cluster.processes()) {
+            if (!process.running()) {
+                recorder.stuck(process.name(), "it ended by itself; see " + process.log());
+                process.start();
+            }
+        }
+    }
+
+    private void episode(Fault fault) {
+        List<Puppet> servers = shuffled(cluster.servers());
+        List<Puppet> hosts = shuffled(cluster.hosts());
+        Puppet first = servers.getFirst();
+        List<Puppet> others = servers.subList(1, servers.size());
+        recorder.fault(fault.name().toLowerCase(Locale.ROOT).replace('_', ' ') + ", drawing "
+                + servers.stream().map(Puppet::name).collect(Collectors.joining(", ")));
+        Runnable healHosts = fault == Fault.KILL_EVERYTHING || fault == Fault.POWER_CUT_EVERYTHING
+                ? () -> {}
+                : strikeHosts(hosts.subList(0, 1 + random.nextInt(2)));
+        rest(0, 1_200);
+        Runnable healServers = switch (fault) {
+            case KILL -> kill(List.of(first));
+            case PAUSE -> pause(List.of(first));
+            case POWER_CUT -> cutPower(List.of(first));
+            case ISOLATE -> {
+                List<Puppet> far = new ArrayList<>(others);
+                far.addAll(hosts.subList(0, random.nextInt(hosts.size() + 1)));
+                yield network.partition(Set.of(first.name()), names(far));
+            }
+            case BRIDGE -> network.partition(Set.of(first.name()), names(others.subList(0, 1)));
+            case ONE_WAY -> network.oneWay(names(others), Set.of(first.name()));
+            case KILL_MAJORITY -> kill(others);
+            case EMPTY_DISK, OLD_DISK -> forget(servers, fault == Fault.OLD_DISK);
+            case CLOCK_JUMP -> jumpClocks(List.of(first, hosts.getLast()));
+            case KILL_EVERYTHING -> kill(cluster.processes());
+            case POWER_CUT_EVERYTHING -> cutPower(cluster.processes());
+        };
+        rest(2_000, 3_500);
+        healServers.run();
+        healHosts.run();
+    }
+
+    private Runnable strikeHosts(List<Puppet> hosts) {
+        int draw = random.nextInt(4);
+        recorder.fault("  " + List.of("kill", "pause", "cut off", "power cut").get(draw) + " " + names(hosts));
+        return switch (draw) {
+            case 0 -> kill(hosts);
+            case 1 -> pause(hosts);
+            case 2 -> network.partition(names(hosts), names(cluster.servers()));
+            default -> cutPower(hosts);
+        };
+    }
+
+    private Runnable kill(List<Puppet> victims) {
+        victims.parallelStream().forEach(Puppet::kill);
+        return () -> restart(victims);
+    }
+
+    private static Runnable pause(List<Puppet> victims) {
+        victims.forEach(Puppet::pause);
+        return () -> victims.forEach(Puppet::resume);
+    }
+
+    private Runnable cutPower(List<Puppet> victims) {
+        // A slow disk leaves more to lose.
+        all(victims.stream()
+                .map(victim -> victim.slowDisk(Duration.ofMillis(100)))
+                .toList());
+        rest(200, 400);
+        Runnable speak = network.silence(names(victims));
+        all(victims.stream().map(Puppet::powerCut).toList());
+        return () -> {
+            all(victims.stream().map(victim -> victim.slowDisk(Duration.ZERO)).toList());
+            speak.run();
+            restart(victims);
+        };
+    }
+
+    private Runnable jumpClocks(List<Puppet> victims) {
+        all(victims.stream()
+                .map(victim -> victim.clock(Duration.ofSeconds(random.nextInt(-3_600, 3_600)), 0))
+                .toList());
+        return () -> all(
+                victims.stream().map(victim -> victim.clock(Duration.ZERO, 0)).toList());
+    }
+
+    /**
+     * Two servers commit without the third. Then one of them loses those commits, and the other is out of reach. If the
+     * forgetful and the ignorant made a quorum, acknowledged mail would be lost.
+     */
+    private Runnable forget(List<Puppet> servers, boolean keepOldDisk) {
+        Puppet forgetful = servers.get(0);
+        Puppet ignorant = servers.get(1);
+        Puppet knowing = servers.get(2);
+        Path disk = cluster.folder().data(forgetful.name());
+        Path copy = cluster.folder().path().resolve("old-disk");
+        if (keepOldDisk) {
+            forgetful.kill();
+            replace(copy, disk);
+            restart(List.of(forgetful));
+        }
+        // Only a minority may have a bad disk at once.
+        operator.awaitGroupsHealthy(PATIENCE);
+        Runnable rejoin = network.partition(Set.of(ignorant.name()), Set.of(forgetful.name(), knowing.name()));
+        rest(2_500, 3_500);
+        knowing.pause();
+        forgetful.kill();
+        replace(disk, keepOldDisk ? copy : null);
+        rejoin.run();
+        restart(List.of(forgetful));
+        return () -> {
+            knowing.resume();
+            operator.awaitGroupsHealthy(PATIENCE);
+        };
+    }
+
+    /** Deletes a folder, and copies another into its place if one is given. */
+    private static void replace(Path folder, @Nullable Path source) {
+        try {
+            if (Files.exists(folder)) {
+                PrivateFiles.deleteTree(folder);
+            }
+            try (Stream<Path> paths = source == null ? Stream.empty() : Files.walk(source)) {
+                for (Path path : paths.toList()) {
+                    Path copy = folder.resolve(Objects.requireNonNull(source).relativize(path));
+                    Files.copy(path, copy, StandardCopyOption.COPY_ATTRIBUTES);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A host is ready only once it has joined its depot, so hosts are not waited for. */
+    private void restart(List<Puppet> victims) {
+        victims.forEach(Puppet::start);
+        all(victims.stream()
+                .filter(cluster.servers()::contains)
+                .map(Puppet::ready)
+                .toList());
+    }
+
+    private static void all(List<CompletableFuture<Void>> orders) {
+        CompletableFuture.allOf(orders.toArray(CompletableFuture<?>[]::new))
+                .orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                .join();
+    }
+
+    private static Set<String> names(List<Puppet> processes) {
+        return processes.stream().map(Puppet::name).collect(Collectors.toSet());
+    }
+
+    private <T> List<T> shuffled(List<T> items) {
+        List<T> shuffled = new ArrayList<>(items);
+        Collections.shuffle(shuffled, random);
+        return shuffled;
+    }
+
+    private void rest(int leastMillis, int mostMillis) {
+        Crew.sleep(Duration.ofMillis(random.nextInt(leastMillis, mostMillis)));
+    }
+}

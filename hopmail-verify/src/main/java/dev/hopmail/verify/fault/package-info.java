@@ -1,0 +1,5 @@
+/** Breaks a cluster on this machine. */
+@NullMarked
+package dev.hopmail.verify.fault;
+
+import org.jspecify.annotations.NullMarked;

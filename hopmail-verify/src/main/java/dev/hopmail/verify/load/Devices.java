@@ -1,0 +1,108 @@
+package dev.hopmail.verify.load;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.hopmail.verify.agent.Witness;
+import dev.hopmail.verify.evidence.Evidence.Operation;
+import dev.hopmail.verify.evidence.Evidence.Reaction;
+import dev.hopmail.verify.evidence.Recorder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Two webhook endpoints that write down each command: {@code /ids} follows the rules for a device that stores ids, and
+ * {@code /plain} acts on whatever it is sent. Both refuse a few commands, and hang up instead of giving a few answers.
+ */
+public final class Devices implements AutoCloseable {
+    private static final double REFUSED_SHARE = 0.05;
+    private static final double UNANSWERED_SHARE = 0.03;
+    private static final int NO_ANSWER = 0;
+
+    private final Recorder recorder;
+    private final Random random;
+    private final HttpServer server;
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final Map<String, Integer> firstAnswers = new HashMap<>();
+    private final Map<String, Long> incarnations = new HashMap<>();
+    private final Set<String> acted = new HashSet<>();
+
+    public Devices(InetSocketAddress address, Recorder recorder, long seed) throws IOException {
+        this.recorder = recorder;
+        random = new Random(seed);
+        try {
+            server = HttpServer.create(address, 1_024);
+        } catch (IOException e) {
+            throw new IOException("the devices cannot listen on " + address + ": " + e.getMessage(), e);
+        }
+        server.createContext("/ids", exchange -> serve(exchange, true));
+        server.createContext("/plain", exchange -> serve(exchange, false));
+        server.setExecutor(threads);
+        server.start();
+    }
+
+    /** The connector settings for hosts on this machine. */
+    public Map<String, String> localConnectors() {
+        String url = "http://127.0.0.1:" + server.getAddress().getPort();
+        return Map.of(
+                Witness.CONNECTOR + ".url", url + "/ids",
+                Witness.CONNECTOR + ".stores_ids", "true",
+                Witness.PLAIN_CONNECTOR + ".url", url + "/plain");
+    }
+
+    /** What an operator would find on looking at the device. */
+    synchronized boolean hasActed(String effect) {
+        return acted.contains(effect);
+    }
+
+    private void serve(HttpExchange exchange, boolean storesIds) throws IOException {
+        try (exchange) {
+            JsonNode body =
+                    JsonMapper.shared().readTree(exchange.getRequestBody().readAllBytes());
+            long incarnation = Long.parseLong(exchange.getRequestHeaders().getFirst("Hopmail-Incarnation"));
+            int status = react(storesIds, body, incarnation);
+            if (status != NO_ANSWER) {
+                exchange.sendResponseHeaders(status, -1);
+            }
+        }
+    }
+
+    private synchronized int react(boolean storesIds, JsonNode body, long incarnation) {
+        String id = body.path("id").asString();
+        String agent = body.path("agent").asString();
+        Reaction reaction;
+        int status;
+        if (storesIds && firstAnswers.containsKey(id)) {
+            reaction = Reaction.REPEATED;
+            status = firstAnswers.get(id);
+        } else if (storesIds && incarnation < incarnations.merge(agent, incarnation, Math::max)) {
+            reaction = Reaction.FENCED;
+            status = 412;
+        } else {
+            reaction = random.nextDouble() < REFUSED_SHARE ? Reaction.REFUSED : Reaction.ACTED;
+            status = reaction == Reaction.ACTED ? 204 : 422;
+            firstAnswers.put(id, status);
+        }
+        if (reaction == Reaction.ACTED) {
+            acted.add(id);
+        }
+        String token = body.path("command").path("token").asString();
+        recorder.operated(new Operation(
+                storesIds, id, agent, incarnation, body.path("device").asString(), token, reaction));
+        return random.nextDouble() < UNANSWERED_SHARE ? NO_ANSWER : status;
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+        threads.shutdownNow();
+    }
+}

@@ -1,0 +1,116 @@
+package dev.hopmail.verify.load;
+
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.AgentState;
+import dev.hopmail.client.Client;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.verify.agent.Step;
+import dev.hopmail.verify.agent.Witness;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Brings a run's agents to rest once the load and the faults have stopped, and reads their histories. */
+final class Ending {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private final Client client;
+    private final Script script;
+    private final Watcher watcher;
+    private final Mailer mailer;
+    private final Devices devices;
+    private final Set<String> created = ConcurrentHashMap.newKeySet();
+    private final Map<String, Long> turns = new ConcurrentHashMap<>();
+
+    Ending(Client client, Script script, Watcher watcher, Mailer mailer, Devices devices) {
+        this.client = client;
+        this.script = script;
+        this.watcher = watcher;
+        this.mailer = mailer;
+        this.devices = devices;
+    }
+
+    /** Inspects an agent, and resolves its unknown effects as an operator would. */
+    AgentInfo attend(String agent) {
+        AgentInfo info = watcher.inspect(client, agent);
+        for (AgentInfo.PendingEffect effect : info.effects()) {
+            if (effect.unknown()) {
+                JavaDoor.await(client.resolve(agent, effect.id(), devices.hasActed(effect.id())));
+            }
+        }
+        return info;
+    }
+
+    /** Returns what each agent still waits for. All are at rest once two rounds find no work and the same turns. */
+    Map<String, String> settle(BooleanSupplier sendersDone) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        Map<String, String> endings = new ConcurrentHashMap<>();
+        for (int quietRounds = 0; quietRounds < 2 && System.nanoTime() - deadline < 0; ) {
+            Crew.sleep(Duration.ofMillis(300));
+            boolean done = sendersDone.getAsBoolean();
+            try (Crew crew = new Crew()) {
+                Stream.concat(script.agents.stream(), script.mortals.stream())
+                        .forEach(agent -> crew.once(() -> endings.put(agent, waitsFor(agent))));
+            }
+            endings.put("the senders", done ? "" : "some sends have no receipt");
+            quietRounds = endings.values().stream().allMatch(String::isEmpty) ? quietRounds + 1 : 0;
+        }
+        return new TreeMap<>(endings);
+    }
+
+    private String waitsFor(String agent) {
+        try {
+            return Witness.isMortal(agent) ? retire(agent) : work(agent);
+        } catch (HopmailException e) {
+            return e.problem() == Problem.RETIRED && Witness.isMortal(agent) ? "" : e.problem() + ": " + e.getMessage();
+        }
+    }
+
+    private String work(String agent) {
+        AgentInfo info = attend(agent);
+        Long before = turns.put(agent, info.turns());
+        boolean idle = info.phase() == AgentInfo.Phase.RUNNING
+                && info.mailbox() + info.outbox() + info.timers() + info.unfinishedEffects() == 0
+                && Long.valueOf(info.turns()).equals(before);
+        return idle ? "" : info.toString();
+    }
+
+    /** Mail waits for a name that was never created, so every mortal is created before it is retired. */
+    private String retire(String mortal) {
+        if (!created.contains(mortal) && !mailer.create(mortal)) {
+            return "it cannot be created";
+        }
+        created.add(mortal);
+        AgentInfo info = watcher.inspect(client, mortal);
+        JavaDoor.await(client.retire(mortal));
+        return info.toString();
+    }
+
+    /** An agent that cannot be read has none, so all its mail counts as lost. */
+    Map<String, List<Step>> histories() {
+        Map<String, List<Step>> histories = new ConcurrentHashMap<>();
+        try (Crew crew = new Crew()) {
+            for (String agent : script.agents) {
+                crew.once(() -> histories.put(agent, steps(watcher.state(new JavaDoor(client), agent, false))));
+            }
+        }
+        return new TreeMap<>(histories);
+    }
+
+    private static List<Step> steps(AgentState state) {
+        return IntStream.range(
+                        0,
+                        Math.max(state.values().size(), state.get(Witness.COUNT).orElse(0)))
+                .mapToObj(number -> state.get(Witness.step(number)))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+}

@@ -1,0 +1,165 @@
+package dev.hopmail.verify.load;
+
+import dev.hopmail.client.AgentState;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Location;
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.runtime.tls.Credentials;
+import dev.hopmail.verify.agent.Errand;
+import dev.hopmail.verify.agent.Witness;
+import dev.hopmail.verify.evidence.Evidence.Via;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The HTTP API, as its manual describes it. Each request goes to a server drawn at random. */
+final class HttpDoor implements Door<String>, AutoCloseable {
+    private static final JsonMapper JSON = JsonMapper.shared();
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private final List<String> addresses;
+    private final HttpClient http;
+
+    HttpDoor(List<String> addresses, Path credentials) {
+        this.addresses = addresses;
+        http = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .sslContext(Credentials.load(credentials).sslContext())
+                .connectTimeout(PATIENCE)
+                .build();
+    }
+
+    @Override
+    public Via via() {
+        return Via.HTTP;
+    }
+
+    @Override
+    public Opened<String> open(String sender, String agent) {
+        JsonNode lane = call("POST", "/v1/lanes", Map.of("agent", agent, "sender", sender));
+        return new Opened<>(
+                lane.required("id").asString(), lane.required("next").asLong());
+    }
+
+    @Override
+    public Receipt post(String lane, long number, Errand errand) {
+        try {
+            Map<String, Object> message = Map.of("kind", Errand.class.getSimpleName(), "value", errand);
+            JsonNode answer = JSON.readTree(
+                    exchange("PUT", messagePath(lane, number), message).body());
+            return switch (answer.path("outcome").asString("unknown")) {
+                case "saved" -> new Receipt(Receipt.Status.SAVED, number, null, "");
+                case "duplicate" -> new Receipt(Receipt.Status.DUPLICATE, number, null, "");
+                case "not-saved" -> new Receipt(Receipt.Status.REFUSED, number, problemOf(answer), "");
+                default -> new Receipt(Receipt.Status.UNKNOWN, number, problemOf(answer), "");
+            };
+        } catch (HopmailException unanswered) {
+            return new Receipt(Receipt.Status.UNKNOWN, number, unanswered.problem(), "");
+        }
+    }
+
+    @Override
+    public Witness.Reply reply(String lane, long number) {
+        JsonNode answer = call("GET", messagePath(lane, number) + "/reply", null);
+        return answer.has("value") ? JSON.treeToValue(answer.get("value"), Witness.Reply.class) : JavaDoor.NO_REPLY;
+    }
+
+    @Override
+    public AgentState state(String agent, boolean afterMail) {
+        JsonNode state = call("GET", agentPath(agent) + "/state?base64=true&wait=" + afterMail, null);
+        Map<String, byte[]> values = new HashMap<>();
+        state.required("values")
+                .forEachEntry((key, value) -> values.put(
+                        key, Base64.getDecoder().decode(value.required("base64").asString())));
+        return new AgentState(JSON.treeToValue(state.required("location"), Location.class), values);
+    }
+
+    @Override
+    public Location locate(String agent) {
+        return JSON.treeToValue(call("GET", agentPath(agent) + "/location", null), Location.class);
+    }
+
+    @Override
+    public void create(String agent) {
+        call("POST", "/v1/agents", Map.of("name", agent, "type", Witness.TYPE));
+    }
+
+    @Override
+    public void pause(String agent) {
+        call("POST", agentPath(agent) + "/pause", null);
+    }
+
+    @Override
+    public void retire(String agent) {
+        call("POST", agentPath(agent) + "/retire", null);
+    }
+
+    private static String messagePath(String lane, long number) {
+        return "/v1/lanes/" + lane + "/messages/" + number;
+    }
+
+    private static String agentPath(String agent) {
+        return "/v1/agents/" + URLEncoder.encode(agent, StandardCharsets.UTF_8);
+    }
+
+    private JsonNode call(String method, String path, @Nullable Object body) {
+        HttpResponse<byte[]> response = exchange(method, path, body);
+        JsonNode answer = JSON.readTree(response.body());
+        if (response.statusCode() >= 300) {
+            throw new HopmailException(problemOf(answer), answer.path("detail").asString(""));
+        }
+        return answer;
+    }
+
+    /** A code that names no problem, such as {@code internal}, leaves the call in doubt as a timeout does. */
+    private static Problem problemOf(JsonNode answer) {
+        String name = answer.path("code").asString("").toUpperCase(Locale.ROOT).replace('-', '_');
+        return Arrays.stream(Problem.values())
+                .filter(problem -> problem.name().equals(name))
+                .findAny()
+                .orElse(Problem.TIMEOUT);
+    }
+
+    private HttpResponse<byte[]> exchange(String method, String path, @Nullable Object body) {
+        String address = addresses.get(ThreadLocalRandom.current().nextInt(addresses.size()));
+        HttpRequest request = HttpRequest.newBuilder(URI.create("https://" + address + path))
+                .timeout(PATIENCE)
+                .header("Content-Type", "application/json")
+                .method(
+                        method,
+                        body == null
+                                ? HttpRequest.BodyPublishers.noBody()
+                                : HttpRequest.BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body)))
+                .build();
+        try {
+            return http.send(request, HttpResponse.BodyHandlers.ofByteArray());
+        } catch (IOException e) {
+            throw new HopmailException(Problem.TIMEOUT, address + " did not answer: " + e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new HopmailException(Problem.TIMEOUT, "interrupted");
+        }
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+}

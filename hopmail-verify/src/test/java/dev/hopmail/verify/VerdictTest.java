@@ -1,0 +1,255 @@
+package dev.hopmail.verify;
+
+import static dev.hopmail.verify.check.Promise.AGENT_MAIL;
+import static dev.hopmail.verify.check.Promise.CURRENT_READS;
+import static dev.hopmail.verify.check.Promise.EFFECTS_AT_MOST_ONCE;
+import static dev.hopmail.verify.check.Promise.EFFECTS_ONCE;
+import static dev.hopmail.verify.check.Promise.NAMES;
+import static dev.hopmail.verify.check.Promise.NEVER_LOSE;
+import static dev.hopmail.verify.check.Promise.NO_FALSE_RECEIPT;
+import static dev.hopmail.verify.check.Promise.ONE_INCARNATION;
+import static dev.hopmail.verify.check.Promise.ORDER;
+import static dev.hopmail.verify.check.Promise.RECOVERY;
+import static dev.hopmail.verify.check.Promise.ROLES;
+import static dev.hopmail.verify.check.Promise.SAVED;
+import static dev.hopmail.verify.check.Promise.TIMERS;
+import static dev.hopmail.verify.check.Promise.WHOLE_TURNS;
+import static dev.hopmail.verify.evidence.Evidence.Reaction.ACTED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
+import dev.hopmail.client.Receipt.Status;
+import dev.hopmail.verify.agent.Errand;
+import dev.hopmail.verify.agent.Errand.Task;
+import dev.hopmail.verify.agent.Errand.Verb;
+import dev.hopmail.verify.agent.Step;
+import dev.hopmail.verify.agent.Step.Cause;
+import dev.hopmail.verify.check.Promise;
+import dev.hopmail.verify.check.Verdict;
+import dev.hopmail.verify.check.Verdict.Result;
+import dev.hopmail.verify.evidence.Evidence;
+import dev.hopmail.verify.evidence.Evidence.Guard;
+import dev.hopmail.verify.evidence.Evidence.Look;
+import dev.hopmail.verify.evidence.Evidence.Operation;
+import dev.hopmail.verify.evidence.Evidence.Reaction;
+import dev.hopmail.verify.evidence.Evidence.Trial;
+import dev.hopmail.verify.evidence.Evidence.Via;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+
+class VerdictTest {
+    private static List<Promise> with(Result result, Evidence evidence) {
+        return Verdict.of(evidence).stream()
+                .filter(verdict -> verdict.result() == result)
+                .map(Verdict::promise)
+                .toList();
+    }
+
+    private static DynamicTest breaks(Promise promise, String name, Consumer<SampleRun> plant) {
+        return dynamicTest(name, () -> {
+            SampleRun run = new SampleRun();
+            plant.accept(run);
+            assertThat(with(Result.BROKEN, run.evidence())).contains(promise);
+        });
+    }
+
+    @Test
+    void aFaultlessRecordKeepsEveryPromise(@TempDir Path folder) {
+        Evidence evidence = new SampleRun().evidence();
+        evidence.write(folder.resolve("evidence.json"));
+        assertThat(Evidence.read(folder.resolve("evidence.json"))).isEqualTo(evidence);
+        assertThat(with(Result.HOLDS, evidence)).containsExactly(Promise.values());
+    }
+
+    @Test
+    void anEmptyRecordChecksNothing() {
+        Evidence empty = new Evidence(List.of(), List.of(), List.of(), List.of(), Map.of(), Map.of(), List.of());
+        assertThat(with(Result.UNCHECKED, empty)).containsExactly(Promise.values());
+    }
+
+    @Test
+    void aRunInWhichHttpNeverAnsweredIsNotEnough() {
+        SampleRun run = new SampleRun();
+        run.sightings.removeIf(sighting -> sighting.via() == Via.HTTP);
+        assertThat(with(Result.UNCHECKED, run.evidence())).containsExactly(CURRENT_READS);
+    }
+
+    @Test
+    void anUnknownSendMayBeAppliedOrNot() {
+        SampleRun run = new SampleRun();
+        run.send(Via.SENDER, "a", Status.UNKNOWN);
+        run.apply("a", run.send(Via.SENDER, "a", Status.UNKNOWN));
+        assertThat(with(Result.HOLDS, run.evidence())).containsExactly(Promise.values());
+    }
+
+    @TestFactory
+    List<DynamicTest> plantedInMail() {
+        return List.of(
+                breaks(SAVED, "lost", run -> run.saved()),
+                breaks(SAVED, "given to the wrong agent", run -> run.apply("b", run.saved())),
+                breaks(SAVED, "doubled", run -> twice(run, run.saved())),
+                breaks(
+                        NEVER_LOSE,
+                        "refused and applied",
+                        run -> run.apply("a", run.send(Via.HTTP, "a", Status.REFUSED))),
+                breaks(NEVER_LOSE, "unknown and doubled", run -> twice(run, run.send(Via.HTTP, "a", Status.UNKNOWN))),
+                breaks(ORDER, "an unknown send is overtaken", run -> {
+                    Errand first = run.send(Via.SENDER, "a", Status.UNKNOWN);
+                    run.apply("a", run.saved());
+                    run.apply("a", first);
+                }),
+                breaks(ORDER, "an agent's mail is swapped", run -> {
+                    String first = run.act(Verb.SEND, "b");
+                    run.take("b", Cause.MAIL, run.act(Verb.SEND, "b"), "a");
+                    run.take("b", Cause.MAIL, first, "a");
+                }),
+                breaks(AGENT_MAIL, "lost between agents", run -> run.act(Verb.SEND, "b")),
+                breaks(AGENT_MAIL, "applied and returned", run -> {
+                    String token = run.act(Verb.SEND, "b");
+                    run.take("b", Cause.MAIL, token, "a");
+                    run.take("a", Cause.RETURNED, token, "b");
+                }),
+                breaks(
+                        AGENT_MAIL,
+                        "returned by a living agent",
+                        run -> run.take("a", Cause.RETURNED, run.act(Verb.SEND, "b"), "b")));
+    }
+
+    private static void twice(SampleRun run, Errand errand) {
+        run.apply("a", errand);
+        run.apply("a", errand);
+    }
+
+    @TestFactory
+    List<DynamicTest> plantedInTurns() {
+        return List.of(
+                breaks(ONE_INCARNATION, "a fenced copy's mail", run -> run.take("b", Cause.MAIL, "a 2 777 0", "a")),
+                breaks(
+                        ONE_INCARNATION,
+                        "a fenced copy's command",
+                        run -> run.operations.add(new Operation(true, "a#9", "a", 1, "breaker", "a 2 777 0", ACTED))),
+                breaks(ONE_INCARNATION, "a fenced copy's state", run -> run.see(Via.JAVA, Look.PEEK, "", 2, 2, 777)),
+                breaks(ONE_INCARNATION, "an old incarnation commits", run -> {
+                    run.incarnation = 2;
+                    run.take("a", Cause.ARRIVAL, "host-1", "RECOVERED");
+                    run.incarnation = 1;
+                    run.apply("a", run.saved());
+                }),
+                breaks(ONE_INCARNATION, "one incarnation on two hosts", run -> {
+                    run.host = "host-2";
+                    run.apply("a", run.saved());
+                }),
+                breaks(
+                        WHOLE_TURNS,
+                        "a step is missing",
+                        run -> run.histories.get("b").remove(1)),
+                breaks(
+                        WHOLE_TURNS,
+                        "a task is not done",
+                        run -> run.take(
+                                "a",
+                                Cause.MAIL,
+                                run.saved(Task.of(Verb.HOP, "host-2")).id(),
+                                "@ops")),
+                breaks(WHOLE_TURNS, "half a turn is read", run -> run.see(Via.JAVA, Look.PEEK, "", 3, 2, -1)),
+                breaks(TIMERS, "a timer never fires", run -> run.act(Verb.SET_TIMER, "t")),
+                breaks(TIMERS, "a timer fires twice", run -> {
+                    String token = run.act(Verb.SET_TIMER, "t");
+                    run.take("a", Cause.TIMER, token, "t");
+                    run.take("a", Cause.TIMER, token, "t");
+                }),
+                breaks(TIMERS, "a cancelled timer fires", run -> {
+                    String token = run.act(Verb.SET_TIMER, "t");
+                    run.act(Verb.CANCEL_TIMER, "t");
+                    run.take("a", Cause.TIMER, token, "t");
+                }),
+                breaks(RECOVERY, "an agent stays stuck", run -> run.endings.put("a", "it has no host")));
+    }
+
+    @TestFactory
+    List<DynamicTest> plantedInEffects() {
+        return List.of(
+                breaks(EFFECTS_ONCE, "acts twice", run -> run.effect(Verb.OPERATE, List.of(ACTED, ACTED), "CONFIRMED")),
+                breaks(
+                        EFFECTS_ONCE,
+                        "confirmed without acting",
+                        run -> run.effect(Verb.OPERATE, List.of(), "CONFIRMED")),
+                breaks(EFFECTS_ONCE, "no outcome", run -> run.effect(Verb.OPERATE, List.of(ACTED))),
+                breaks(EFFECTS_ONCE, "given up", run -> run.effect(Verb.OPERATE, List.of(), "UNKNOWN", "REFUSED")),
+                breaks(
+                        EFFECTS_ONCE,
+                        "a fenced answer is believed",
+                        run -> run.effect(Verb.OPERATE, List.of(Reaction.FENCED), "REFUSED")),
+                breaks(EFFECTS_ONCE, "out of order", run -> {
+                    run.effect(Verb.OPERATE, List.of(ACTED), "CONFIRMED");
+                    Collections.reverse(run.operations);
+                }),
+                breaks(
+                        EFFECTS_AT_MOST_ONCE,
+                        "retried",
+                        run -> run.effect(Verb.OPERATE_PLAIN, List.of(Reaction.REFUSED, ACTED), "CONFIRMED")),
+                breaks(
+                        EFFECTS_AT_MOST_ONCE,
+                        "refused but acted",
+                        run -> run.effect(Verb.OPERATE_PLAIN, List.of(ACTED), "REFUSED")),
+                breaks(
+                        EFFECTS_AT_MOST_ONCE,
+                        "expired but acted",
+                        run -> run.effect(Verb.OPERATE_PLAIN, List.of(ACTED), "EXPIRED")));
+    }
+
+    @TestFactory
+    List<DynamicTest> plantedInAnswers() {
+        return List.of(
+                breaks(CURRENT_READS, "a read misses acknowledged mail", run -> {
+                    run.apply("a", run.saved());
+                    run.read(Via.HTTP, Look.READ, 1);
+                }),
+                breaks(CURRENT_READS, "a peek goes back", run -> {
+                    run.read(Via.JAVA, Look.PEEK, 0);
+                    run.read(Via.HTTP, Look.PEEK, 1);
+                }),
+                breaks(CURRENT_READS, "a location goes back", run -> {
+                    run.incarnation = 2;
+                    run.locate("");
+                    run.incarnation = 1;
+                    run.locate("");
+                }),
+                breaks(CURRENT_READS, "the wrong host", run -> {
+                    run.host = "host-2";
+                    run.locate("");
+                }),
+                breaks(CURRENT_READS, "a living agent is unknown", run -> run.locate("UNKNOWN_AGENT")),
+                breaks(NO_FALSE_RECEIPT, "a reused number", run -> run.guard(Trial.REUSED_NUMBER, "DUPLICATE")),
+                breaks(NO_FALSE_RECEIPT, "an old sender", run -> run.guard(Trial.OLD_SENDER, "SAVED")),
+                breaks(NO_FALSE_RECEIPT, "a lane forgets", run -> run.guard(Trial.REOPENING, "1 instead of 5")),
+                breaks(NO_FALSE_RECEIPT, "a fenced lane's unanswered mail is applied", run -> {
+                    Errand errand = run.send(Via.JAVA, "a", Status.UNKNOWN);
+                    run.guards.add(new Guard(Via.JAVA, Trial.OLD_LANE, errand.id(), "TIMEOUT"));
+                    run.apply("a", errand);
+                }),
+                breaks(NAMES, "a second creation succeeds", run -> run.send(Via.CREATION, "a", Status.SAVED)),
+                breaks(NAMES, "a mortal is born twice", run -> {
+                    run.send(Via.CREATION, "b~1", Status.UNKNOWN);
+                    Step birth = run.histories.get("b").getFirst();
+                    Step copy = new Step(9, 0, 1, "host-1", Cause.COPY, "", "b~1", List.of(), birth);
+                    run.histories.get("b").addAll(List.of(copy, copy));
+                }),
+                breaks(NAMES, "a retired agent comes back", run -> {
+                    run.locate("RETIRED");
+                    run.locate("");
+                }),
+                breaks(ROLES, "a reader sends", run -> run.guard(Trial.READER_SENDS, Guard.ACCEPTED)),
+                breaks(
+                        ROLES,
+                        "the wrong sender's name",
+                        run -> run.take("a", Cause.MAIL, run.saved().id(), "@other")));
+    }
+}
