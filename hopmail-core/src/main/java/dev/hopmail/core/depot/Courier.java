@@ -112,18 +112,33 @@ final class Courier {
         progress.transmitted = strand.settled() + next;
         for (; next < Math.min(strand.size(), window) && !progress.held; next++) {
             progress.transmitted++;
-            Outbox.Outgoing outgoing = strand.get(next);
-            Body.Mail mail = new Body.Mail(
-                    outgoing.letter(),
-                    next == 0 ? Lanes.NONE : strand.seq(next - 1),
-                    outgoing.letter().seq() == progress.vouchedSeq ? progress.vouchedSweeps : Lanes.UNVOUCHED,
-                    progress.round,
-                    router.placeOf(progress.sender),
-                    outgoing.spawn());
-            if (outgoing.spawn() != null) {
-                router.sendHome(Envelope.of(strand.receiver(), 0, mail));
-            } else {
-                router.send(strand.receiver(), mail, progress.timeouts % 2 == 1);
+            transmit(progress, next);
+        }
+    }
+
+    private void transmit(Progress progress, int index) {
+        Strand strand = progress.strand;
+        Outbox.Outgoing outgoing = strand.get(index);
+        Body.Mail mail = new Body.Mail(
+                outgoing.letter(),
+                index == 0 ? Lanes.NONE : strand.seq(index - 1),
+                outgoing.letter().seq() == progress.vouchedSeq ? progress.vouchedSweeps : Lanes.UNVOUCHED,
+                progress.round,
+                router.placeOf(progress.sender),
+                outgoing.spawn());
+        if (outgoing.spawn() != null) {
+            router.sendHome(Envelope.of(strand.receiver(), 0, mail));
+        } else {
+            router.send(strand.receiver(), mail, progress.timeouts % 2 == 1);
+        }
+    }
+
+    /** Mail for a name that does not exist would otherwise keep the letter that creates it outside the window. */
+    private void transmitCreation(Progress progress) {
+        for (int index = 0; index < progress.strand.size(); index++) {
+            if (progress.strand.get(index).spawn() != null) {
+                transmit(progress, index);
+                return;
             }
         }
     }
@@ -139,6 +154,9 @@ final class Courier {
         progress.round = ++rounds;
         progress.transmitted = 0;
         progress.held = false;
+        if (progress.receiverUnknown) {
+            transmitCreation(progress);
+        }
         transmit(progress);
     }
 
