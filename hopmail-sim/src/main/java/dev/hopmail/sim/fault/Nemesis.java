@@ -3,6 +3,7 @@ package dev.hopmail.sim.fault;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Dice;
 import dev.hopmail.sim.world.Network;
 import dev.hopmail.sim.world.SimMachine;
@@ -70,11 +71,13 @@ public final class Nemesis {
             case BAD_WEATHER -> this::badWeather;
             case PARTITION -> () -> partition(true);
             case ONE_WAY_PARTITION -> () -> partition(false);
+            case LEADER_CUT_OFF -> this::cutOffLeader;
             case PAUSE -> () -> onAnyProcess(process -> process.pause(repairs.outage()));
             case HOST_CRASH -> () -> crash(dice.pick(cluster.hosts()).machine());
             case SERVER_CRASH -> () -> crash(dice.pick(cluster.servers()).machine());
             case CLIENT_CRASH -> this::crashClient;
-            case BLACKOUT -> this::blackout;
+            case BLACKOUT -> () -> blackout(dice.chance(0.3));
+            case BLACKOUT_WHILE_SYNCING -> this::blackoutWhileSyncing;
             case STRIKE_MID_HOP -> () -> ambush = dice.pick(List.of(Observer.HopStep.values()));
             case OLD_DISK -> disks::rollBack;
             case EMPTY_DISK -> disks::wipe;
@@ -130,6 +133,17 @@ public final class Nemesis {
                         : network.partition(outside, inside, bothWays));
     }
 
+    /** Clients can still reach it, so it has every chance to answer from a state that has moved on. */
+    private void cutOffLeader() {
+        int group = dice.pick(cluster.founding().map().groups()).id();
+        cluster.leadingServer(group).map(SimServer::machine).ifPresent(leader -> {
+            List<SimMachine> others = new ArrayList<>(cluster.machines());
+            others.remove(leader);
+            others.removeAll(cluster.clientMachines());
+            repairs.later(network.partition(List.of(leader), others, true));
+        });
+    }
+
     private void crash(SimMachine machine) {
         stop(machine, dice.chance(0.5));
     }
@@ -151,9 +165,14 @@ public final class Nemesis {
         dice.pick(clients.subList(1, clients.size())).kill();
     }
 
-    private void blackout() {
+    /** With quick disks there is hardly ever an unsynced write to lose on every member at once. */
+    private void blackoutWhileSyncing() {
+        cluster.servers().forEach(server -> server.folder().syncWithin(200 * World.MILLI));
+        repairs.later(() -> blackout(true));
+    }
+
+    private void blackout(boolean everywhere) {
         String region = anyMachine().region();
-        boolean everywhere = dice.chance(0.3);
         for (SimMachine machine : cluster.machines()) {
             if ((everywhere || machine.region().equals(region))
                     && !cluster.clientMachines().contains(machine)) {

@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a run's agents and clients, and at its end checks that everything has drained. */
@@ -83,8 +82,7 @@ public final class Load {
         for (String agent : ledger.living()) {
             int turns = ledger.oneIncarnation().turns(agent);
             ledger.oneIncarnation().read(agent, turns, await(console.read(agent)));
-            for (String sender :
-                    Stream.concat(SENDERS.stream(), Stream.of(Numberer.NAME)).toList()) {
+            for (String sender : SENDERS) {
                 await(console.openLane(sender, agent).thenCompose(console::closeLane));
             }
         }

@@ -13,6 +13,7 @@ import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.world.Fiber;
@@ -239,6 +240,19 @@ class HopScenariosTest {
         rig.move("a", "host-1");
         rig.await(rig.client.resume("a"));
         assertThat(rig.awaitDiary("a", 2)).containsExactly("kept", "waiting");
+    }
+
+    @Test
+    void aPointerOutlivesItsTimeWhileTheHomeCannotBeTold() {
+        Rig brisk = Rig.brisk();
+        brisk.create("a", "host-1");
+        Runnable mend = brisk.drop(frame -> frame instanceof RouteFrame.Report);
+        brisk.move("a", "host-3");
+        brisk.runSeconds(10);
+        assertThat(brisk.await(brisk.newClient().locate("a")).host()).isEqualTo("host-3");
+
+        mend.run();
+        brisk.until(() -> brisk.sum(DepotStatus::pointers) == 0);
     }
 
     @TestFactory

@@ -9,11 +9,17 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.route.Body;
+import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Failures that other systems have had with duplicates and timers. The numbers are those of docs/testing.md. */
@@ -124,6 +130,84 @@ class MailScenariosTest {
         assertThat(rig.await(rig.client.post(lane, 1, Payload.of("m1"), null)).problem())
                 .isEqualTo(Problem.TOO_OLD);
         assertThat(rig.awaitDiary("a", count)).hasSize(count);
+    }
+
+    @Test
+    void aDeposedLeaderGivesNeitherAnOldStateNorAnUnknownName() {
+        rig.create("a", "host-1");
+        ClientNode reader = rig.newClient();
+        SimMachine readersMachine = rig.cluster.clientMachines().getLast();
+        rig.await(reader.peek("a"));
+        assertThat(fromDeposedLeader(
+                                rig.depotOf("host-1"),
+                                readersMachine,
+                                () -> rig.await(rig.sender.ask("a", "new")),
+                                () -> reader.peek("a"))
+                        .get(Rig.COUNT))
+                .contains(1);
+
+        assertThatThrownBy(() -> rig.await(reader.locate("b"))).hasMessageContaining("no agent is named b");
+        assertThat(fromDeposedLeader(
+                                rig.home(),
+                                readersMachine,
+                                () -> rig.await(rig.client.create("b", Rig.TYPE, "host-3", null)),
+                                () -> reader.locate("b"))
+                        .host())
+                .isEqualTo("host-3");
+    }
+
+    /** The group's leader sleeps through a change, and wakes where only the reader can reach it. */
+    private <T> T fromDeposedLeader(
+            int group, SimMachine reader, Runnable change, Supplier<CompletableFuture<T>> read) {
+        SimMachine leader = rig.leaderOf(group).machine();
+        List<SimMachine> others = new ArrayList<>(rig.cluster.machines());
+        others.removeAll(List.of(leader, reader));
+        Runnable mend = rig.network.partition(List.of(leader, reader), others, true);
+        long wakes = rig.world.now() + 10 * World.SECOND;
+        leader.process().pause(10 * World.SECOND);
+        change.run();
+        rig.world.runFor(wakes - rig.world.now());
+        CompletableFuture<T> answer = read.get();
+        rig.runSeconds(3);
+        mend.run();
+        rig.runSeconds(10);
+        return rig.await(answer);
+    }
+
+    @Test
+    void mailThatWaitsForANameDoesNotHoldBackItsCreation() {
+        rig.create("s", "host-1");
+        List<String> mail = Rig.numbered("m", 600);
+        rig.on("write", (turn, _) -> mail.forEach(text -> turn.send("late", text)));
+        rig.on("create", (turn, _) -> turn.create("late", Rig.TYPE, "host-3", "born"));
+        rig.send("s", "write");
+        rig.until(() -> rig.alerts().contains("unknown-receiver s"));
+        rig.send("s", "create");
+
+        rig.until(() -> rig.copies() == 2);
+        assertThat(rig.awaitDiary("late", 601))
+                .startsWith(mail.toArray(String[]::new))
+                .endsWith("born");
+    }
+
+    /** The refusal may be on its way to the sender, who will take it to mean that the message never arrives. */
+    @Test
+    void aCreationThatWasRefusedStaysRefusedWhenItsCauseHasGone() {
+        rig.create("s", "host-1");
+        rig.on("create", (turn, _) -> turn.create("late", Rig.TYPE, "host-7", "born"));
+        Runnable mend = rig.drop(frame -> Rig.carries(frame, Body.Response.class));
+        rig.send("s", "create");
+        rig.runSeconds(1);
+        ClusterMap.Host added = new ClusterMap.Host("host-7", "region-0", "host-7", 0, false);
+        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.AddHosts(List.of(added), false)));
+        rig.runSeconds(5);
+        mend.run();
+
+        rig.until(() -> rig.inspect("s").outbox() == 0);
+        assertThat(rig.copies()).isEqualTo(1);
+        rig.send("s", "create");
+        rig.until(() -> rig.copies() == 2);
+        assertThat(rig.awaitDiary("late", 1)).containsExactly("born");
     }
 
     @Test
