@@ -36,6 +36,8 @@ import dev.hopmail.client.Receipt;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.fault.Clocks;
 import java.io.IOException;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,11 +45,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Leads a run through its phases: start, create, load, settle, read, check. */
 final class Coordinator {
@@ -69,13 +73,20 @@ final class Coordinator {
     private final Consumer<String> progress;
     private final List<String> problems = new CopyOnWriteArrayList<>();
     private final Map<String, Double> phaseSeconds = new LinkedHashMap<>();
-    private final Jobs jobs = new Jobs(this::problem);
+    private final Thread leading = Thread.currentThread();
+    private final Jobs jobs = new Jobs(this::abandon);
+
+    /** An event that fails spoils the run, but the rest of it is still worth checking. */
+    private final Jobs events = new Jobs(this::problem);
+
     private final Breaker breaker = new Breaker();
     private final BreakerRoute breakerRoute = new BreakerRoute();
     private final Census census;
     private final Gauges gauges;
     private final ClockSync clocks;
     private final List<Occurrence> occurrences;
+    private boolean abandoned;
+    private boolean over;
     private long phaseStart = System.nanoTime();
 
     Coordinator(Participant participant, Consumer<String> progress) {
@@ -93,11 +104,15 @@ final class Coordinator {
 
     Report run() throws InterruptedException {
         Evidence evidence = null;
-        try (jobs) {
+        try (jobs;
+                events) {
             evidence = gatherEvidence();
-        } catch (IOException | RuntimeException e) {
-            problem(Futures.cause(e));
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            if (!stopWaitingForTrouble()) {
+                problem(Futures.cause(e));
+            }
         }
+        stopWaitingForTrouble();
         Report report = Reporter.report(deployment, List.copyOf(problems), evidence);
         List<CompletableFuture<Boolean>> told = deployment.everyone().stream()
                 .map(index -> crew.ask(index, new Task.Finish(report.status()))
@@ -113,6 +128,36 @@ final class Coordinator {
         if (problems.size() < MOST_PROBLEMS) {
             problems.add(problem);
             progress.accept("PROBLEM " + problem);
+        }
+    }
+
+    /** Ends the run at once, without checking. */
+    private synchronized void abandon(String problem) {
+        if (!over) {
+            problem(problem);
+            abandoned = true;
+            over = true;
+            leading.interrupt();
+        }
+    }
+
+    /** Returns whether the run was abandoned. */
+    private synchronized boolean stopWaitingForTrouble() {
+        over = true;
+        if (abandoned) {
+            Thread.interrupted();
+        }
+        return abandoned;
+    }
+
+    /** Hosts are meant to be expendable, so only a server's death ends the run. */
+    private void sample() throws InterruptedException {
+        for (String death : gauges.sample()) {
+            if (Naming.isHost(death)) {
+                problem(death);
+            } else {
+                abandon(death);
+            }
         }
     }
 
@@ -186,19 +231,23 @@ final class Coordinator {
                 .filter(index -> !deployment.tracers().contains(index))
                 .toList();
         crew.ask(rest, new Task.Start(), Reply.Done.class, LONG_TASK);
-        gauges.sample().forEach(this::problem);
+        sample();
     }
 
     private void greet(int index, long deadline) throws InterruptedException {
         Task hello = new Task.Hello(deployment.fingerprint());
-        while (true) {
+        for (int tries = 1; ; tries++) {
             try {
                 crew.tell(List.of(index), hello);
                 return;
             } catch (IllegalStateException e) {
-                boolean notUpYet = e.getCause() != null && e.getCause().getCause() instanceof IOException;
+                boolean notUpYet = Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(cause -> cause instanceof SocketException || cause instanceof SocketTimeoutException);
                 if (!notUpYet || System.nanoTime() > deadline) {
                     throw e;
+                }
+                if (tries % 25 == 0) {
+                    progress.accept("still waiting: " + e.getMessage());
                 }
                 Thread.sleep(200);
             }
@@ -206,10 +255,10 @@ final class Coordinator {
     }
 
     private void createAgents() throws InterruptedException {
-        try (Jobs watching = new Jobs(this::problem)) {
+        try (Jobs watching = new Jobs(this::abandon)) {
             watching.repeat("watching creation", Duration.ZERO, () -> {
                 Thread.sleep(2_000);
-                gauges.sample().forEach(this::problem);
+                sample();
                 progress.accept(census.ready() + " of " + workload.agents() + " agents exist");
             });
             try (Clients clients = participant.admins(workload.agents(), Duration.ofMinutes(1))) {
@@ -243,17 +292,17 @@ final class Coordinator {
                         "stream " + workload.traffic().get(stream).name(),
                         () -> stage.outsiders().play(stream))));
         Director director = new Director(stage, occurrences, breakerRoute, progress);
-        load.add(jobs.start("copying disks", director::saveOldDisks));
-        List<Thread> events = new CopyOnWriteArrayList<>();
+        load.add(events.start("copying disks", director::saveOldDisks));
+        List<Thread> playing = new CopyOnWriteArrayList<>();
         load.add(jobs.start("events", () -> {
             for (Occurrence occurrence : occurrences) {
                 board.sleepUntil(occurrence.start() - SECOND);
-                events.add(jobs.start(occurrence.describe(), () -> director.play(occurrence)));
+                playing.add(events.start(occurrence.describe(), () -> director.play(occurrence)));
             }
         }));
         Groups.Counts atZero = countsAt(0, stage.groups());
         Groups.Counts atEnd = countsAt(workload.duration(), stage.groups());
-        for (List<Thread> threads : List.of(load, events)) {
+        for (List<Thread> threads : List.of(load, playing)) {
             for (Thread thread : threads) {
                 thread.join();
             }
@@ -272,7 +321,7 @@ final class Coordinator {
         while (true) {
             long second = Math.floorDiv(board.now(), SECOND) + 1;
             board.sleepUntil(second * SECOND);
-            gauges.sample().forEach(this::problem);
+            sample();
             census.refresh();
             Census.Interval interval = census.takeInterval();
             Report.Latency latency = Report.Latency.of(interval.latency());

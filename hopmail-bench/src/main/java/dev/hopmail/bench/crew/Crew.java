@@ -5,11 +5,11 @@ import dev.hopmail.bench.deploy.Site;
 import dev.hopmail.bench.wire.Answerer;
 import dev.hopmail.bench.wire.Caller;
 import dev.hopmail.bench.wire.Futures;
-import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -20,11 +20,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLServerSocket;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
-/** One participant's way to all of them. It reaches itself directly, and the others over mutual TLS as an admin. */
+/** One participant's way to all of them. It reaches itself directly, and the others over mutual TLS. */
 public final class Crew implements AutoCloseable {
     private static final int DIAL_MILLIS = 3_000;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -38,11 +39,11 @@ public final class Crew implements AutoCloseable {
             Thread.ofPlatform().name("task").daemon().factory());
     private @Nullable Answerer<Task, Reply> answerer;
 
-    Crew(Deployment deployment, int self, Credentials admin, Answerer.Handler<Task, Reply> handler) {
+    Crew(Deployment deployment, int self, Credentials credentials, Answerer.Handler<Task, Reply> handler) {
         this.deployment = deployment;
         this.self = self;
         this.handler = handler;
-        tls = admin.sslContext();
+        tls = credentials.sslContext();
     }
 
     void listen(InetSocketAddress address) throws IOException {
@@ -59,10 +60,9 @@ public final class Crew implements AutoCloseable {
 
     private static void admit(Socket socket) throws IOException {
         socket.setSoTimeout(10 * DIAL_MILLIS);
-        var certificate = (java.security.cert.X509Certificate)
-                ((SSLSocket) socket).getSession().getPeerCertificates()[0];
-        if (!Credentials.identityOf(certificate).may(Identity.Role.ADMIN)) {
-            throw new IOException("only an admin takes part in a bench run");
+        var certificate = (X509Certificate) ((SSLSocket) socket).getSession().getPeerCertificates()[0];
+        if (!Credentials.identityOf(certificate).equals(Deployment.PARTICIPANT)) {
+            throw new SSLException("the other end is no participant of this run");
         }
         socket.setSoTimeout(0);
     }

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,7 +34,7 @@ public final class Participant implements AutoCloseable {
 
     private final Deployment deployment;
     private final Seating seating;
-    private final Deque<AutoCloseable> owned = new java.util.concurrent.ConcurrentLinkedDeque<>();
+    private final Deque<AutoCloseable> owned = new ConcurrentLinkedDeque<>();
     private final Faults outside = new Faults();
     private final CompletableFuture<Integer> finished = new CompletableFuture<>();
     private final ClusterFolder folder;
@@ -57,7 +58,7 @@ public final class Participant implements AutoCloseable {
             crew = own(new Crew(
                     deployment,
                     seating.index(),
-                    Credentials.load(folder.credentials(ClusterFolder.ADMIN)),
+                    Credentials.load(folder.credentials(Deployment.PARTICIPANT.name())),
                     this::perform));
             courier = new Courier(deployment, seating.index(), crew, spool);
             scribe = own(new Scribe(workspace.trace(), board, new Rows(deployment.buckets(), courier)));

@@ -2,10 +2,10 @@ package dev.hopmail.bench.crew;
 
 import dev.hopmail.bench.deploy.Deployment;
 import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.cluster.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,14 +75,10 @@ final class Workspace implements AutoCloseable {
         return root.resolve("old").resolve(server);
     }
 
-    /** Deletes a folder and all in it, without following links. */
+    /** Deletes a file or a folder, if it exists. */
     static void delete(Path folder) throws IOException {
         if (Files.exists(folder)) {
-            try (Stream<Path> all = Files.walk(folder)) {
-                for (Path path : all.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.deleteIfExists(path);
-                }
-            }
+            PrivateFiles.deleteTree(folder);
         }
     }
 

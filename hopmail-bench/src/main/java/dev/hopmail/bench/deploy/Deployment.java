@@ -29,6 +29,9 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
     /** The client that sends external streams and probes, and that network events can hit. */
     public static final Identity OUTSIDE = new Identity(Identity.Role.SEND, "outside");
 
+    /** What participants prove to each other. Only a server's certificate may accept connections. */
+    public static final Identity PARTICIPANT = new Identity(Identity.Role.SERVER, "bench-participant");
+
     /** About what a depot's one leader thread can take. */
     private static final double DEPOT_RATE = 35_000;
 
@@ -156,6 +159,8 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
 
     /** Writes the cluster file and all credentials. */
     public void prepare(Path folder) throws IOException {
-        ClusterFolder.create(folder, map).issue(OUTSIDE);
+        ClusterFolder cluster = ClusterFolder.create(folder, map);
+        cluster.issue(OUTSIDE);
+        cluster.authority().issue(PARTICIPANT, List.of(), cluster.credentials(PARTICIPANT.name()));
     }
 }

@@ -5,12 +5,10 @@ import dev.hopmail.bench.crew.Reply;
 import dev.hopmail.bench.crew.Task;
 import dev.hopmail.bench.watch.Groups;
 import dev.hopmail.bench.workload.Event;
-import dev.hopmail.bench.workload.Selector;
 import dev.hopmail.core.cluster.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -48,16 +46,11 @@ public final class Director {
 
     /** Copies the servers' disks at time zero, if an event may need them. */
     public void saveOldDisks() throws InterruptedException {
-        Set<Selector.Kind> onlyHosts = EnumSet.of(
-                Selector.Kind.HOST,
-                Selector.Kind.ANY,
-                Selector.Kind.BUSIEST,
-                Selector.Kind.HOP_SOURCE,
-                Selector.Kind.HOP_DEST);
+
         if (occurrences.stream()
                 .map(Occurrence::event)
-                .anyMatch(event -> event.disk() == Event.Disk.OLD
-                        && !onlyHosts.contains(event.on().kind()))) {
+                .anyMatch(event ->
+                        event.disk() == Event.Disk.OLD && event.on().kind().maySelectServers())) {
             for (long time : new long[] {-REHEARSAL_MICROS, 0}) {
                 stage.board().sleepUntil(time);
                 stage.crew()
@@ -71,7 +64,10 @@ public final class Director {
         Event event = occurrence.event();
         Dice dice = stage.script().dice(Dice.Purpose.EVENT, occurrence.number(), 0);
         stage.board().sleepUntil(occurrence.start());
-        Groups.Leaders before = stage.groups().refresh();
+        // Asking can take a while if a server is in trouble, so an event that needs no answer does not wait for one.
+        Groups.Leaders before = event.on().kind().maySelectServers()
+                ? stage.groups().refresh()
+                : stage.groups().leaders();
         List<Actions.Ending> ending = new ArrayList<>();
         if (event.on().kind().awaitsHop()) {
             ambush.spring(occurrence, dice, (target, traveller) -> {

@@ -44,6 +44,10 @@ public record Selector(String text, Kind kind, Range range) {
             return this == HOP_SOURCE_DEPOT || this == HOP_DEST_DEPOT;
         }
 
+        public boolean maySelectServers() {
+            return this == ALL || this == REGION || !selectsHosts();
+        }
+
         boolean selectsHosts() {
             return fixed() || this == ANY || this == BUSIEST || this == HOP_SOURCE || this == HOP_DEST;
         }

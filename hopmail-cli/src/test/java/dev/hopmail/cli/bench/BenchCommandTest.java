@@ -106,7 +106,7 @@ class BenchCommandTest {
                         .toList())
                 .get();
         String report = all.get(3).output();
-        assertThat(all).as(report).extracting(Ran::status).containsOnly(1);
+        assertThat(all).as("%s", all).extracting(Ran::status).containsOnly(1);
         assertThat(report)
                 .contains("5 machines", "FAIL recover (all, 0 to 3 s): none", "ok   check 1")
                 .doesNotContain("FAIL check");
