@@ -176,11 +176,13 @@ final class Leader implements Role {
         }
     }
 
+    /** Its disk must keep up with the quorum's, or it would step aside again and leadership would swing. */
     private boolean canSucceed(String member) {
         return peers.containsKey(member)
                 && log.roll().voters().contains(member)
                 && log.commit() >= log.rollIndex()
                 && caughtUp(member)
+                && peer(member).match() >= mustHaveApplied.value()
                 && peer(member).sentThrough() == log.lastIndex()
                 && Quorum.reached(log.roll().voters(), voter -> responsive(voter) ? Word.VERIFIED : Word.NONE);
     }

@@ -69,6 +69,18 @@ class RaftTest {
     }
 
     @Test
+    void leadershipDoesNotReturnToASlowDisk() {
+        TestGroup group = TestGroup.running(1, 3);
+        group.member(0).disk.syncDelay(700 * MILLI, 700 * MILLI);
+        for (int i = 0; i < 3_000; i++) {
+            group.commit();
+            group.leader().act(log -> log.transferTo("s0"));
+            group.run(10);
+        }
+        assertThat(group.leaderOfTerm).hasSize(2);
+    }
+
+    @Test
     void aCommitCostsOneAppendAndOneAckForEachFollower() {
         TestGroup group = TestGroup.running(1, 3);
         group.framesSent.clear();
