@@ -72,6 +72,10 @@ the suite runs 300. It found four faults:
 3. A member that left and rejoined within a term was never caught up, since its attempt numbers began again.
 4. With slow syncs, a laggard gained one small window a sync. The window now widens.
 
+Of eight faults planted in the code, 3,000 seeds caught five. They missed counting an unverified member's ack, counting
+a vote whose request did not name the voter's boot, and committing an earlier term's entry by itself. `CountingTest`
+pins those three.
+
 The design asked for a model of membership change and snapshots before they were built. The code came first, and
 `models/membership.cpp` was written from it afterwards. It found no fault within small bounds, and catches five of six
 planted ones; `models/README.md` has the bounds and the miss.

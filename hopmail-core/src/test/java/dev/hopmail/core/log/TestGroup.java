@@ -39,6 +39,7 @@ final class TestGroup {
 
     final Map<Long, String> leaderOfTerm = new HashMap<>();
     final Map<Class<?>, Integer> framesSent = new HashMap<>();
+    final Map<Class<?>, LogFrame> lastSent = new HashMap<>();
     List<String> aim;
     double loss;
     double disorder;
@@ -89,6 +90,7 @@ final class TestGroup {
 
     void send(String from, String to, LogFrame frame) {
         framesSent.merge(frame.getClass(), 1, Integer::sum);
+        lastSent.put(frame.getClass(), frame);
         List<String> way = List.of(from, to);
         if (cuts.contains(way) || random.nextDouble() < loss) {
             return;
