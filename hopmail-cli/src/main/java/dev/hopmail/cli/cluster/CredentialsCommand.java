@@ -23,7 +23,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "credentials",
         description = "Issue, renew or revoke credentials.",
-        subcommands = {CredentialsCommand.Issue.class, CredentialsCommand.Renew.class, CredentialsCommand.Revoke.class})
+        subcommands = {
+            CredentialsCommand.Issue.class,
+            CredentialsCommand.Renew.class,
+            CredentialsCommand.Revoke.class,
+            ExportCommand.class
+        })
 public final class CredentialsCommand {
     private CredentialsCommand() {}
 

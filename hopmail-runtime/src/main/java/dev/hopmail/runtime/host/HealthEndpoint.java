@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BooleanSupplier;
 
-/** Plain HTTP for a supervisor: {@code /health} answers while the process lives, {@code /ready} once it has joined. */
+/** Plain HTTP for a supervisor: {@code /healthz} answers while the process lives, {@code /readyz} while its depot hears it. */
 final class HealthEndpoint implements AutoCloseable {
     private final HttpServer server;
 
@@ -19,12 +19,12 @@ final class HealthEndpoint implements AutoCloseable {
         }
         server.createContext("/", exchange -> {
             switch (exchange.getRequestURI().getPath()) {
-                case "/health" -> answer(exchange, 200, "ok");
-                case "/ready" -> {
+                case "/healthz" -> answer(exchange, 200, "ok");
+                case "/readyz" -> {
                     boolean joined = ready.getAsBoolean();
                     answer(exchange, joined ? 200 : 503, joined ? "ready" : "waiting for the depot");
                 }
-                default -> answer(exchange, 404, "ask for /health or /ready");
+                default -> answer(exchange, 404, "ask for /healthz or /readyz");
             }
         });
         // A thread for each, so that a caller that stalls holds up no other.

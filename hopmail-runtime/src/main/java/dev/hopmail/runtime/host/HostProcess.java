@@ -38,9 +38,8 @@ public final class HostProcess implements AutoCloseable {
         loop = network.loop(identity.name());
         handlers = new HandlerPool(loop);
         host = new Host(loop, identity.name(), seeds, code, connectors, handlers, tuning);
-        CompletableFuture<Void> ready = host.ready();
-        health = healthAddress == null ? null : new HealthEndpoint(healthAddress, ready::isDone);
-        var _ = ready.thenRun(network.faults()::ready);
+        health = healthAddress == null ? null : new HealthEndpoint(healthAddress, host::inSession);
+        var _ = host.ready().thenRun(network.faults()::ready);
         loop.start(host);
     }
 

@@ -15,10 +15,10 @@ final class HealthEndpointTest {
     void aHostIsHealthyAtOnceAndReadyOnceItHasJoined() throws Exception {
         AtomicBoolean joined = new AtomicBoolean();
         try (HealthEndpoint endpoint = new HealthEndpoint("127.0.0.1:0", joined::get)) {
-            assertThat(status(endpoint, "/health")).isEqualTo(200);
-            assertThat(status(endpoint, "/ready")).isEqualTo(503);
+            assertThat(status(endpoint, "/healthz")).isEqualTo(200);
+            assertThat(status(endpoint, "/readyz")).isEqualTo(503);
             joined.set(true);
-            assertThat(status(endpoint, "/ready")).isEqualTo(200);
+            assertThat(status(endpoint, "/readyz")).isEqualTo(200);
             assertThatThrownBy(() -> new HealthEndpoint("127.0.0.1:" + endpoint.port(), joined::get))
                     .hasMessageContaining("in use");
         }
