@@ -16,7 +16,8 @@ import picocli.CommandLine.Parameters;
 /** {@code hopmail agents}. */
 @Command(name = "agents", description = "List agents in name order, a page at a time.")
 public final class AgentsCommand extends ClientCommand {
-    private static final int PAGE = 500;
+    // The most that a depot lists at once. Each page costs it a pass over its agents.
+    private static final int PAGE = 10_000;
 
     @Parameters(arity = "0..1", paramLabel = "PREFIX", description = "Only names that start with this.")
     private String prefix = "";

@@ -6,14 +6,13 @@ import dev.hopmail.core.cluster.Planner;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.LocalCluster;
 import dev.hopmail.runtime.cluster.Ports;
+import dev.hopmail.runtime.cluster.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** The demo's processes and files. None of the processes outlives it. */
 final class Stage implements AutoCloseable {
@@ -47,11 +46,7 @@ final class Stage implements AutoCloseable {
             story.accept("Stopped everything. Logs and data are in " + folder);
             return;
         }
-        try (Stream<Path> files = Files.walk(folder)) {
-            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(file);
-            }
-        }
+        PrivateFiles.deleteTree(folder);
         story.accept("Stopped everything.");
     }
 }

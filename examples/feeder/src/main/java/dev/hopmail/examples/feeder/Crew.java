@@ -34,6 +34,7 @@ public final class Crew implements Agent {
     record Work(List<Job> jobs, boolean travelling) {}
 
     static final StateKey<Work> WORK = StateKey.of("work", Work.class);
+    static final StateKey<String> AWAITED_EFFECT = StateKey.of("awaited effect", String.class);
 
     @Override
     public void onMessage(Turn turn, Message message) {
@@ -66,9 +67,13 @@ public final class Crew implements Agent {
         begin(turn);
     }
 
+    // An unknown outcome is followed by a second once an operator resolves it, which must not end some later job.
     @Override
     public void onOutcome(Turn turn, Outcome outcome) {
-        finish(turn, new Operated(work(turn).jobs().getFirst(), outcome));
+        if (outcome.id().equals(turn.get(AWAITED_EFFECT, ""))) {
+            turn.remove(AWAITED_EFFECT);
+            finish(turn, new Operated(work(turn).jobs().getFirst(), outcome));
+        }
     }
 
     private static void setOut(Turn turn, List<Job> jobs) {
@@ -91,7 +96,9 @@ public final class Crew implements Agent {
             turn.send(job.site().name(), new Indicator.Read());
         } else {
             Operate command = new Operate(job.task() == Task.CLOSE);
-            turn.effect(Effect.of("switchgear", job.site().name(), command).before(job.deadline()));
+            String id = turn.effect(
+                    Effect.of("switchgear", job.site().name(), command).before(job.deadline()));
+            turn.set(AWAITED_EFFECT, id);
         }
     }
 

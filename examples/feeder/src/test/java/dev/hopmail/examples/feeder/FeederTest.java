@@ -2,6 +2,7 @@ package dev.hopmail.examples.feeder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.api.Connector;
 import dev.hopmail.examples.feeder.Dispatcher.Stage;
 import dev.hopmail.examples.feeder.Dispatcher.Status;
 import dev.hopmail.examples.feeder.Feeder.Switch;
@@ -24,15 +25,21 @@ class FeederTest {
                     new Switch("tie", "bridge")),
             List.of("crew-1", "crew-2", "crew-3"));
 
-    private final FakeDevice switchgear = FakeDevice.storingIds();
-    private final TestCluster cluster = TestCluster.builder()
-            .agents(Dispatcher.class, Crew.class, Indicator.class)
-            .hosts("substation", "mill", "school", "quarry", "bridge", "yard", "control-room")
-            .connector("switchgear", switchgear)
-            .start();
+    private FakeDevice switchgear;
+    private TestCluster cluster;
 
     @BeforeEach
-    void createAgents() {
+    void start() {
+        startWith(FakeDevice.storingIds());
+    }
+
+    private void startWith(FakeDevice device) {
+        switchgear = device;
+        cluster = TestCluster.builder()
+                .agents(Dispatcher.class, Crew.class, Indicator.class)
+                .hosts("substation", "mill", "school", "quarry", "bridge", "yard", "control-room")
+                .connector("switchgear", switchgear)
+                .start();
         FEEDER.switches().forEach(site -> cluster.create(site.name(), Indicator.class, site.host()));
         FEEDER.crew().forEach(name -> cluster.create(name, Crew.class, "yard"));
     }
@@ -73,6 +80,19 @@ class FeederTest {
         assertThat(status.stage()).isEqualTo(Stage.HANDED_OVER);
         assertThat(status.summary()).contains("in local mode");
         assertThat(operations()).singleElement().asString().startsWith("open");
+    }
+
+    @Test
+    void anUnknownOutcomeGoesToAPersonAndClosesNothingEvenOnceResolved() {
+        startWith(FakeDevice.withoutIds());
+        switchgear.loseNextAnswer();
+
+        assertThat(lockOut("breaker", "s1").summary()).contains("UNKNOWN");
+        Connector.Command doubted = switchgear.actions().getFirst();
+        cluster.await(cluster.client().resolve(doubted.agent(), doubted.id(), true));
+        cluster.advance(Duration.ofMinutes(2));
+
+        assertThat(operations()).containsExactlyInAnyOrder("open-s1", "open-s2");
     }
 
     @Test

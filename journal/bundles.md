@@ -1,0 +1,25 @@
+# Getting users' code to hosts, and Hopmail's jars to users
+
+## One bundle for the cluster
+
+**Problem.** An agent can hop to any of 5,000 hosts, so every host needs its code, and an upgrade must not stop the mail.
+
+**Choice.** The roster stores the jar and names the active version in the cluster map. Hosts fetch it from any server, check its digest, give it a class loader of its own, and switch agents between turns. State is JSON under keys, never objects, so nothing refers to the old classes. Pinning each agent to a version was rejected: agents live for months, and every host would need every version.
+
+The price is that two versions overlap, and that a jar replaces all types at once. So a deploy refuses to drop a type unless told to, and state that does not fit its class pauses the agent. Jackson's defaults would have ignored an unknown field and cut 1.7 to 1, and the next write would have made either loss permanent; both are errors.
+
+**The herd.** All hosts hear of a deploy together. A random wait before the download would delay a small jar for nothing, so the wait comes between pieces: 0 to 250 ms before each 256 KiB piece after the first. On a six-host local cluster, all hosts had a one-piece jar within 0.35 s of each other, and the first had an 18 MiB jar about 10 s after the deploy. It has not been measured with thousands of hosts.
+
+## A project that builds anywhere
+
+**Problem.** `hopmail new` needs the API and the test kit, and no public registry has them.
+
+| Option | Fault |
+|---|---|
+| Install them into `~/.m2` | The project builds only for that user on that machine |
+| `system` scope | Deprecated, and brings no transitive dependencies |
+| **A Maven repository in the project's `lib`** | 1.4 MB to commit, and a catch-all mirror must exempt it |
+
+Maven caches a release version for ever, so the version ends in a digest of the jars. The poms are the build's own.
+
+**What failed.** The repository's URL was first `${project.baseUri}lib`, which is percent-encoded. Under a folder named `my work é`, Maven 3.8.7 did not find the jars. `file://${project.basedir}/lib` works there.
