@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The replicated cluster map, with code bundles, join tokens and the audit trail. No message passes through it.
@@ -34,7 +35,8 @@ public final class Roster implements Service<RosterRecord> {
     private static final String SELF = "roster";
     private static final int MOST_QUEUED = 10_000;
     private static final long REVIEW_NANOS = 1_000_000_000;
-    private static final long HEARING_NANOS = 1_000_000_000;
+    /** Just under the time that a command waits by default, so that it gets the refusal and its cause. */
+    private static final long HEARING_NANOS = 8_000_000_000L;
 
     private final Seat<RosterRecord> seat;
     private final ArrayDeque<Task> queue = new ArrayDeque<>();
@@ -96,25 +98,31 @@ public final class Roster implements Service<RosterRecord> {
         Consumer<Answer> reply = answer -> link.send(CallFrame.Return.of(id, answer));
         Task task = new Task(caller.name(), decision -> decide(decision, request), reply);
         if (request instanceof RosterRequest.RemoveServer || request instanceof RosterRequest.AddHosts) {
-            enqueueOnceHeard(task, seat.term(), seat.env().nanos());
+            String heir = request instanceof RosterRequest.RemoveServer remove ? remove.heir() : "";
+            enqueueOnceHeard(task, heir, seat.term(), seat.env().nanos());
         } else {
             enqueue(task);
         }
     }
 
     /** Placing a group needs to know who is up, and after a start or an election a server takes a moment to be heard. */
-    private void enqueueOnceHeard(Task task, long term, long sinceNanos) {
+    private void enqueueOnceHeard(Task task, String heir, long term, long sinceNanos) {
         if (!seat.leading() || seat.term() != term) {
             return;
         }
-        Set<String> up = watchers.up();
-        boolean allHeard =
-                state.founded() && state.map().servers().stream().allMatch(server -> up.contains(server.name()));
-        if (allHeard || seat.env().nanos() - sinceNanos > HEARING_NANOS) {
+        if ((state.founded() && hasHeard(heir)) || seat.env().nanos() - sinceNanos > HEARING_NANOS) {
             enqueue(task);
         } else {
-            seat.env().schedule(Seat.TICK_NANOS, () -> enqueueOnceHeard(task, term, sinceNanos));
+            seat.env().schedule(Seat.TICK_NANOS, () -> enqueueOnceHeard(task, heir, term, sinceNanos));
         }
+    }
+
+    /** Whether that server has been heard, or without a name, all that are likely to be. */
+    private boolean hasHeard(String heir) {
+        Set<String> up = watchers.up();
+        Stream<String> unheard =
+                state.map().servers().stream().map(ClusterMap.Server::name).filter(name -> !up.contains(name));
+        return heir.isEmpty() ? watchers.complete() || unheard.findAny().isEmpty() : unheard.noneMatch(heir::equals);
     }
 
     private Supplier<Answer> decide(Decision decision, Request request) {

@@ -16,12 +16,16 @@ final class RosterLink {
     static final long BEAT_NANOS = 200_000_000;
     private static final long SILENCE_NANOS = 3_000_000_000L;
 
+    private static final long MOST_PATIENCE_NANOS = 12_000_000_000L;
+
     private final Env env;
     private final String server;
     private @Nullable Link link;
     private boolean leads;
     private boolean awaitingPulse;
     private long heardNanos;
+    // Doubles while nobody answers, or a starved server would give up on every handshake just before it ended.
+    private long patienceNanos = SILENCE_NANOS;
     private long leaderVersion;
     private int attempt;
 
@@ -31,8 +35,9 @@ final class RosterLink {
     }
 
     void beat(Topology topology, List<Integer> settled) {
-        if (link != null && env.nanos() - heardNanos > SILENCE_NANOS) {
+        if (link != null && env.nanos() - heardNanos > patienceNanos) {
             drop(link);
+            patienceNanos = Math.min(2 * patienceNanos, MOST_PATIENCE_NANOS);
         }
         if (link == null) {
             link = dialNext(topology);
@@ -69,6 +74,7 @@ final class RosterLink {
         }
         heardNanos = env.nanos();
         awaitingPulse = false;
+        patienceNanos = SILENCE_NANOS;
         leads = pulse.leading();
         leaderVersion = pulse.version();
         if (!leads) {

@@ -121,8 +121,8 @@ final class LoneLeader implements Seat<RosterRecord>, Env {
 
     private Answer answerOn(Wire wire) {
         commit();
-        if (wire.sent().isEmpty()) {
-            pass(2);
+        while (wire.sent().isEmpty()) {
+            pass(1);
         }
         return ((CallFrame.Return) wire.sent().getFirst()).answer();
     }

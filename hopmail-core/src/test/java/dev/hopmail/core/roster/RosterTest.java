@@ -3,6 +3,7 @@ package dev.hopmail.core.roster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
@@ -17,6 +18,7 @@ import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Identity;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -110,6 +112,20 @@ class RosterTest {
                         leader.ask(new RosterRequest.AddHosts(List.of(new Host("h", "north", "a", 0, false)), false))))
                 .contains("also runs hosts");
         assertThat(leader.map()).isEqualTo(before);
+    }
+
+    @Test
+    void aReplacementWaitsForASpareThatIsStillFindingTheRoster() {
+        addSpare("spare", "north", "d");
+        leader.down("spare");
+        LoneLeader.Wire wire = new LoneLeader.Wire(new Identity(Identity.Role.ADMIN, "admin"), new ArrayList<>());
+
+        leader.roster.call(wire, 1, wire.peer(), new RosterRequest.RemoveServer("server-0", "spare"));
+        leader.pass(5);
+        leader.up("spare");
+        leader.pass(1);
+
+        assertThat(wire.sent()).containsExactly(CallFrame.Return.of(1, DONE));
     }
 
     @Test
