@@ -25,7 +25,8 @@ final class Mailroom {
         if (mail.letter().seq() <= agent.lanes.last(mail.letter().sender())) {
             seat.count(Counter.MESSAGES_DUPLICATE);
             respond(agent, mail, Body.Verdict.SAVED);
-        } else if (agent.mailbox.full() || seat.overloaded()) {
+        } else if ((agent.mailbox.full() && !agent.mailbox.closed()) || seat.overloaded()) {
+            // A closed mailbox returns mail even when full, or retiring could not end two agents' deadlock.
             seat.count(Counter.MESSAGES_REFUSED);
             respond(agent, mail, Body.Verdict.FULL);
         } else {

@@ -109,8 +109,23 @@ class MisbehavingAgentsTest {
         assertThat(rig.alerts()).anyMatch(alert -> alert.endsWith("bad") || alert.endsWith("worse"));
     }
 
+    /** Two agents whose queues for each other are full can do nothing more, and retiring one is the way out. */
+    @Test
+    void retiringAFullReceiverFreesItsSenders() {
+        fillMailbox();
+        rig.await(rig.client.retire("bad"));
+        rig.until(() -> rig.inspect("good").outbox() == 0);
+    }
+
     @Test
     void anOverloadedReceiverRefusesOutsidersAndLosesNothingThatItSaved() {
+        int saved = fillMailbox();
+        rig.await(rig.client.resume("bad"));
+        assertThat(rig.awaitDiary("bad", saved + 1)).hasSize(saved + 1).endsWith("from an agent");
+    }
+
+    /** Leaves one more message waiting in the neighbour's outbox, and returns how many were saved. */
+    private int fillMailbox() {
         rig.await(rig.client.pause("bad"));
         Lane lane = rig.await(rig.client.openLane("ops/n", "bad"));
         Payload large = Payload.of("x".repeat(Limits.MESSAGE_BYTES - 2));
@@ -124,8 +139,6 @@ class MisbehavingAgentsTest {
         rig.on("go", (turn, _) -> turn.send("bad", "from an agent"));
         rig.await(rig.sender.ask("good", "go"));
         assertThat(rig.inspect("good").outbox()).isEqualTo(1);
-
-        rig.await(rig.client.resume("bad"));
-        assertThat(rig.awaitDiary("bad", saved + 1)).hasSize(saved + 1).endsWith("from an agent");
+        return saved;
     }
 }

@@ -1,5 +1,7 @@
 package dev.hopmail.sim.scenario;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Placement;
 import dev.hopmail.core.log.LogTuning;
@@ -11,7 +13,6 @@ import dev.hopmail.sim.world.World;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** The planner never makes such a group by itself, but an edited cluster file or a named heir can. */
 class PlacementRuleTest {
