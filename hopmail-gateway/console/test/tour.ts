@@ -53,7 +53,7 @@ async function searchesAndPages(): Promise<void> {
 
 async function operatesAnAgent(): Promise<void> {
   await act("Send", { Kind: "Note", Value: '{"text": "<i>é</i>", "id": 9007199254740993}' });
-  await see(/<i>é<\/i>.*9007199254740993/s, card("State"));
+  await see(/9007199254740993.*<i>é<\/i>/s, card("State"));
   await act("Move", { Host: "host-5" });
   await see(/host-5.*hopped/, card("Trail"));
   await act("Send", { Kind: "Poison" });

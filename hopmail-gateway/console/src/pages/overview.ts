@@ -8,7 +8,7 @@ import { regionsOf } from "../regions";
 import { tiles } from "./tiles";
 
 const ALERTS_SHOWN = 50;
-const HOST_ALERTS = ["host-down", "clock-skew"];
+const HOST_ALERTS = ["host-down", "clock-skew", "unseated"];
 const CLUSTER_ALERTS = ["group-stalled", "group-degraded", "server-down"];
 
 export const overviewPage: Page = (visit) => {

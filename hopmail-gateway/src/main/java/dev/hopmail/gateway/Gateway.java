@@ -27,6 +27,9 @@ public final class Gateway implements AutoCloseable {
     /** Short, so that a scrape or a probe is answered even when a member is not. */
     private static final Duration WATCH_TIMEOUT = Duration.ofSeconds(2);
 
+    /** A status costs a depot a pass over its agents, and anyone may probe readiness. */
+    private static final Duration MEMBERS_LIFE = Duration.ofSeconds(1);
+
     private final CertificateDoor door;
     private final ClientNode watcher;
     private final Supplier<OwnMembers> members;
@@ -37,7 +40,7 @@ public final class Gateway implements AutoCloseable {
         String server = network.credentials().identity().name();
         door = new CertificateDoor(network::isRevoked, caller -> Hopmail.client(network, seeds, CALL_TIMEOUT, caller));
         watcher = Hopmail.client(network, seeds, WATCH_TIMEOUT, null);
-        members = new Fresh<>(Duration.ofMillis(200), System::nanoTime, () -> OwnMembers.ask(watcher, server));
+        members = new Fresh<>(MEMBERS_LIFE, System::nanoTime, () -> OwnMembers.ask(watcher, server));
         metrics = new Metrics(members);
         Api api = new Api(door, StatusFeed.of(watcher), metrics::served);
         site = Site.start(Addresses.parse(address), network.credentials().sslContext(), config -> {

@@ -12,14 +12,18 @@ import java.util.Map;
 import java.util.Objects;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.cfg.JsonNodeFeature;
 
 /** Messages and state values in JSON: {@code value} for JSON itself, {@code base64} for other bytes. */
 final class Payloads {
     static final List<String> FIELDS = List.of("kind", "value", "base64");
 
+    /** So that a retry whose JSON is spaced or ordered differently is still a duplicate. */
+    private static final ObjectWriter CANONICAL = Json.MAPPER.writer().with(JsonNodeFeature.WRITE_PROPERTIES_SORTED);
+
     private Payloads() {}
 
-    /** The value is stored without its white space, so that a retry that is laid out differently is a duplicate. */
     static Payload read(Fields message) {
         JsonNode value = message.any("value");
         message.require((value == null) == message.has("base64"), "value", "given, or else base64, but not both");
@@ -29,7 +33,7 @@ final class Payloads {
         } else {
             String kind = message.has("kind") ? message.text("kind") : "";
             message.require(!kind.isEmpty(), "kind", "the simple name of the message's class, such as \"Reading\"");
-            payload = new Payload(kind, Json.MAPPER.writeValueAsBytes(value));
+            payload = new Payload(kind, CANONICAL.writeValueAsBytes(value));
         }
         try {
             return Limits.checkSize(payload);

@@ -36,6 +36,14 @@ class PayloadsTest {
     }
 
     @Test
+    void theOrderOfKeysDoesNotChangeAMessage() {
+        assertThat(read("{\"kind\":\"A\",\"value\":{\"b\":[{\"y\":1,\"x\":2}],\"a\":0}}")
+                        .bytes())
+                .asString(UTF_8)
+                .isEqualTo("{\"a\":0,\"b\":[{\"x\":2,\"y\":1}]}");
+    }
+
+    @Test
     void noDigitIsLost() {
         String numbers = "[9007199254740993,0.10000000000000000001,1.50,123456789012345678901234567890,null]";
         assertThat(read("{\"kind\":\"N\",\"value\":" + numbers + "}").bytes())
@@ -51,6 +59,7 @@ class PayloadsTest {
             {"kind":"A",~"value":[1,2              | line 2
             {"kind":"A","value":1}~{}              | line 2
             {"kind":"A","value":1e9999999999}      | 1e9999999999
+            {"kind":"A",~"value":NaN}              | NaN
             {"kind":"A","valeu":1}                 | unknown field "valeu"
             {"value":1}                            | kind is missing
             {"kind":7,"value":1}                   | kind must be a string

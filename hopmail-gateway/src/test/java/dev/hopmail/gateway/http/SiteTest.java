@@ -1,0 +1,85 @@
+package dev.hopmail.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.javalin.Javalin;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class SiteTest {
+    private final Allowance allowance = new Allowance();
+    private final List<Allowance.Share> held = new CopyOnWriteArrayList<>();
+    private final Javalin site = Site.start(address(0), null, config -> {
+        config.routes.post("/small", context -> {
+            try (Allowance.Share share = allowance.admit(context, 4)) {
+                context.result(share.readBody());
+            }
+        });
+        config.routes.post("/held", context -> held.add(allowance.admit(context, 64 << 20)));
+    });
+
+    private static InetSocketAddress address(int port) {
+        return InetSocketAddress.createUnresolved("127.0.0.1", port);
+    }
+
+    @AfterEach
+    void stop() {
+        site.stop();
+    }
+
+    private String exchange(String requestLine, String rest) throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), site.port())) {
+            socket.getOutputStream()
+                    .write((requestLine + " HTTP/1.1\r\nHost: x\r\nConnection: close\r\n" + rest).getBytes(UTF_8));
+            socket.shutdownOutput();
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+
+    private String chunked(String path, String body) throws IOException {
+        return exchange(
+                "POST " + path, "Transfer-Encoding: chunked\r\n\r\n" + body.length() + "\r\n" + body + "\r\n0\r\n\r\n");
+    }
+
+    @Test
+    void aBodyIsLimitedWhetherOrNotItDeclaresItsLength() throws IOException {
+        assertThat(chunked("/small", "fits")).startsWith("HTTP/1.1 200").endsWith("fits");
+        assertThat(chunked("/small", "large")).startsWith("HTTP/1.1 413").contains("limit of 4 bytes");
+        assertThat(exchange("POST /small", "Content-Length: 9999999999\r\n\r\n"))
+                .startsWith("HTTP/1.1 413");
+        assertThat(exchange("POST /small", "Content-Length: 4\r\n\r\nfi"))
+                .startsWith("HTTP/1.1 400")
+                .contains("did not arrive whole");
+    }
+
+    @Test
+    void requestsAreRefusedWhileOthersHoldAllTheRoom() throws IOException {
+        chunked("/held", "a");
+        chunked("/held", "b");
+        assertThat(chunked("/small", "c")).startsWith("HTTP/1.1 429").contains("Retry-After: 1");
+        held.getFirst().close();
+        assertThat(chunked("/small", "c")).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void malformedHttpGetsAProblemToo() throws IOException {
+        assertThat(exchange("GET /%zz", "\r\n")).startsWith("HTTP/1.1 400").contains(HttpProblem.CONTENT_TYPE);
+        assertThat(exchange("GET /", "Padding: " + "x".repeat(9000) + "\r\n\r\n"))
+                .contains("too-large");
+    }
+
+    @Test
+    void aPortInUseIsNamed() {
+        assertThatThrownBy(() -> Site.start(address(site.port()), null, _ -> {}))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContainingAll("127.0.0.1:" + site.port(), "in use");
+    }
+}
