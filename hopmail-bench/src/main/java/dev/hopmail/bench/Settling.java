@@ -50,7 +50,7 @@ final class Settling {
         for (int depot : stage.groups().topology().depots()) {
             look(depot, leaders.byGroup().get(depot));
         }
-        note(Math.abs(agents - residents), "agents too few or too many in the depots");
+        note(allLed ? Math.abs(agents - residents) : 0, "agents too few or too many in the depots");
         // Depots answer at different moments. With no turn in between, nothing can have slipped from one to another.
         stage.census().refresh();
         note(stage.census().turns() - turns, "turns during the last look");

@@ -192,6 +192,10 @@ final class Move {
             long now = world.now();
             hop(now, among(script.where(self), script.dice(Dice.Purpose.HOP_PLACE, self, now)));
         }
+        if (script.hasWrongClocks()) {
+            // The timer was set by the last host's clock.
+            setDueTimer();
+        }
         if (hopped) {
             noteIfDone();
         }
@@ -219,11 +223,15 @@ final class Move {
         if (control.hopping) {
             skipHops(now);
         }
+        setDueTimer();
+        noteIfDone();
+    }
+
+    private void setDueTimer() {
         long next = Math.min(control.nextSend, control.nextHop);
         if (next != Timing.ENDLESS) {
             setTimer(DUE_TIMER, next);
         }
-        noteIfDone();
     }
 
     private void noteIfDone() {

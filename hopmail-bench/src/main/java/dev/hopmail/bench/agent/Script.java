@@ -2,6 +2,7 @@ package dev.hopmail.bench.agent;
 
 import dev.hopmail.api.Payload;
 import dev.hopmail.bench.workload.AgentGroup;
+import dev.hopmail.bench.workload.Event;
 import dev.hopmail.bench.workload.Range;
 import dev.hopmail.bench.workload.Real;
 import dev.hopmail.bench.workload.Timing;
@@ -195,6 +196,10 @@ public final class Script {
                 + 1
                 + (long) ((least + dice(Dice.Purpose.HOP_TIME, agent, time).share()) * mean);
         return mean == 0 || due >= workload.duration() ? Timing.ENDLESS : due;
+    }
+
+    boolean hasWrongClocks() {
+        return workload.events().stream().anyMatch(event -> event.action() == Event.Action.CLOCK);
     }
 
     Range where(int agent) {

@@ -1,5 +1,6 @@
 package dev.hopmail.bench.crew;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.hopmail.bench.agent.Naming;
 import dev.hopmail.bench.wire.Futures;
 import dev.hopmail.runtime.fault.Puppet;
@@ -58,8 +59,8 @@ final class Meter {
                 deaths.add(process.name() + " ended by itself:\n" + endOfLog(process));
             }
         }
-        double load = ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class)
-                .getCpuLoad();
+        double load =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
         return new Reply.Usage(
                 sum(life -> life.host ? 0 : life.cpuMicros),
                 sum(life -> life.host ? life.cpuMicros : 0),

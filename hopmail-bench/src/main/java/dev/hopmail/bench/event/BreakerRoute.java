@@ -7,6 +7,7 @@ import dev.hopmail.bench.workload.Event;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 
 /** Applies network events to packets between hosts and the breaker. Commands are too small for a cap to matter. */
@@ -30,7 +31,7 @@ public final class BreakerRoute implements BreakerServer.Route {
 
     @Override
     public long transit(String host, boolean toBreaker) {
-        RandomGenerator random = java.util.concurrent.ThreadLocalRandom.current();
+        RandomGenerator random = ThreadLocalRandom.current();
         long micros = 0;
         for (Rule rule : rules.values()) {
             Event event = rule.event();

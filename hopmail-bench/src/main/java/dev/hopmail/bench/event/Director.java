@@ -101,7 +101,11 @@ public final class Director {
         Event.Action action = occurrence.event().action();
         int[] hosts = stage.census().hosts();
         Groups.Leaders leaders = stage.groups().leaders();
-        occurrence.land(target, stage.board().now());
+        long now = stage.board().now();
+        if (now >= stage.workload().duration()) {
+            throw new IllegalStateException("it could not land before the end of the run");
+        }
+        occurrence.land(target, now);
         begun.add(occurrence);
         Actions.Ending ending = actions.begin(occurrence, dice);
 

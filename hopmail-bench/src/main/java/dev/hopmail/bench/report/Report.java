@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * What a run showed. In its figures, NaN means that there was nothing to measure, and infinity that it never happened.
@@ -135,8 +136,6 @@ public record Report(
     public record Second(int second, Latency latency, double serverCores, double hostCores, double benchCores) {}
 
     public String toJson() {
-        return tools.jackson.databind.json.JsonMapper.shared()
-                .writerWithDefaultPrettyPrinter()
-                .writeValueAsString(this);
+        return JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(this);
     }
 }

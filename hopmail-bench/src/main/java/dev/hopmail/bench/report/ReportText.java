@@ -207,7 +207,8 @@ public final class ReportText {
                         .append(" ms during");
             }
             item(
-                    "At " + number(Double.isFinite(event.landed()) ? event.landed() : event.start()) + " s",
+                    String.format(
+                            Locale.ROOT, "At %.2f s", Double.isFinite(event.landed()) ? event.landed() : event.start()),
                     about.toString());
         }
     }

@@ -20,6 +20,9 @@ public final class Futures {
                 && failure.getCause() != null) {
             return cause(failure.getCause());
         }
+        if (failure instanceof TimeoutException) {
+            return "no answer came in time";
+        }
         String message = failure.getMessage();
         return message == null || message.isEmpty() ? failure.toString() : message;
     }

@@ -9,6 +9,7 @@ import dev.hopmail.bench.report.Report;
 import dev.hopmail.bench.report.ReportText;
 import dev.hopmail.bench.workload.Workload;
 import dev.hopmail.bench.workload.WorkloadFile;
+import dev.hopmail.cli.Failures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -142,7 +143,7 @@ public final class BenchCommand implements Callable<Integer> {
                     ? lead(deployment, seating)
                     : Bench.follow(deployment, seating);
         } catch (IOException | UncheckedIOException e) {
-            progress("hopmail: " + dev.hopmail.cli.Failures.describe(e));
+            progress("hopmail: " + Failures.describe(e));
             return 2;
         }
     }

@@ -71,7 +71,7 @@ class BenchCommandTest {
     void participantsShareOneRunAndABoundWithNothingToMeasureFails() throws Exception {
         String workload = write("w.toml", """
                 warmup = "1s"
-                duration = "3s"
+                duration = "6s"
                 hosts = 2
                 [[agents]]
                 count = 20
@@ -84,16 +84,19 @@ class BenchCommandTest {
                 do = "partition"
                 on = "host:1"
                 for = "500ms"
+                [[event]]
+                at = "1s"
+                on = "depot:leader"
                 [[expect]]
-                recover = "1s"
+                drain = "1s"
                 """);
         List<String> roles = List.of("server", "server", "server", "host", "host");
-        // Each participant needs the ports from its own to its server's.
-        int first = freePorts(3 * roles.size());
+        // Each participant needs the ports from its own to a spare server's.
+        int first = freePorts(5 * roles.size());
         String machines = write(
                 "machines",
                 IntStream.range(0, roles.size())
-                        .mapToObj(i -> "m" + i + " 0 " + roles.get(i) + " 127.0.0.1:" + (first + 3 * i) + "\r\n")
+                        .mapToObj(i -> "m" + i + " 0 " + roles.get(i) + " 127.0.0.1:" + (first + 5 * i) + "\r\n")
                         .collect(Collectors.joining()));
         String cluster = folder.resolve("cluster").toString();
         assertThat(bench(workload, "--machines", machines, "--prepare", cluster).status())
@@ -108,8 +111,36 @@ class BenchCommandTest {
         String report = all.get(3).output();
         assertThat(all).as("%s", all).extracting(Ran::status).containsOnly(1);
         assertThat(report)
-                .contains("5 machines", "FAIL recover (all, 0 to 3 s): none", "ok   check 1")
+                .contains("5 machines", "FAIL drain (all, 0 to 6 s): none", "ok   check 1")
                 .doesNotContain("FAIL check");
+    }
+
+    @Test
+    void theOtherActionsLandAndNothingIsLost() throws IOException {
+        Path json = folder.resolve("report.json");
+        Ran ran = bench("--json", json.toString(), write("w.toml", """
+                warmup = "1s"
+                duration = "10s"
+                hosts = 3
+                regions = 3
+                agents = [{ count = 30, hop = "2s", breaker = 0.1 }]
+                traffic = [{ rate = 100, reply = 0.3 }]
+                event = [
+                  { do = "link", on = "all", peer = "all", delay = "1ms", jitter = "1ms", mbit = 100 },
+                  { at = "0s", for = "2s", do = "drain", on = "host:0" },
+                  { at = "1s", for = "1s", do = "clock", on = "region:1", skew = "10m", drift = 0.01 },
+                  { at = "2s", for = "1s", do = "slow_disk", on = "servers", delay = "10ms" },
+                  { at = "3s", for = "1s", do = "one_way", on = "any:1" },
+                  { at = "4s", for = "1s", do = "pause", on = "busiest" },
+                  { at = "6s", for = "1s", do = "blackout", on = "home:minority", disk = "old" },
+                ]
+                """));
+        assertThat(ran.status()).as(ran.output()).isZero();
+        JsonNode events = JsonMapper.shared().readTree(json).at("/results/events");
+        assertThat(events.values())
+                .hasSize(7)
+                .allMatch(event -> !event.get("processes").isEmpty());
+        assertThat(events.at("/1/drain/count").asInt()).isPositive();
     }
 
     private static int freePorts(int count) throws IOException {

@@ -68,7 +68,7 @@ class HopCrashTest {
         cluster = LocalCluster.of(ClusterFolder.create(folder, map))
                 .testing()
                 .serverArguments("--http", "off", "--tuning", "restMillis=100")
-                .serverJvm("-XX:TieredStopAtLevel=1")
+                .serverJvm("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")
                 .build();
         cluster.start();
         client = Hopmail.connect(map.seeds(), cluster.folder().credentials(ClusterFolder.ADMIN), PATIENCE);
