@@ -15,11 +15,15 @@ final class Courier {
     private static final int WINDOW = 512;
     private static final int WINDOW_BYTES = 4 << 20;
     private static final int RETRY_WINDOW = 16;
-    private static final long MIN_PATIENCE_NANOS = 200_000_000;
-    private static final long MAX_PATIENCE_NANOS = 2_000_000_000;
+    // Links lose nothing while they last, and a new link or leader brings a resend at once. So silence mostly means
+// overload, which hasty repeats would turn into a collapse.
+private static final long MIN_PATIENCE_NANOS = 1_000_000_000;
+    private static final long MAX_PATIENCE_NANOS = 4_000_000_000L;
     private static final long FULL_WAIT_NANOS = 50_000_000;
     private static final int CHECKS_PER_TICK = 4_096;
-    private static final int OVERLOAD_STRANDS = 300_000;
+    private static final int RESENDS_PER_TICK = 512;
+private static final int OVERLOAD_FRESH = 8_192;
+private static final int OVERLOAD_STRANDS = 500_000;
 
     /** How far one strand has been transmitted. */
     private static final class Progress {
@@ -30,7 +34,7 @@ final class Courier {
 
         int round;
         int timeouts;
-        long sentAt;
+        boolean fresh = true;
         long deadline;
         /** The receiver has asked for a wait. */
         boolean held;
@@ -50,8 +54,8 @@ final class Courier {
     private final Router router;
     private final ArrayDeque<Progress> watched = new ArrayDeque<>();
     private int rounds;
-    // Under load answers come late. Repeating mail before they could have come would only add to the load.
-    private long usualNanos;
+    // Strands whose first transmission awaits its answer. Those that wait on a dead or full receiver soon stop counting.
+private int fresh;
 
     Courier(Seat<DepotRecord> seat, Router router) {
         this.seat = seat;
@@ -72,8 +76,7 @@ final class Courier {
             progress = new Progress(sender, strand);
             progress.round = ++rounds;
             strand.progress = progress;
-            watched.add(progress);
-        }
+            watched.add(progress); fresh++; } else if (strand.size() == 0) { age(progress); }
         if (progress.backlogged || strand.backlogged()) {
             progress.backlogged = strand.backlogged();
             tellBacklog(sender, strand);
@@ -106,8 +109,7 @@ final class Courier {
             window = Math.clamp((long) WINDOW_BYTES * strand.size() / strand.bytes(), 1, window);
         }
         if (next == 0 && !progress.held) {
-            progress.sentAt = seat.env().nanos();
-            progress.deadline = progress.sentAt + patience(progress);
+            progress.deadline = seat.env().nanos() + patience(progress);
         }
         progress.transmitted = strand.settled() + next;
         for (; next < Math.min(strand.size(), window) && !progress.held; next++) {
@@ -143,9 +145,9 @@ final class Courier {
         }
     }
 
-    private long patience(Progress progress) {
-        return Math.min(
-                Math.max(MIN_PATIENCE_NANOS, 4 * usualNanos) << Math.clamp(progress.timeouts, 0, 4),
+    private void age(Progress progress) { fresh -= progress.fresh ? 1 : 0; progress.fresh = false; }
+
+private static long patience(Progress progress) { return Math.min( MIN_PATIENCE_NANOS << Math.clamp(progress.timeouts, 0, 4),
                 MAX_PATIENCE_NANOS);
     }
 
@@ -173,7 +175,8 @@ final class Courier {
         if (strand == null || response.seq() < strand.seq(0) || !(strand.progress instanceof Progress progress)) {
             return;
         }
-        progress.receiverUnknown = response.verdict() == Body.Verdict.NO_SUCH_AGENT;
+        age(progress);
+progress.receiverUnknown = response.verdict() == Body.Verdict.NO_SUCH_AGENT;
         switch (response.verdict()) {
             case SAVED -> acknowledged(progress, envelope);
             case GAP -> {
@@ -186,18 +189,16 @@ final class Courier {
                 seat.propose(new DepotRecord.Accept(envelope));
             }
             case FULL -> hold(progress, FULL_WAIT_NANOS);
-            case NO_SUCH_AGENT -> hold(progress, patience(progress));
+            case NO_SUCH_AGENT -> hold(progress, patience(progress) / 4);
             case RETIRED, NAME_TAKEN, BAD_SPAWN -> seat.propose(new DepotRecord.Accept(envelope));
         }
     }
 
     private void acknowledged(Progress progress, Envelope envelope) {
         long now = seat.env().nanos();
-        if (progress.timeouts == 0) {
-            usualNanos += (now - progress.sentAt - usualNanos) / 64;
-        }
+        
         progress.timeouts = 0;
-        progress.sentAt = now;
+        
         if (!progress.held) {
             progress.deadline = now + patience(progress);
         }
@@ -229,21 +230,20 @@ final class Courier {
 
     void tick() {
         long now = seat.env().nanos();
-        for (int checks = Math.min(watched.size(), CHECKS_PER_TICK); checks > 0; checks--) {
+        int resends = 0;
+for (int checks = Math.min(watched.size(), CHECKS_PER_TICK); checks > 0 && resends < RESENDS_PER_TICK; checks--) {
             Progress progress = watched.remove();
-            if (progress.strand.size() == 0 || progress.sender.duty == null) {
-                continue;
+            if (progress.strand.size() == 0 || progress.sender.duty == null) { age(progress); continue;
             }
             watched.add(progress);
             if (now - progress.deadline >= 0) {
-                progress.timeouts = progress.held && !progress.receiverUnknown ? 0 : progress.timeouts + 1;
-                rewind(progress);
+                progress.timeouts = progress.held && !progress.receiverUnknown ? 0 : progress.timeouts + 1; resends++; age(progress); rewind(progress);
             }
         }
     }
 
     boolean overloaded() {
-        return watched.size() > OVERLOAD_STRANDS;
+        return fresh > OVERLOAD_FRESH || watched.size() > OVERLOAD_STRANDS;
     }
 
     static boolean receiverUnknown(Strand strand) {

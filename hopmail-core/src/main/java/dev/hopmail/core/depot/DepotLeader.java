@@ -160,7 +160,7 @@ final class DepotLeader implements DepotEvents {
     void fromHost(Uplinks.Uplink uplink, HostFrame frame) {
         Berth berth = seating.welcome(uplink);
         switch (frame) {
-            case HostFrame.Beat _ -> uplink.link.send(new DepotFrame.Pulse(0, overloaded()));
+            case HostFrame.Beat _ -> uplink.link.send(seating.pulse());
             case HostFrame.Offer offer -> {
                 if (offer.term() == seat.term()) {
                     seat.afterCommit(() -> seating.reconcile(berth, uplink, offer, releases::restart));
@@ -201,13 +201,11 @@ final class DepotLeader implements DepotEvents {
             }
         }
         if (berth.ready) {
-            seating.turnReceived(berth, overloaded());
+            seating.turnReceived(berth);
         }
     }
 
-    private boolean overloaded() {
-        return seat.overloaded() || courier.overloaded();
-    }
+    
 
     void closed(Link link) {
         desk.closed(link);
@@ -220,7 +218,7 @@ final class DepotLeader implements DepotEvents {
 
     void tick() {
         router.tick();
-        courier.tick();
+        courier.tick();seating.hold(seat.overloaded() || courier.overloaded());
         shipper.tick();
         reports.tick();
         departures.tick();

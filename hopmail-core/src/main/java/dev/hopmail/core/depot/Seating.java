@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The leader's sessions with hosts: which copies they keep, loading agents, and feeding them their mail. */
 final class Seating {
     private static final int DELIVERY_WINDOW = 256;
-    private static final int PULSE_TURNS = 256;
+    private static final int PULSE_TURNS = 128;
     private static final long PIECE_NANOS = 500_000;
     private static final long RETRY_NANOS = 200_000_000;
 
@@ -26,6 +26,7 @@ final class Seating {
     private final DepotState state;
     private final Consumer<Resident> onLoaded;
     private final Map<String, Berth> berths = new LinkedHashMap<>();
+private boolean hold;
 
     Seating(Seat<DepotRecord> seat, DepotState state, Consumer<Resident> onLoaded) {
         this.seat = seat;
@@ -198,16 +199,19 @@ final class Seating {
     }
 
     /** Counts a turn, and opens the host's window once enough have been applied. */
-    void turnReceived(Berth berth, boolean hold) {
+    void turnReceived(Berth berth) {
         if (++berth.turnsReceived - berth.turnsPulsed >= PULSE_TURNS) {
             Uplinks.Uplink uplink = berth.uplink;
             long turns = berth.turnsReceived;
             berth.turnsPulsed = turns;
             seat.afterCommit(() -> {
                 if (berth.uplink == uplink) {
-                    berth.send(new DepotFrame.Pulse(turns, hold));
-                }
-            });
-        }
-    }
+                    berth.send(new DepotFrame.Pulse(turns, hold)); } }); } }
+
+/** Makes the district's timers wait, or lets them fire again. */
+void hold(boolean overloaded) {
+ if (overloaded != hold) { hold = overloaded; berths.values().forEach(berth -> berth.send(pulse())); }
+}
+
+DepotFrame pulse() { return new DepotFrame.Pulse(0, hold); }
 }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the agents that its depot seats on it. It keeps nothing that only it has, so it may die at any moment. */
 public final class Host implements Node {
-    private static final int TURN_WINDOW = 4_096;
+    private static final int TURN_WINDOW = 1_024;
     private static final long BACKLOG_BYTES = 8 << 20;
 
     private final Env env;
