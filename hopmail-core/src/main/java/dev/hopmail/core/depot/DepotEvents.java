@@ -7,6 +7,7 @@ import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.Ticket;
+import dev.hopmail.core.uplink.Input;
 import org.jspecify.annotations.Nullable;
 
 /** What applying a record did. Only a leader listens, so all that leaves a depot is computed from committed state. */
@@ -37,7 +38,8 @@ interface DepotEvents {
 
     default void buried(Resident agent) {}
 
-    default void turned(Resident agent, @Nullable Entry consumed) {}
+    /** {@code consumed} is null unless the input was in the mailbox. */
+    default void turned(Resident agent, Input input, @Nullable Entry consumed) {}
 
     default void turnFenced() {}
 

@@ -31,6 +31,7 @@ import dev.hopmail.core.route.Ticket;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.Input;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ final class DepotLeader implements DepotEvents {
     private final Desk desk;
     private final Router router;
     private final Courier courier;
+    private final Express express;
     private final Mailroom mailroom;
     private final Seating seating;
     private final Shipper shipper;
@@ -65,8 +67,9 @@ final class DepotLeader implements DepotEvents {
         desk = new Desk(seat);
         router = new Router(seat, state, this::deliver);
         courier = new Courier(seat, router);
-        mailroom = new Mailroom(seat, router);
-        seating = new Seating(seat, state, courier::loaded);
+        express = new Express(seat);
+        mailroom = new Mailroom(seat, router, express);
+        seating = new Seating(seat, state, express, courier::loaded);
         shipper = new Shipper(seat, state.outbound, id -> seat.proposeLazily(new DepotRecord.Landed(id)));
         reports = new Reports(seat, state);
         departures = new Departures(seat, seating, reports, shipper);
@@ -191,7 +194,7 @@ final class DepotLeader implements DepotEvents {
         if (agent == null) {
             turnFenced();
         } else {
-            seat.propose(new DepotRecord.Commit(turn));
+            seat.propose(express.recordFor(agent, turn));
             if (!turn.actions().isEmpty()
                     && turn.actions().getLast() instanceof Action.Hop hop
                     && !agent.duty().leaving
@@ -218,6 +221,7 @@ final class DepotLeader implements DepotEvents {
 
     void tick() {
         router.tick();
+express.tick();
         courier.tick();seating.hold(seat.overloaded() || courier.overloaded());
         shipper.tick();
         reports.tick();
@@ -316,12 +320,16 @@ final class DepotLeader implements DepotEvents {
     }
 
     @Override
-    public void turned(Resident agent, @Nullable Entry consumed) {
+    public void turned(Resident agent, Input input, @Nullable Entry consumed) {
         seat.count(Counter.TURNS);
+        Express.Handed handed = express.settle(agent, input);
         if (consumed != null) {
             seating.consumed(agent);
+        } else if (handed != null) {
+            seat.count(Counter.MESSAGES_EXPRESS);
+            judged(agent, handed.envelope, handed.mail, Body.Verdict.SAVED);
         }
-        if (consumed instanceof Entry.Letter letter) {
+        if ((handed != null ? handed.mail.letter() : consumed) instanceof Entry.Letter letter) {
             seat.count(Counter.MESSAGES_APPLIED);
             tally.applied(seat.env().micros() - letter.sentMicros());
         }

@@ -58,4 +58,8 @@ public sealed interface DepotRecord {
     /** Removes an agent whose home has committed its retirement. */
     @Tag(13)
     record Bury(String agent) implements DepotRecord {}
+
+    /** A turn on mail that may not have been saved yet, with what its lane check needs. */
+    @Tag(14)
+    record SaveAndCommit(HostFrame.Turned turn, long prev, long vouched) implements DepotRecord {}
 }

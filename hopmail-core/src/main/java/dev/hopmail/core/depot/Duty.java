@@ -14,6 +14,8 @@ final class Duty {
     final long firstIncarnation;
     /** Saved entries that its host has yet to be sent. */
     final ArrayDeque<Entry> undelivered = new ArrayDeque<>(2);
+    /** Unsaved mail that its host has been handed, oldest first. */
+    final List<Express.Handed> handed = new ArrayList<>();
     /** Clients that wait for one of its turns, or for its move. */
     final List<Inquiries.Waiter> waiters = new ArrayList<>();
     /** The effects that its host has been told of, or that have a record on the way. */

@@ -132,7 +132,7 @@ final class Inquiries {
 
     private @Nullable Answer look(Resident agent, AgentRequest.View view, long taken) {
         Location location = Census.location(agent, seat.group());
-        if (view == AgentRequest.View.SETTLED_STATE && agent.mailbox.taken() < taken) {
+        if (view == AgentRequest.View.SETTLED_STATE && agent.mailbox.size() > 0 && agent.mailbox.taken() < taken) {
             return agent.health.isPaused() ? paused(agent) : null;
         }
         return switch (view) {

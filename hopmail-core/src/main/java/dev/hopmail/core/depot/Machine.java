@@ -19,7 +19,8 @@ final class Machine {
     void apply(DepotRecord record, long micros) {
         rules.micros = micros;
         switch (record) {
-            case DepotRecord.Commit commit -> turns.commit(commit.turn());
+            case DepotRecord.Commit commit -> turns.commit(commit.turn(), null);
+            case DepotRecord.SaveAndCommit both -> turns.commit(both.turn(), both);
             case DepotRecord.Accept accept -> mail.accept(accept.envelope());
             case DepotRecord.Fail fail -> turns.fail(fail.failure());
             case DepotRecord.Start start -> turns.start(start.starting());

@@ -13,9 +13,11 @@ final class Mailroom {
 
     private final Seat<DepotRecord> seat;
     private final Router router;
+    private final Express express;
 
-    Mailroom(Seat<DepotRecord> seat, Router router) {
+    Mailroom(Seat<DepotRecord> seat, Router router, Express express) {
         this.seat = seat;
+        this.express = express;
         this.router = router;
     }
 
@@ -29,7 +31,7 @@ final class Mailroom {
             // A closed mailbox returns mail even when full, or retiring could not end two agents' deadlock.
             seat.count(Counter.MESSAGES_REFUSED);
             respond(agent, mail, Body.Verdict.FULL);
-        } else {
+        } else if (!express.hand(agent, envelope, mail)) {
             seat.propose(new DepotRecord.Accept(envelope));
         }
     }

@@ -151,7 +151,7 @@ final class Resident {
     /** Whether a turn could consume this now. */
     boolean has(Input input) {
         return switch (input.kind()) {
-            case ENTRY -> input.is(mailbox.head());
+            case ENTRY -> input.is(mailbox.oldestFrom(input.key()));
             case TIMER -> memory.timers().containsKey(input.key());
             case ARRIVAL -> arrival != null;
         };
@@ -162,7 +162,7 @@ final class Resident {
     Entry consume(Input input) {
         switch (input.kind()) {
             case ENTRY -> {
-                return mailbox.take();
+                return mailbox.takeOldestFrom(input.key());
             }
             case TIMER -> memory.cancel(input.key());
             case ARRIVAL -> arrival = null;

@@ -6,6 +6,7 @@ import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.parcel.Pieces;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.WorkingCopy;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,11 +25,13 @@ final class Seating {
 
     private final Seat<DepotRecord> seat;
     private final DepotState state;
+    private final Express express;
     private final Consumer<Resident> onLoaded;
     private final Map<String, Berth> berths = new LinkedHashMap<>();
 private boolean hold;
 
-    Seating(Seat<DepotRecord> seat, DepotState state, Consumer<Resident> onLoaded) {
+    Seating(Seat<DepotRecord> seat, DepotState state, Express express, Consumer<Resident> onLoaded) {
+        this.express = express;
         this.seat = seat;
         this.state = state;
         this.onLoaded = onLoaded;
@@ -80,6 +83,7 @@ private boolean hold;
         List<Resident> kept = new ArrayList<>();
         for (Resident agent : berth.agents) {
             agent.duty().loaded = false;
+            express.recall(agent);
             Long turns = offer.turns().get(agent.attachment);
             if (agent.attachment != 0 && turns != null && turns == agent.turns) {
                 kept.add(agent);
@@ -148,12 +152,15 @@ private boolean hold;
         Duty duty = agent.duty();
         duty.loaded = false;
         duty.undelivered.clear();
+        express.recall(agent);
         tell(agent, new DepotFrame.Evict(agent.attachment));
     }
 
     void saved(Resident agent, Entry entry) {
         Duty duty = agent.duty();
-        if (duty.loaded) {
+        if (!duty.handed.isEmpty() && express.settle(agent, Input.of(entry)) != null) {
+            duty.delivered++;
+        } else if (duty.loaded) {
             duty.undelivered.add(entry);
             feed(agent, duty);
         }

@@ -4,6 +4,7 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.group.Seat;
 import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.Strand;
 import dev.hopmail.core.uplink.Action;
@@ -11,6 +12,7 @@ import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Commits turns, whole or not at all, and counts the ones that fail. */
 final class TurnRules {
@@ -26,21 +28,26 @@ final class TurnRules {
         this.seat = seat;
     }
 
-    void commit(HostFrame.Turned turn) {
+    void commit(HostFrame.Turned turn, DepotRecord.@Nullable SaveAndCommit unsaved) {
         Resident agent = state.attached(turn.attachment());
         if (agent == null) {
             rules.events.turnFenced();
             return;
         }
         state.edit(agent);
-        if (turn.turn() != agent.turns + 1 || !agent.has(turn.input()) || overflows(agent, turn)) {
+        Input input = turn.input();
+        boolean queued = agent.has(input);
+        if (turn.turn() != agent.turns + 1 || !(queued || (unsaved != null && isNext(agent, unsaved))) || overflows(agent, turn)) {
             // The host's copy has strayed from the committed state, so nothing that it runs can count.
             rules.events.turnFenced();
             rules.reattach(agent);
             return;
         }
         agent.turns++;
-        Entry consumed = agent.consume(turn.input());
+        Entry consumed = queued ? agent.consume(input) : null;
+        if (!queued) {
+            agent.lanes.advance(input.key(), input.seq());
+        }
         Payload reply = null;
         byte[] note = NO_NOTE;
         for (Action action : turn.actions()) {
@@ -60,13 +67,13 @@ final class TurnRules {
             boolean idle = agent.mailbox.size() == 0
                     && (turn.input().kind() == Input.Kind.TIMER
                             || agent.memory.timers().isEmpty());
-            agent.health = agent.health.afterTurn(turn.input(), consumed != null || idle);
+            agent.health = agent.health.afterTurn(turn.input(), input.kind() == Input.Kind.ENTRY || idle);
             forgetFailureIfGone(agent);
         }
         if (seat.elected()) {
             seat.observer().turnCommitted(agent.name, agent.incarnation, agent.turns, agent.host, note);
         }
-        rules.events.turned(agent, consumed);
+        rules.events.turned(agent, input, consumed);
         rules.endIfDrained(agent);
     }
 
@@ -90,6 +97,14 @@ final class TurnRules {
             }
         }
         return false;
+}
+
+    /** Whether unsaved mail would be saved now, and nothing from its sender waits ahead of it. */
+    private static boolean isNext(Resident agent, DepotRecord.SaveAndCommit unsaved) {
+        Input input = unsaved.turn().input();
+        return !agent.mailbox.closed()
+                && agent.mailbox.oldestFrom(input.key()) == null
+                && agent.lanes.judge(input.key(), input.seq(), unsaved.prev(), unsaved.vouched()) == Lanes.Verdict.NEXT;
     }
 
     /** A timer that failed may since have been cancelled by another turn. */

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An agent's saved and unhandled mail, oldest first. */
@@ -38,18 +39,31 @@ public final class Mailbox {
         bytes += entry.bytes();
     }
 
-    public @Nullable Entry head() {
-        return entries.peek();
+    /** Nearly always the head. Mail that went to the host before it was saved may stand behind entries that run later. */
+    public @Nullable Entry oldestFrom(String sender) {
+        if (!entries.isEmpty()) {
+            for (Entry entry : entries) {
+                if (entry.sender().equals(sender)) {
+                    return entry;
+                }
+            }
+        }
+        return null;
     }
 
-    public Entry take() {
-        Entry entry = entries.remove();
+    public Entry takeOldestFrom(String sender) {
+        Entry entry = Objects.requireNonNull(oldestFrom(sender));
+        if (entries.getFirst().sender().equals(sender)) {
+            entries.removeFirst();
+            taken++;
+        } else {
+            entries.removeFirstOccurrence(entry);
+        }
         bytes -= entry.bytes();
-        taken++;
         return entry;
     }
 
-    /** Entries taken since this copy was made, which tells a reader when its turn has come. */
+    /** Entries taken from the head since this copy was made, which tells a reader when its turn has come. */
     public long taken() {
         return taken;
     }

@@ -1,0 +1,144 @@
+package dev.hopmail.core.depot;
+
+import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.Input;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The two-commit path: hands mail to a seated agent's host before it is saved, so that the commit of the turn both
+ * saves and applies it. Nothing is acknowledged before that commit, which runs the lane check again. If no turn comes
+ * back soon, or the agent leaves its host, the mail is saved by itself after all.
+ */
+final class Express {
+    private static final int WINDOW = 64;
+    private static final int WINDOW_BYTES = 64 << 10;
+    private static final int PATIENCE_TICKS = 4;
+
+    /** Mail that a host has and the mailbox does not. */
+    static final class Handed {
+        final Resident agent;
+        final Envelope envelope;
+        final Body.Mail mail;
+        private final long tick;
+        /** A record that would save it has been proposed: its turn, or the mail itself. */
+        private boolean proposed;
+
+        private Handed(Resident agent, Envelope envelope, Body.Mail mail, long tick) {
+            this.agent = agent;
+            this.envelope = envelope;
+            this.mail = mail;
+            this.tick = tick;
+        }
+    }
+
+    private final Seat<DepotRecord> seat;
+    private final ArrayDeque<Handed> byAge = new ArrayDeque<>();
+    private long ticks;
+
+    Express(Seat<DepotRecord> seat) {
+        this.seat = seat;
+    }
+
+    /** Hands over mail that its lane has not saved, or says that it must be logged. */
+    boolean hand(Resident agent, Envelope envelope, Body.Mail mail) {
+        Duty duty = agent.duty();
+        Entry.Letter letter = mail.letter();
+        long ahead = Lanes.NONE;
+        for (int i = 0; i < duty.handed.size(); i++) {
+            Entry.Letter earlier = duty.handed.get(i).mail.letter();
+            if (earlier.sender().equals(letter.sender())) {
+                if (earlier.seq() == letter.seq()) {
+                    return true;
+                }
+                ahead = earlier.seq();
+            }
+        }
+        boolean next = ahead == Lanes.NONE
+                ? agent.lanes.judge(letter.sender(), letter.seq(), mail.prev(), mail.vouched()) == Lanes.Verdict.NEXT
+                : letter.seq() > ahead && mail.prev() <= ahead;
+        if (!next || envelope.missed() || letter.bytes() > WINDOW_BYTES || !receptive(agent, duty)) {
+            // In their order, or this one would be judged early.
+            duty.handed.forEach(this::save);
+            return false;
+        }
+        Handed handed = new Handed(agent, envelope, mail, ticks);
+        duty.handed.add(handed);
+        byAge.add(handed);
+        Seating.tell(agent, new DepotFrame.Deliver(agent.attachment, letter));
+        return true;
+    }
+
+    private static boolean receptive(Resident agent, Duty duty) {
+        return duty.loaded
+                && !duty.leaving
+                && duty.berth != null
+                && duty.berth.inSession()
+                && duty.undelivered.isEmpty()
+                && duty.delivered + duty.handed.size() < WINDOW
+                && agent.wantedHost.isEmpty()
+                && !agent.mailbox.closed()
+                && !agent.health.careful();
+    }
+
+    /** The record for a turn. Only what this leader handed over may be consumed unsaved, whatever a host claims. */
+    DepotRecord recordFor(Resident agent, HostFrame.Turned turn) {
+        int index = indexOf(agent.duty(), turn.input());
+        if (index < 0) {
+            return new DepotRecord.Commit(turn);
+        }
+        Handed handed = agent.duty().handed.get(index);
+        handed.proposed = true;
+        return new DepotRecord.SaveAndCommit(turn, handed.mail.prev(), handed.mail.vouched());
+    }
+
+    /** Stops tracking mail that has been saved, one way or the other. Null if it was not handed over. */
+    @Nullable
+    Handed settle(Resident agent, Input input) {
+        int index = indexOf(agent.duty(), input);
+        if (index < 0) {
+            return null;
+        }
+        Handed handed = agent.duty().handed.remove(index);
+        handed.proposed = true;
+        return handed;
+    }
+
+    private static int indexOf(Duty duty, Input input) {
+        for (int i = 0; i < duty.handed.size(); i++) {
+            if (input.is(duty.handed.get(i).mail.letter())) {
+                return i;
+            }
+        }
+        return -1;
+    }
+
+    /** The host has lost what it was handed, and any turn on its way will be fenced. */
+    void recall(Resident agent) {
+        for (Handed handed : agent.duty().handed) {
+            handed.proposed = false;
+            save(handed);
+        }
+        agent.duty().handed.clear();
+    }
+
+    private void save(Handed handed) {
+        if (!handed.proposed) {
+            handed.proposed = true;
+            seat.propose(new DepotRecord.Accept(handed.envelope));
+        }
+    }
+
+    void tick() {
+        ticks++;
+        while (!byAge.isEmpty() && (byAge.getFirst().proposed || ticks - byAge.getFirst().tick >= PATIENCE_TICKS)) {
+            save(byAge.remove());
+        }
+    }
+}
