@@ -1,5 +1,6 @@
 package dev.hopmail.core.client;
 
+import dev.hopmail.core.route.Place;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
@@ -115,7 +116,7 @@ final class Calls {
         Lines.Line line;
         if (call.target instanceof Attempt.Near(String agent) && request instanceof AgentRequest.ToAgent toAgent) {
             // In turns, since either the hinted depot or the home may be the one that is down.
-            Hints.Hint hint = call.misses / 3 % 2 == 0 ? hints.get(agent) : null;
+            Place hint = call.misses / 3 % 2 == 0 ? hints.get(agent) : null;
             line = hint == null ? null : lines.leader(hint.depot());
             if (hint != null && line != null) {
                 request = new AgentRequest.ToAgent(agent, hint.incarnation(), toAgent.op());

@@ -52,7 +52,7 @@ public record AgentImage(
                 1,
                 newborn.host(),
                 0,
-                new Memory.Image(new LinkedHashMap<>(), new LinkedHashMap<>()),
+                new Memory.Image(Map.of(), List.of()),
                 new Mailbox.Image(mail, 1, false),
                 new Lanes.Image(Map.of(), 0, 0),
                 new Outbox.Image(Map.of(), 0),

@@ -66,7 +66,7 @@ final class Census {
                 agent.mailbox.size(),
                 agent.outbox.size(),
                 agent.lanes.size() + agent.outside.size(),
-                agent.memory.timers().size(),
+                agent.memory.timerCount(),
                 agent.effects.size(),
                 agent.memory.bytes(),
                 inFull ? agent.trail : List.of(),

@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot;
 
+import dev.hopmail.core.store.Slab;
+import java.util.ArrayDeque;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
@@ -57,7 +59,9 @@ final class DepotLeader implements DepotEvents {
     private final Releases releases;
     private final Inquiries inquiries;
     private final Sweeper sweeper;
-    private long ticks;
+    private final Slab<ArrayDeque<Entry>> entries = new Slab<>();
+private final Slab<ArrayDeque<Express.Handed>> handovers = new Slab<>();
+private long ticks;
 
     DepotLeader(Seat<DepotRecord> seat, DepotState state, Uplinks uplinks, Tally tally) {
         this.seat = seat;
@@ -243,7 +247,7 @@ express.tick();
 
     @Override
     public void landed(Resident agent) {
-        agent.duty = new Duty(agent.incarnation, seat.env().nanos());
+        agent.duty = new Duty(agent.incarnation, seat.env().nanos(), entries, handovers);
     }
 
     @Override

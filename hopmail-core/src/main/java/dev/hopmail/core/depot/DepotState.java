@@ -1,5 +1,8 @@
 package dev.hopmail.core.depot;
 
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.Strand;
+import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.node.Invariant;
@@ -29,7 +32,9 @@ final class DepotState {
 
     private final Map<String, Resident> agents = new HashMap<>();
     private final Long2ObjectHashMap<Resident> attached = new Long2ObjectHashMap<>();
-    private long attachments;
+    private final Slab<ArrayDeque<Entry>> mailboxes = new Slab<>();
+private final Slab<Map<String, Strand>> outboxes = new Slab<>();
+private long attachments;
     private int snapshots;
     private @Nullable Chunks<DepotItem> snapshot;
 
@@ -66,7 +71,7 @@ final class DepotState {
     }
 
     Resident add(AgentImage image) {
-        Resident agent = new Resident(image);
+        Resident agent = new Resident(image, mailboxes, outboxes);
         agent.snapshot = snapshots;
         Invariant.check(agents.put(agent.name, agent) == null, "an agent lands only where it is not");
         pointers.remove(agent.name);
@@ -74,7 +79,7 @@ final class DepotState {
     }
 
     void remove(Resident agent) {
-        agents.remove(agent.name);
+        agents.remove(agent.name); agent.mailbox.discard(); agent.outbox.discard();
     }
 
     void attach(Resident agent) {

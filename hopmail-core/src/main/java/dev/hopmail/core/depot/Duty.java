@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot;
 
+import dev.hopmail.core.store.Slab;
+import dev.hopmail.core.store.SlabQueue;
 import dev.hopmail.core.mail.Entry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,9 +15,9 @@ final class Duty {
     /** The first incarnation of its stay in this depot, or the one that this leader found. */
     final long firstIncarnation;
     /** Saved entries that its host has yet to be sent. */
-    final ArrayDeque<Entry> undelivered = new ArrayDeque<>(2);
+    final SlabQueue<Entry> undelivered;
     /** Unsaved mail that its host has been handed, oldest first. */
-    final List<Express.Handed> handed = new ArrayList<>();
+    final SlabQueue<Express.Handed> handed;
     /** Clients that wait for one of its turns, or for its move. */
     final List<Inquiries.Waiter> waiters = new ArrayList<>();
     /** The effects that its host has been told of, or that have a record on the way. */
@@ -34,7 +36,7 @@ final class Duty {
     /** No lane is forgotten before this time, so that a vouching can land. */
     long doubtUntil;
 
-    Duty(long firstIncarnation, long now) {
+    Duty(long firstIncarnation, long now, Slab<ArrayDeque<Entry>> entries, Slab<ArrayDeque<Express.Handed>> handovers) { this.undelivered = new SlabQueue<>(entries); this.handed = new SlabQueue<>(handovers);
         this.firstIncarnation = firstIncarnation;
         this.doubtUntil = now;
     }

@@ -51,8 +51,7 @@ final class Express {
         Duty duty = agent.duty();
         Entry.Letter letter = mail.letter();
         long ahead = Lanes.NONE;
-        for (int i = 0; i < duty.handed.size(); i++) {
-            Entry.Letter earlier = duty.handed.get(i).mail.letter();
+        for (Handed other : duty.handed) { Entry.Letter earlier = other.mail.letter();
             if (earlier.sender().equals(letter.sender())) {
                 if (earlier.seq() == letter.seq()) {
                     return true;
@@ -89,11 +88,7 @@ final class Express {
 
     /** The record for a turn. Only what this leader handed over may be consumed unsaved, whatever a host claims. */
     DepotRecord recordFor(Resident agent, HostFrame.Turned turn) {
-        int index = indexOf(agent.duty(), turn.input());
-        if (index < 0) {
-            return new DepotRecord.Commit(turn);
-        }
-        Handed handed = agent.duty().handed.get(index);
+        Handed handed = find(agent, turn.input()); if (handed == null) { return new DepotRecord.Commit(turn); }
         handed.proposed = true;
         return new DepotRecord.SaveAndCommit(turn, handed.mail.prev(), handed.mail.vouched());
     }
@@ -101,23 +96,11 @@ final class Express {
     /** Stops tracking mail that has been saved, one way or the other. Null if it was not handed over. */
     @Nullable
     Handed settle(Resident agent, Input input) {
-        int index = indexOf(agent.duty(), input);
-        if (index < 0) {
-            return null;
-        }
-        Handed handed = agent.duty().handed.remove(index);
-        handed.proposed = true;
+        Handed handed = find(agent, input); if (handed != null) { agent.duty().handed.remove(handed); handed.proposed = true; }
         return handed;
     }
 
-    private static int indexOf(Duty duty, Input input) {
-        for (int i = 0; i < duty.handed.size(); i++) {
-            if (input.is(duty.handed.get(i).mail.letter())) {
-                return i;
-            }
-        }
-        return -1;
-    }
+    private static @Nullable Handed find(Resident agent, Input input) { return input.kind() != Input.Kind.ENTRY ? null : agent.duty().handed.find(handed -> input.is(handed.mail.letter())); }
 
     /** The host has lost what it was handed, and any turn on its way will be fenced. */
     void recall(Resident agent) {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot;
 
+import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Location;
@@ -41,10 +42,10 @@ final class HopRules {
             return;
         }
         agent.chain = depart.chain();
-        state.remove(agent);
-        Location next = new Location(agent.host, depart.depot(), agent.incarnation);
+        Parcel parcel = state.outbound.put(depart.depot(), agent.image());
+state.remove(agent); Location next = new Location(agent.host, depart.depot(), agent.incarnation);
         state.pointers.put(agent.name, new DepotItem.Pointer(agent.name, next, rules.micros));
-        rules.events.departed(agent, from, depart, state.outbound.put(depart.depot(), agent.image()));
+        rules.events.departed(agent, from, depart, parcel);
     }
 
     private void beginIncarnation(Resident agent, DepotRecord.Depart depart) {

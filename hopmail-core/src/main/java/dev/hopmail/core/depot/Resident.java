@@ -1,5 +1,8 @@
 package dev.hopmail.core.depot;
 
+import dev.hopmail.core.mail.Strand;
+import dev.hopmail.core.store.Slab;
+import java.util.ArrayDeque;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
@@ -63,16 +66,16 @@ final class Resident {
     @Nullable
     Duty duty;
 
-    Resident(AgentImage image) {
+    Resident(AgentImage image, Slab<ArrayDeque<Entry>> mailboxes, Slab<Map<String, Strand>> outboxes) {
         name = image.name();
         type = image.type();
         incarnation = image.incarnation();
         host = image.host();
         turns = image.turns();
         memory = new Memory(image.memory());
-        mailbox = new Mailbox(image.mailbox());
+        mailbox = new Mailbox(image.mailbox(), mailboxes);
         lanes = new Lanes(image.lanes());
-        outbox = new Outbox(image.outbox());
+        outbox = new Outbox(image.outbox(), outboxes);
         image.outside().forEach((sender, lane) -> outside.put(sender, new OutsideLane(lane)));
         epochs = image.epochs();
         effects = new Effects(image.effects());
@@ -152,7 +155,7 @@ final class Resident {
     boolean has(Input input) {
         return switch (input.kind()) {
             case ENTRY -> input.is(mailbox.oldestFrom(input.key()));
-            case TIMER -> memory.timers().containsKey(input.key());
+            case TIMER -> memory.timer(input.key()) != null;
             case ARRIVAL -> arrival != null;
         };
     }

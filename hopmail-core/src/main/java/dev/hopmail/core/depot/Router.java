@@ -38,7 +38,7 @@ final class Router {
 
     /** Starts an envelope from this depot. {@code distrustHint} is for mail whose hint has brought no answer. */
     void send(String agent, Body body, boolean distrustHint) {
-        Hints.Hint hint = hints.get(agent);
+        Place hint = hints.get(agent);
         if (hint == null || hint.depot() == seat.group()) {
             route(Envelope.of(agent, 0, body));
         } else if (distrustHint && homeReachable(agent)) {

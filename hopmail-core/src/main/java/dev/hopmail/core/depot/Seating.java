@@ -160,10 +160,7 @@ private boolean hold;
         Duty duty = agent.duty();
         if (!duty.handed.isEmpty() && express.settle(agent, Input.of(entry)) != null) {
             duty.delivered++;
-        } else if (duty.loaded) {
-            duty.undelivered.add(entry);
-            feed(agent, duty);
-        }
+        } else if (duty.loaded) { duty.undelivered.add(entry); feed(agent, duty); }
     }
 
     void consumed(Resident agent) {

@@ -52,13 +52,14 @@ final class TurnRules {
         byte[] note = NO_NOTE;
         for (Action action : turn.actions()) {
             switch (action) {
-                case Action.Send send -> send(agent, send);
+                case Action.Patch patch -> agent.memory.patch(patch);
+case Action.Send send -> send(agent, send);
                 case Action.Reply answer -> reply = answer.payload();
                 case Action.Hop hop -> agent.wantedHost = hop.host();
                 case Action.Act act -> agent.effects.record(act);
                 case Action.Retire _ -> agent.retire();
                 case Action.Note attached -> note = attached.note();
-                case Action.Put _, Action.Patch _, Action.Remove _, Action.SetTimer _, Action.CancelTimer _ ->
+                case Action.Put _, Action.Remove _, Action.SetTimer _, Action.CancelTimer _ ->
                     agent.memory.apply(action);
             }
         }
@@ -66,7 +67,7 @@ final class TurnRules {
         if (!Health.FINE.equals(agent.health)) {
             boolean idle = agent.mailbox.size() == 0
                     && (turn.input().kind() == Input.Kind.TIMER
-                            || agent.memory.timers().isEmpty());
+                            || agent.memory.timerCount() == 0);
             agent.health = agent.health.afterTurn(turn.input(), input.kind() == Input.Kind.ENTRY || idle);
             forgetFailureIfGone(agent);
         }

@@ -1,62 +1,104 @@
 package dev.hopmail.core.host;
 
 import dev.hopmail.core.node.Env;
-import java.util.Comparator;
-import java.util.PriorityQueue;
+import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongFunction;
 
-/** Wakes each guest when its next timer falls due. */
+/** Wakes each guest when its next timer falls due: a binary heap of times and attachments, in flat arrays. */
 final class Alarms {
     // Timers that fall due this close together share a wake-up and a packet.
-    private static final long GRAIN_MICROS = 250;
+    private static final long GRAIN_MICROS = 400;
     // The wall clock may jump, so no wait is trusted for long.
     private static final long LONGEST_MICROS = 500_000;
 
-    private record Alarm(long micros, Guest guest) {}
-
     private final Env env;
-    private final PriorityQueue<Alarm> alarms = new PriorityQueue<>(Comparator.comparingLong(Alarm::micros));
-    private int purgeAt = 1024;
+    private final LongFunction<@Nullable Guest> guests;
+    private long[] times = new long[64];
+    private long[] attachments = new long[64];
+    private int size;
     private boolean waking;
     private long wakeNanos;
 
-    Alarms(Env env) {
+    Alarms(Env env, LongFunction<@Nullable Guest> guests) {
         this.env = env;
+        this.guests = guests;
     }
 
     void set(Guest guest, long micros) {
         if (micros < guest.alarmMicros) {
             guest.alarmMicros = micros;
-            alarms.add(new Alarm(micros, guest));
-        }
-        if (alarms.size() > purgeAt) {
-            // Or a far timer would keep the state of every agent that ever passed through.
-            alarms.removeIf(Alarms::stale);
-            purgeAt = 2 * alarms.size() + 1024;
+            if (size == times.length) {
+                rebuild();
+            }
+            push(micros, guest.attachment);
         }
     }
 
-    private static boolean stale(Alarm alarm) {
-        return alarm.guest().dropped || alarm.guest().alarmMicros != alarm.micros();
+    /** Drops the alarms of guests that have left or have an earlier one, and makes room. */
+    private void rebuild() {
+        int count = size;
+        size = 0;
+        for (int i = 0; i < count; i++) {
+            if (current(i) != null) {
+                push(times[i], attachments[i]);
+            }
+        }
+        times = Arrays.copyOf(times, 2 * size + 64);
+        attachments = Arrays.copyOf(attachments, times.length);
+    }
+
+    private @Nullable Guest current(int index) {
+        Guest guest = guests.apply(attachments[index]);
+        return guest != null && guest.alarmMicros == times[index] ? guest : null;
+    }
+
+    private void push(long micros, long attachment) {
+        int hole = size++;
+        for (; hole > 0 && times[(hole - 1) / 2] > micros; hole = (hole - 1) / 2) {
+            move((hole - 1) / 2, hole);
+        }
+        times[hole] = micros;
+        attachments[hole] = attachment;
+    }
+
+    private void pop() {
+        int last = --size;
+        int hole = 0;
+        for (int child = 1; child < size; child = 2 * hole + 1) {
+            child += child + 1 < size && times[child + 1] < times[child] ? 1 : 0;
+            if (times[child] >= times[last]) {
+                break;
+            }
+            move(child, hole);
+            hole = child;
+        }
+        move(last, hole);
+    }
+
+    private void move(int from, int to) {
+        times[to] = times[from];
+        attachments[to] = attachments[from];
     }
 
     void ring(long micros, Consumer<Guest> due) {
-        for (Alarm next = alarms.peek(); next != null && next.micros() <= micros; next = alarms.peek()) {
-            alarms.remove();
-            if (!stale(next)) {
-                next.guest().alarmMicros = Long.MAX_VALUE;
-                due.accept(next.guest());
+        while (size > 0 && times[0] <= micros) {
+            Guest guest = current(0);
+            pop();
+            if (guest != null) {
+                guest.alarmMicros = Long.MAX_VALUE;
+                due.accept(guest);
             }
         }
     }
 
     /** Makes sure that the host flushes again in time for the next alarm. */
     void scheduleWake(long micros) {
-        Alarm next = alarms.peek();
-        if (next == null) {
+        if (size == 0) {
             return;
         }
-        long delay = Math.clamp(next.micros() - micros, GRAIN_MICROS, LONGEST_MICROS) * 1000;
+        long delay = Math.clamp(times[0] - micros, GRAIN_MICROS, LONGEST_MICROS) * 1000;
         long at = env.nanos() + delay;
         if (!waking || wakeNanos - at > GRAIN_MICROS * 1000) {
             waking = true;

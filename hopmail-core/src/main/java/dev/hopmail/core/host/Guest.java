@@ -1,5 +1,7 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.core.store.Slab;
+import dev.hopmail.core.store.SlabQueue;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.core.mail.Entry;
@@ -29,7 +31,8 @@ final class Guest {
     long effects;
     int unfinishedEffects;
     boolean retiring;
-    Action.@Nullable SetTimer nextTimer;
+    /** When its next timer falls due, or {@code Long.MAX_VALUE}. */
+long dueMicros;
 
     @Nullable
     Agent instance;
@@ -37,7 +40,7 @@ final class Guest {
     long bundle;
 
     // Changed by the host's own thread.
-    final ArrayDeque<Entry> inbox = new ArrayDeque<>(2);
+    final SlabQueue<Entry> inbox;
     /** Receivers past the soft cap. Replaced and never changed, since a job may be reading it. */
     volatile Map<String, DepotFrame.Backlog> backlogs = Map.of();
     /** Evicted or failed: nothing that it runs will count. */
@@ -50,7 +53,7 @@ final class Guest {
     boolean queued;
     long alarmMicros = Long.MAX_VALUE;
 
-    Guest(long attachment, WorkingCopy copy) {
+    Guest(long attachment, WorkingCopy copy, Slab<ArrayDeque<Entry>> inboxes) { this.inbox = new SlabQueue<>(inboxes);
         this.attachment = attachment;
         name = copy.name();
         type = copy.type();
@@ -66,13 +69,7 @@ final class Guest {
     }
 
     void findNextTimer() {
-        Action.SetTimer next = null;
-        for (Action.SetTimer timer : memory.timers().values()) {
-            if (next == null || timer.dueMicros() < next.dueMicros()) {
-                next = timer;
-            }
-        }
-        nextTimer = next;
+        Action.SetTimer next = memory.nextTimer(); dueMicros = next == null ? Long.MAX_VALUE : next.dueMicros();
     }
 
     void noteBacklog(DepotFrame.Backlog backlog) {

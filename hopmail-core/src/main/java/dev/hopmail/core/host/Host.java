@@ -1,5 +1,7 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.core.store.Slab;
+import java.util.ArrayDeque;
 import dev.hopmail.api.Connector;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.codec.Codec;
@@ -38,7 +40,8 @@ public final class Host implements Node {
     private final Performer performer;
     private final Long2ObjectHashMap<Guest> guests = new Long2ObjectHashMap<>();
     private final Map<Long, List<byte[]>> loading = new HashMap<>();
-    private @Nullable Link uplink;
+    private final Slab<ArrayDeque<Entry>> inboxes = new Slab<>();
+private @Nullable Link uplink;
     private long term;
     private long turnsSent;
     private long turnsApplied;
@@ -179,14 +182,14 @@ public final class Host implements Node {
         if (load.last()) {
             loading.remove(load.attachment());
             Guest guest =
-                    new Guest(load.attachment(), Codec.of(WorkingCopy.class).decode(Pieces.join(pieces)));
+                    new Guest(load.attachment(), Codec.of(WorkingCopy.class).decode(Pieces.join(pieces)), inboxes);
             Invariant.check(guests.put(guest.attachment, guest) == null, "an attachment is loaded at most once");
             scheduler.wake(guest);
         }
     }
 
     private void drop(Guest guest) {
-        guest.dropped = true;
+        guest.dropped = true; guest.inbox.clear();
         guests.remove(guest.attachment);
         scheduler.dropped(guest);
     }
@@ -235,7 +238,8 @@ public final class Host implements Node {
 
         @Override
         public void drop(Guest guest) {
-            Host.this.drop(guest);
-        }
+            Host.this.drop(guest); }
+
+@Override public @Nullable Guest guest(long attachment) { return guests.get(attachment); }
     }
 }

@@ -49,7 +49,7 @@ final class Job {
             Step step = steps.get(i);
             if (step instanceof Step.Fire fire
                     && !fire.timer()
-                            .equals(guest.memory.timers().get(fire.timer().name()))) {
+                            .equals(guest.memory.timer(fire.timer().name()))) {
                 continue;
             }
             if (unsent != null) {

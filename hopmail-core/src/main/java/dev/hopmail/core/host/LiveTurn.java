@@ -169,7 +169,7 @@ final class LiveTurn implements Turn {
     }
 
     private Action restoreTimer(String name) {
-        Action.SetTimer old = memory.timers().get(name);
+        Action.SetTimer old = memory.timer(name);
         return old == null ? new Action.CancelTimer(name) : old;
     }
 
@@ -324,8 +324,8 @@ final class LiveTurn implements Turn {
         if (guest.retiring) {
             return;
         }
-        Action.SetTimer old = memory.timers().get(name);
-        require(old != null || memory.timers().size() < Limits.TIMERS, "an agent's timers", Limits.TIMERS);
+        Action.SetTimer old = memory.timer(name);
+        require(old != null || memory.timerCount() < Limits.TIMERS, "an agent's timers", Limits.TIMERS);
         Payload payload = Payload.EMPTY.equals(value) ? Payload.EMPTY : payload(value);
         long size = Memory.size(name, payload.bytes());
         write(
@@ -336,7 +336,7 @@ final class LiveTurn implements Turn {
 
     @Override
     public void cancelTimer(String name) {
-        if (memory.timers().containsKey(name)) {
+        if (memory.timer(name) != null) {
             write(new Action.CancelTimer(name), name.length(), 0);
         }
     }

@@ -1,5 +1,7 @@
 package dev.hopmail.core.host;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -25,6 +27,8 @@ final class Scheduler implements Job.Listener {
         boolean takesNewLoad();
 
         void drop(Guest guest);
+
+@Nullable Guest guest(long attachment);
     }
 
     private final Workshop workshop;
@@ -43,7 +47,7 @@ final class Scheduler implements Job.Listener {
         this.handlers = handlers;
         this.host = host;
         this.handlerNanos = tuning.handlerMillis() * 1_000_000L;
-        this.alarms = new Alarms(workshop.env());
+        this.alarms = new Alarms(workshop.env(), host::guest);
     }
 
     /** The guest may have something to do. */
@@ -83,14 +87,7 @@ final class Scheduler implements Job.Listener {
         if (guest.arrival != null) {
             steps.add(new Step.Arrive(guest.arrival));
         }
-        Action.SetTimer timer = guest.nextTimer;
-        if (timer != null && timer.dueMicros() > micros) {
-            alarms.set(guest, timer.dueMicros());
-        } else if (timer != null && (!timers || !guest.backlogs.isEmpty())) {
-            heldBack.add(guest);
-        } else if (timer != null && steps.size() < limit && (!guest.careful || guest.inbox.isEmpty())) {
-            steps.add(new Step.Fire(timer));
-        }
+        if (guest.dueMicros > micros) { alarms.set(guest, guest.dueMicros); } else if (!timers || !guest.backlogs.isEmpty()) { heldBack.add(guest); } else if (steps.size() < limit && (!guest.careful || guest.inbox.isEmpty())) { steps.add(new Step.Fire(Objects.requireNonNull(guest.memory.nextTimer()))); }
         while (steps.size() < limit && !guest.inbox.isEmpty()) {
             steps.add(new Step.Handle(guest.inbox.remove()));
         }
@@ -159,7 +156,7 @@ final class Scheduler implements Job.Listener {
             return;
         }
         for (Step step : left.reversed()) {
-            if (step instanceof Step.Handle handle) {
+            if (step instanceof Step.Handle handle && !guest.dropped) {
                 guest.inbox.addFirst(handle.entry());
             }
         }

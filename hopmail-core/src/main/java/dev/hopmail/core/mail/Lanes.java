@@ -1,14 +1,14 @@
 package dev.hopmail.core.mail;
 
+import dev.hopmail.core.store.NameTable;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.agrona.collections.Object2LongHashMap;
 
 /** The last number saved from each recent sender. They travel with the mailbox, or a retry after a hop would act twice. */
 public final class Lanes {
     /** Stands for no previous mail, and for an unknown lane. Real numbers are positive. */
-    public static final long NONE = 0;
+    public static final long NONE = NameTable.ABSENT;
 
     public static final long UNVOUCHED = -1;
 
@@ -23,14 +23,15 @@ public final class Lanes {
     /** The lanes as they travel. */
     public record Image(Map<String, Long> last, long floor, long sweeps) {}
 
-    private final Object2LongHashMap<String> last = new Object2LongHashMap<>(NONE);
+    private final NameTable last;
     // At least the last number of every forgotten lane. Unknown mail at or below it may be a repeat.
     private long floor;
     // Rises whenever a lane is forgotten, which voids every earlier vouching.
     private long sweeps;
 
     public Lanes(Image image) {
-        image.last().forEach((sender, seq) -> last.put(sender, seq.longValue()));
+        last = new NameTable(image.last().size());
+image.last().forEach(last::put);
         floor = image.floor();
         sweeps = image.sweeps();
     }
@@ -38,7 +39,7 @@ public final class Lanes {
     /** Sorted, so that every member encodes a parcel to the same bytes. */
     public Image image() {
         Map<String, Long> sorted = new TreeMap<>();
-        last.forEachLong(sorted::put);
+        last.forEach(_ -> true, sorted::put);
         return new Image(sorted, floor, sweeps);
     }
 
@@ -72,7 +73,7 @@ public final class Lanes {
         if (saved == NONE || saved > mark) {
             return false;
         }
-        last.removeKey(sender);
+        last.remove(sender);
         floor = Math.max(floor, saved);
         sweeps++;
         return true;
@@ -80,15 +81,11 @@ public final class Lanes {
 
     /** Numbers are drawn from clocks, so a lane's last number tells how long it has been idle. */
     public void forEachIdle(long sinceMicros, Consumer<String> action) {
-        last.forEachLong((sender, seq) -> {
-            if (seq < sinceMicros) {
-                action.accept(sender);
-            }
-        });
+        last.forEach(seq -> seq < sinceMicros, (sender, _) -> action.accept(sender));
     }
 
     public long last(String sender) {
-        return last.getValue(sender);
+        return last.get(sender);
     }
 
     public long sweeps() {

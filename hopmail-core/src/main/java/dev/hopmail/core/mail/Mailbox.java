@@ -1,5 +1,7 @@
 package dev.hopmail.core.mail;
 
+import dev.hopmail.core.store.Slab;
+import dev.hopmail.core.store.SlabQueue;
 import dev.hopmail.api.Limits;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -13,13 +15,14 @@ public final class Mailbox {
     /** A mailbox as it travels. */
     public record Image(List<Entry> entries, long numbered, boolean closed) {}
 
-    private final ArrayDeque<Entry> entries = new ArrayDeque<>(2);
+    private final SlabQueue<Entry> entries;
     private long numbered;
     private boolean closed;
-    private long bytes;
+    private int size;
+private long bytes;
     private long taken;
 
-    public Mailbox(Image image) {
+    public Mailbox(Image image, Slab<ArrayDeque<Entry>> slab) { entries = new SlabQueue<>(slab);
         image.entries().forEach(this::add);
         numbered = image.numbered();
         closed = image.closed();
@@ -35,30 +38,22 @@ public final class Mailbox {
     }
 
     public void add(Entry entry) {
-        entries.add(entry);
+        entries.add(entry); size++;
         bytes += entry.bytes();
     }
 
     /** Nearly always the head. Mail that went to the host before it was saved may stand behind entries that run later. */
     public @Nullable Entry oldestFrom(String sender) {
-        if (!entries.isEmpty()) {
-            for (Entry entry : entries) {
-                if (entry.sender().equals(sender)) {
-                    return entry;
-                }
-            }
-        }
-        return null;
+        return size == 0 ? null : entries.find(entry -> entry.sender().equals(sender));
     }
 
     public Entry takeOldestFrom(String sender) {
         Entry entry = Objects.requireNonNull(oldestFrom(sender));
-        if (entries.getFirst().sender().equals(sender)) {
-            entries.removeFirst();
+        if (entries.element().sender().equals(sender)) {
+            entries.remove();
             taken++;
         } else {
-            entries.removeFirstOccurrence(entry);
-        }
+            entries.remove(entry); } size--;
         bytes -= entry.bytes();
         return entry;
     }
@@ -69,10 +64,13 @@ public final class Mailbox {
     }
 
     public boolean full() {
-        return entries.size() >= Limits.MAILBOX_MESSAGES || bytes >= Limits.QUEUE_BYTES;
+        return size >= Limits.MAILBOX_MESSAGES || bytes >= Limits.QUEUE_BYTES;
     }
 
-    public void close() {
+    /** Frees its share of the slab, when its agent leaves. */
+public void discard() { entries.clear(); size = 0; }
+
+public void close() {
         closed = true;
     }
 
@@ -85,7 +83,7 @@ public final class Mailbox {
     }
 
     public int size() {
-        return entries.size();
+        return size;
     }
 
     public long bytes() {

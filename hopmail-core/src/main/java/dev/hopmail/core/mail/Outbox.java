@@ -1,5 +1,6 @@
 package dev.hopmail.core.mail;
 
+import dev.hopmail.core.store.Slab;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,18 +15,19 @@ public final class Outbox {
     /** An outbox as it travels. */
     public record Image(Map<String, List<Outgoing>> queues, long issued) {}
 
-    private final Map<String, Strand> strands = new LinkedHashMap<>(4);
+    private final Slab<Map<String, Strand>> slab;
+private int slot = Slab.NONE;
     // Survives hops, so that no number is ever used twice whatever the clocks do.
     private long issued;
 
-    public Outbox(Image image) {
+    public Outbox(Image image, Slab<Map<String, Strand>> slab) { this.slab = slab;
         image.queues().forEach((receiver, queue) -> queue.forEach(outgoing -> add(receiver, outgoing)));
         issued = image.issued();
     }
 
     public Image image() {
         Map<String, List<Outgoing>> queues = new LinkedHashMap<>();
-        strands.forEach((receiver, strand) -> queues.put(receiver, strand.copy()));
+        strands().forEach(strand -> queues.put(strand.receiver(), strand.copy()));
         return new Image(queues, issued);
     }
 
@@ -35,13 +37,14 @@ public final class Outbox {
     }
 
     public Strand add(String receiver, Outgoing outgoing) {
-        Strand strand = strands.computeIfAbsent(receiver, Strand::new);
+        if (slot == Slab.NONE) { slot = slab.put(new LinkedHashMap<>(2)); }
+Strand strand = slab.get(slot).computeIfAbsent(receiver, Strand::new);
         strand.add(outgoing);
         return strand;
     }
 
     public @Nullable Strand strand(String receiver) {
-        return strands.get(receiver);
+        return slot == Slab.NONE ? null : slab.get(slot).get(receiver);
     }
 
     /** Removes what the receiver has saved: everything up to {@code seq}. */
@@ -59,23 +62,24 @@ public final class Outbox {
 
     private void dropIfEmpty(Strand strand) {
         if (strand.size() == 0) {
-            strands.remove(strand.receiver());
-        }
-    }
+            Map<String, Strand> strands = slab.get(slot); strands.remove(strand.receiver()); if (strands.isEmpty()) { discard(); } } }
+
+/** Frees its share of the slab, when it is empty or its agent leaves. */
+public void discard() { slot = slab.release(slot); }
 
     /** No number at or below the mark will ever be sent to that receiver again. */
     public long mark(String receiver) {
-        Strand strand = strands.get(receiver);
+        Strand strand = strand(receiver);
         return strand == null ? issued : strand.seq(0) - 1;
     }
 
     public Collection<Strand> strands() {
-        return strands.values();
+        return slot == Slab.NONE ? List.of() : slab.get(slot).values();
     }
 
     public int size() {
         int size = 0;
-        for (Strand strand : strands.values()) {
+        for (Strand strand : strands()) {
             size += strand.size();
         }
         return size;

@@ -1,82 +1,91 @@
 package dev.hopmail.core.route;
 
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A bounded cache of where agents were lately. An entry lasts one to two periods unless it is confirmed again. */
+/**
+ * A bounded cache of where agents were lately, in one flat array. An entry lasts one to two periods unless it is
+ * confirmed again. Names are known only by a 64-bit hash, which is enough, since a wrong hint costs only legs.
+ */
 public final class Hints {
-    private static final int MAX_SIZE = 1_000_000;
+    // A bucket is one cache line: four entries, each a hash and then incarnation (40 bits), depot (16), period (8).
+    private static final int BUCKET_LONGS = 8;
+    private static final int MAX_LONGS = 1 << 22;
 
-    /** One entry. It changes in place, since a store into a long-lived table is work for the collector. */
-    public static final class Hint {
-        private int depot;
-        private long incarnation;
-        private int generation;
-
-        public int depot() {
-            return depot;
-        }
-
-        public long incarnation() {
-            return incarnation;
-        }
-    }
-
-    private final Map<String, Hint> hints = new HashMap<>();
-    private final ArrayDeque<String> order = new ArrayDeque<>();
     private final long periodNanos;
+    private long[] table = new long[32 * BUCKET_LONGS];
+    private int evictions;
     private long agedAt;
-    private int generation;
+    private int period;
 
     public Hints(long periodNanos, long now) {
         this.periodNanos = periodNanos;
         this.agedAt = now;
     }
 
-    public @Nullable Hint get(String agent) {
-        Hint hint = hints.get(agent);
-        return hint != null && fresh(hint) ? hint : null;
+    private static long hash(String agent) {
+        long hash = 0;
+        for (int i = 0; i < agent.length(); i++) {
+            hash = (Long.rotateLeft(hash, 23) + agent.charAt(i)) * 0x9E3779B97F4A7C15L;
+        }
+        return hash;
     }
 
-    private boolean fresh(Hint hint) {
-        return generation - hint.generation <= 1;
+    private int bucket(long hash) {
+        return (int) (hash >>> 36) & (table.length - BUCKET_LONGS);
+    }
+
+    private boolean fresh(long entry) {
+        return entry != 0 && ((period - entry) & 0xFF) <= 1;
+    }
+
+    public @Nullable Place get(String agent) {
+        long hash = hash(agent);
+        for (int i = bucket(hash), end = i + BUCKET_LONGS; i < end; i += 2) {
+            if (table[i] == hash && fresh(table[i + 1])) {
+                return new Place((int) (table[i + 1] >>> 8) & 0xFFFF, table[i + 1] >>> 24);
+            }
+        }
+        return null;
     }
 
     public void learn(String agent, int depot, long incarnation) {
-        if (incarnation == 0) {
-            return;
+        if (incarnation != 0) {
+            store(hash(agent), incarnation << 24 | (long) (depot & 0xFFFF) << 8 | (period & 0xFF));
         }
-        Hint hint = hints.get(agent);
-        if (hint == null) {
-            hint = new Hint();
-            hints.put(agent, hint);
-            order.add(agent);
-            if (order.size() > MAX_SIZE) {
-                hints.remove(order.remove());
+        if (evictions > table.length / 256 && table.length < MAX_LONGS) {
+            long[] old = table;
+            table = new long[2 * old.length];
+            for (int i = 0; i < old.length; i += 2) {
+                if (fresh(old[i + 1])) {
+                    store(old[i], old[i + 1]);
+                }
             }
-        }
-        if (incarnation >= hint.incarnation || !fresh(hint)) {
-            hint.depot = depot;
-            hint.incarnation = incarnation;
-            hint.generation = generation;
+            evictions = 0;
         }
     }
 
-    /** Ages the cache, and frees a few stale entries. */
+    private void store(long hash, long entry) {
+        int first = bucket(hash);
+        int target = -1;
+        for (int i = first; i < first + BUCKET_LONGS; i += 2) {
+            if (!fresh(table[i + 1])) {
+                target = i;
+            } else if (table[i] == hash) {
+                table[i + 1] = entry >>> 24 >= table[i + 1] >>> 24 ? entry : table[i + 1];
+                return;
+            }
+        }
+        if (target < 0) {
+            target = first + 2 * (evictions++ & 3);
+        }
+        table[target] = hash;
+        table[target + 1] = entry;
+    }
+
     public void tick(long now) {
         if (now - agedAt > periodNanos) {
+            period += now - agedAt > 2 * periodNanos ? 2 : 1;
             agedAt = now;
-            generation++;
-        }
-        for (int i = Math.min(32, order.size()); i > 0; i--) {
-            String agent = order.remove();
-            if (get(agent) == null) {
-                hints.remove(agent);
-            } else {
-                order.add(agent);
-            }
         }
     }
 }

@@ -1,5 +1,10 @@
 package dev.hopmail.core.uplink;
 
+import dev.hopmail.api.Payload;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -7,22 +12,48 @@ import org.jspecify.annotations.Nullable;
 /** An agent's values and timers. The depot's copy and the host's change by this one piece of code. */
 public final class Memory {
     /** Values and timers as they travel. The arrays are shared, so encode it before the next turn. */
-    public record Image(Map<String, byte[]> values, Map<String, Action.SetTimer> timers) {}
+    public record Image(Map<String, byte[]> values, List<Action.SetTimer> timers) {}
 
-    private final Map<String, byte[]> values;
-    private final Map<String, Action.SetTimer> timers;
-    private long bytes;
+    private static final long UNSET = 0;
 
-    /** Takes over the image's maps. */
-    public Memory(Image image) {
-        values = image.values();
-        timers = image.timers();
-        values.forEach((key, value) -> bytes += size(key, value));
-        timers.forEach((name, timer) -> bytes += size(name, timer.payload().bytes()));
+    // Changed in place, like a value of unchanged size: a new object would be one more for the collector to promote.
+    private static final class Slot {
+        final String name;
+        long dueMicros;
+        Payload payload = Payload.EMPTY;
+
+        Slot(String name) {
+            this.name = name;
+        }
+
+        Action.SetTimer timer() {
+            return new Action.SetTimer(name, dueMicros, payload);
+        }
     }
 
+    private final Map<String, byte[]> values = new LinkedHashMap<>(4);
+    private final Map<String, Slot> timers = new HashMap<>(2);
+    // The last timer to end stays in the map, unset, since it is usually set again at once.
+    private @Nullable Slot latest;
+    private int timerCount;
+    private long bytes;
+
+    /** Takes over the image's arrays. */
+    public Memory(Image image) {
+        image.values().forEach(this::put);
+        image.timers().forEach(this::set);
+    }
+
+    /** The timers are sorted, so that every member encodes a parcel to the same bytes. */
     public Image image() {
-        return new Image(values, timers);
+        List<Action.SetTimer> set = new ArrayList<>(timerCount);
+        for (Slot slot : timers.values()) {
+            if (slot.dueMicros != UNSET) {
+                set.add(slot.timer());
+            }
+        }
+        set.sort(Comparator.comparing(Action.SetTimer::name));
+        return new Image(values, set);
     }
 
     /** What a value or a timer counts toward the limit on state. */
@@ -30,44 +61,70 @@ public final class Memory {
         return value == null ? 0 : key.length() + value.length + 8L;
     }
 
-    /** Applies an action if it concerns values or timers, and says whether it did. */
-    public boolean apply(Action action) {
+    /** Applies an action on values or timers. */
+    public void apply(Action action) {
         switch (action) {
             case Action.Put(String key, byte[] value) -> {
                 byte[] old = values.get(key);
                 if (old != null && old.length == value.length) {
-                    // In place: a new array would be one more for the collector to promote.
                     System.arraycopy(value, 0, old, 0, value.length);
                 } else {
-                    values.put(key, value.clone());
-                    bytes += size(key, value) - size(key, old);
+                    put(key, value.clone());
                 }
             }
-            case Action.Patch(String key, int offset, byte[] patch) -> {
-                byte[] value = values.get(key);
-                // A sound host has checked the range. A faulty one must not be able to stop the depot.
-                if (value != null && offset >= 0 && offset <= value.length - patch.length) {
-                    System.arraycopy(patch, 0, value, offset, patch.length);
-                }
-            }
+            case Action.Patch patch -> patch(patch);
             case Action.Remove(String key) -> bytes -= size(key, values.remove(key));
-            case Action.SetTimer timer -> {
-                cancel(timer.name());
-                timers.put(timer.name(), timer);
-                bytes += size(timer.name(), timer.payload().bytes());
-            }
+            case Action.SetTimer timer -> set(timer);
             case Action.CancelTimer(String name) -> cancel(name);
-            default -> {
-                return false;
-            }
+            default -> throw new IllegalArgumentException("changes no memory: " + action);
         }
-        return true;
+    }
+
+    public void patch(Action.Patch patch) {
+        byte[] value = values.get(patch.key());
+        // A sound host has checked the range. A faulty one must not be able to stop the depot.
+        if (value != null && patch.offset() >= 0 && patch.offset() <= value.length - patch.bytes().length) {
+            System.arraycopy(patch.bytes(), 0, value, patch.offset(), patch.bytes().length);
+        }
+    }
+
+    private void put(String key, byte[] value) {
+        // Agents of a type mostly use the same few keys, and one shared copy of each stays in the processor's cache.
+        bytes += size(key, value) - size(key, values.put(values.size() < 8 ? key.intern() : key, value));
+    }
+
+    private void set(Action.SetTimer timer) {
+        cancel(timer.name());
+        Slot slot = slot(timer.name());
+        if (slot == null) {
+            slot = new Slot(timers.isEmpty() ? timer.name().intern() : timer.name());
+            timers.put(slot.name, slot);
+        }
+        slot.dueMicros = Math.max(1, timer.dueMicros());
+        if (!slot.payload.equals(timer.payload())) {
+            slot.payload = timer.payload();
+        }
+        timerCount++;
+        bytes += size(slot.name, slot.payload.bytes());
+    }
+
+    private @Nullable Slot slot(String name) {
+        return latest != null && latest.name.equals(name) ? latest : timers.get(name);
     }
 
     public void cancel(String name) {
-        Action.SetTimer timer = timers.remove(name);
-        if (timer != null) {
-            bytes -= size(name, timer.payload().bytes());
+        Slot slot = slot(name);
+        if (slot == null || slot.dueMicros == UNSET) {
+            return;
+        }
+        slot.dueMicros = UNSET;
+        timerCount--;
+        bytes -= size(name, slot.payload.bytes());
+        if (slot != latest) {
+            if (latest != null && latest.dueMicros == UNSET) {
+                timers.remove(latest.name);
+            }
+            latest = slot;
         }
     }
 
@@ -75,12 +132,31 @@ public final class Memory {
         List.copyOf(timers.keySet()).forEach(this::cancel);
     }
 
-    public Map<String, byte[]> values() {
-        return values;
+    public Action.@Nullable SetTimer timer(String name) {
+        Slot slot = slot(name);
+        return slot == null || slot.dueMicros == UNSET ? null : slot.timer();
     }
 
-    public Map<String, Action.SetTimer> timers() {
-        return timers;
+    /** The timer that falls due first, or null. */
+    public Action.@Nullable SetTimer nextTimer() {
+        if (timerCount == 1 && latest != null && latest.dueMicros != UNSET) {
+            return latest.timer();
+        }
+        Slot next = null;
+        for (Slot slot : timers.values()) {
+            if (slot.dueMicros != UNSET && (next == null || slot.dueMicros < next.dueMicros)) {
+                next = slot;
+            }
+        }
+        return next == null ? null : next.timer();
+    }
+
+    public int timerCount() {
+        return timerCount;
+    }
+
+    public Map<String, byte[]> values() {
+        return values;
     }
 
     public long bytes() {

@@ -1,0 +1,8 @@
+/**
+ * Containers for state that is long-lived and changes with every message. They avoid storing a new object into an old
+ * one, since the collector pays for each such store far more than the protocol does for the change itself.
+ */
+@NullMarked
+package dev.hopmail.core.store;
+
+import org.jspecify.annotations.NullMarked;
