@@ -1,6 +1,5 @@
 package dev.hopmail.core.client;
 
-import dev.hopmail.core.route.Place;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
@@ -17,6 +16,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.route.Hints;
+import dev.hopmail.core.route.Place;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

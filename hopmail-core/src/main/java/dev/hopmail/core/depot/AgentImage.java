@@ -12,7 +12,6 @@ import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.uplink.Memory;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package dev.hopmail.core.depot;
 
-import dev.hopmail.core.store.Slab;
-import java.util.ArrayDeque;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
@@ -30,10 +28,12 @@ import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.route.Ticket;
+import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
+import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +60,8 @@ final class DepotLeader implements DepotEvents {
     private final Inquiries inquiries;
     private final Sweeper sweeper;
     private final Slab<ArrayDeque<Entry>> entries = new Slab<>();
-private final Slab<ArrayDeque<Express.Handed>> handovers = new Slab<>();
-private long ticks;
+    private final Slab<ArrayDeque<Express.Handed>> handovers = new Slab<>();
+    private long ticks;
 
     DepotLeader(Seat<DepotRecord> seat, DepotState state, Uplinks uplinks, Tally tally) {
         this.seat = seat;
@@ -212,8 +212,6 @@ private long ticks;
         }
     }
 
-    
-
     void closed(Link link) {
         desk.closed(link);
     }
@@ -225,8 +223,9 @@ private long ticks;
 
     void tick() {
         router.tick();
-express.tick();
-        courier.tick();seating.hold(seat.overloaded() || courier.overloaded());
+        express.tick();
+        courier.tick();
+        seating.hold(seat.overloaded() || courier.overloaded());
         shipper.tick();
         reports.tick();
         departures.tick();

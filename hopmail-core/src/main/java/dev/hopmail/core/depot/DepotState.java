@@ -1,13 +1,13 @@
 package dev.hopmail.core.depot;
 
-import dev.hopmail.core.mail.Entry;
-import dev.hopmail.core.mail.Strand;
-import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.group.Chunks;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.Strand;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.parcel.Inbound;
 import dev.hopmail.core.parcel.Outbound;
+import dev.hopmail.core.store.Slab;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,8 +33,8 @@ final class DepotState {
     private final Map<String, Resident> agents = new HashMap<>();
     private final Long2ObjectHashMap<Resident> attached = new Long2ObjectHashMap<>();
     private final Slab<ArrayDeque<Entry>> mailboxes = new Slab<>();
-private final Slab<Map<String, Strand>> outboxes = new Slab<>();
-private long attachments;
+    private final Slab<Map<String, Strand>> outboxes = new Slab<>();
+    private long attachments;
     private int snapshots;
     private @Nullable Chunks<DepotItem> snapshot;
 
@@ -79,7 +79,9 @@ private long attachments;
     }
 
     void remove(Resident agent) {
-        agents.remove(agent.name); agent.mailbox.discard(); agent.outbox.discard();
+        agents.remove(agent.name);
+        agent.mailbox.discard();
+        agent.outbox.discard();
     }
 
     void attach(Resident agent) {

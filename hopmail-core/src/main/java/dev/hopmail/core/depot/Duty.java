@@ -1,8 +1,8 @@
 package dev.hopmail.core.depot;
 
+import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.store.SlabQueue;
-import dev.hopmail.core.mail.Entry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -36,7 +36,9 @@ final class Duty {
     /** No lane is forgotten before this time, so that a vouching can land. */
     long doubtUntil;
 
-    Duty(long firstIncarnation, long now, Slab<ArrayDeque<Entry>> entries, Slab<ArrayDeque<Express.Handed>> handovers) { this.undelivered = new SlabQueue<>(entries); this.handed = new SlabQueue<>(handovers);
+    Duty(long firstIncarnation, long now, Slab<ArrayDeque<Entry>> entries, Slab<ArrayDeque<Express.Handed>> handovers) {
+        this.undelivered = new SlabQueue<>(entries);
+        this.handed = new SlabQueue<>(handovers);
         this.firstIncarnation = firstIncarnation;
         this.doubtUntil = now;
     }

@@ -51,7 +51,8 @@ final class Express {
         Duty duty = agent.duty();
         Entry.Letter letter = mail.letter();
         long ahead = Lanes.NONE;
-        for (Handed other : duty.handed) { Entry.Letter earlier = other.mail.letter();
+        for (Handed other : duty.handed) {
+            Entry.Letter earlier = other.mail.letter();
             if (earlier.sender().equals(letter.sender())) {
                 if (earlier.seq() == letter.seq()) {
                     return true;
@@ -88,7 +89,10 @@ final class Express {
 
     /** The record for a turn. Only what this leader handed over may be consumed unsaved, whatever a host claims. */
     DepotRecord recordFor(Resident agent, HostFrame.Turned turn) {
-        Handed handed = find(agent, turn.input()); if (handed == null) { return new DepotRecord.Commit(turn); }
+        Handed handed = find(agent, turn.input());
+        if (handed == null) {
+            return new DepotRecord.Commit(turn);
+        }
         handed.proposed = true;
         return new DepotRecord.SaveAndCommit(turn, handed.mail.prev(), handed.mail.vouched());
     }
@@ -96,11 +100,19 @@ final class Express {
     /** Stops tracking mail that has been saved, one way or the other. Null if it was not handed over. */
     @Nullable
     Handed settle(Resident agent, Input input) {
-        Handed handed = find(agent, input); if (handed != null) { agent.duty().handed.remove(handed); handed.proposed = true; }
+        Handed handed = find(agent, input);
+        if (handed != null) {
+            agent.duty().handed.remove(handed);
+            handed.proposed = true;
+        }
         return handed;
     }
 
-    private static @Nullable Handed find(Resident agent, Input input) { return input.kind() != Input.Kind.ENTRY ? null : agent.duty().handed.find(handed -> input.is(handed.mail.letter())); }
+    private static @Nullable Handed find(Resident agent, Input input) {
+        return input.kind() != Input.Kind.ENTRY
+                ? null
+                : agent.duty().handed.find(handed -> input.is(handed.mail.letter()));
+    }
 
     /** The host has lost what it was handed, and any turn on its way will be fenced. */
     void recall(Resident agent) {

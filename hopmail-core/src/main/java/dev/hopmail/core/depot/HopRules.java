@@ -1,12 +1,12 @@
 package dev.hopmail.core.depot;
 
-import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Newborn;
+import dev.hopmail.core.parcel.Parcel;
 
 /**
  * Commits departures and landings. A crash mid-move needs no protocol of its own: before the departure commits the
@@ -43,7 +43,8 @@ final class HopRules {
         }
         agent.chain = depart.chain();
         Parcel parcel = state.outbound.put(depart.depot(), agent.image());
-state.remove(agent); Location next = new Location(agent.host, depart.depot(), agent.incarnation);
+        state.remove(agent);
+        Location next = new Location(agent.host, depart.depot(), agent.incarnation);
         state.pointers.put(agent.name, new DepotItem.Pointer(agent.name, next, rules.micros));
         rules.events.departed(agent, from, depart, parcel);
     }

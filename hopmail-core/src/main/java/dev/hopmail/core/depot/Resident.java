@@ -1,8 +1,5 @@
 package dev.hopmail.core.depot;
 
-import dev.hopmail.core.mail.Strand;
-import dev.hopmail.core.store.Slab;
-import java.util.ArrayDeque;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
@@ -11,9 +8,12 @@ import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Mailbox;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
+import dev.hopmail.core.mail.Strand;
+import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.Memory;
 import dev.hopmail.core.uplink.WorkingCopy;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

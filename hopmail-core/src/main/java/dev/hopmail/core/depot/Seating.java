@@ -28,7 +28,7 @@ final class Seating {
     private final Express express;
     private final Consumer<Resident> onLoaded;
     private final Map<String, Berth> berths = new LinkedHashMap<>();
-private boolean hold;
+    private boolean hold;
 
     Seating(Seat<DepotRecord> seat, DepotState state, Express express, Consumer<Resident> onLoaded) {
         this.express = express;
@@ -160,7 +160,10 @@ private boolean hold;
         Duty duty = agent.duty();
         if (!duty.handed.isEmpty() && express.settle(agent, Input.of(entry)) != null) {
             duty.delivered++;
-        } else if (duty.loaded) { duty.undelivered.add(entry); feed(agent, duty); }
+        } else if (duty.loaded) {
+            duty.undelivered.add(entry);
+            feed(agent, duty);
+        }
     }
 
     void consumed(Resident agent) {
@@ -210,12 +213,21 @@ private boolean hold;
             berth.turnsPulsed = turns;
             seat.afterCommit(() -> {
                 if (berth.uplink == uplink) {
-                    berth.send(new DepotFrame.Pulse(turns, hold)); } }); } }
+                    berth.send(new DepotFrame.Pulse(turns, hold));
+                }
+            });
+        }
+    }
 
-/** Makes the district's timers wait, or lets them fire again. */
-void hold(boolean overloaded) {
- if (overloaded != hold) { hold = overloaded; berths.values().forEach(berth -> berth.send(pulse())); }
-}
+    /** Makes the district's timers wait, or lets them fire again. */
+    void hold(boolean overloaded) {
+        if (overloaded != hold) {
+            hold = overloaded;
+            berths.values().forEach(berth -> berth.send(pulse()));
+        }
+    }
 
-DepotFrame pulse() { return new DepotFrame.Pulse(0, hold); }
+    DepotFrame pulse() {
+        return new DepotFrame.Pulse(0, hold);
+    }
 }

@@ -37,7 +37,9 @@ final class TurnRules {
         state.edit(agent);
         Input input = turn.input();
         boolean queued = agent.has(input);
-        if (turn.turn() != agent.turns + 1 || !(queued || (unsaved != null && isNext(agent, unsaved))) || overflows(agent, turn)) {
+        if (turn.turn() != agent.turns + 1
+                || !(queued || (unsaved != null && isNext(agent, unsaved)))
+                || overflows(agent, turn)) {
             // The host's copy has strayed from the committed state, so nothing that it runs can count.
             rules.events.turnFenced();
             rules.reattach(agent);
@@ -53,7 +55,7 @@ final class TurnRules {
         for (Action action : turn.actions()) {
             switch (action) {
                 case Action.Patch patch -> agent.memory.patch(patch);
-case Action.Send send -> send(agent, send);
+                case Action.Send send -> send(agent, send);
                 case Action.Reply answer -> reply = answer.payload();
                 case Action.Hop hop -> agent.wantedHost = hop.host();
                 case Action.Act act -> agent.effects.record(act);
@@ -66,8 +68,7 @@ case Action.Send send -> send(agent, send);
         agent.handled(consumed, reply);
         if (!Health.FINE.equals(agent.health)) {
             boolean idle = agent.mailbox.size() == 0
-                    && (turn.input().kind() == Input.Kind.TIMER
-                            || agent.memory.timerCount() == 0);
+                    && (turn.input().kind() == Input.Kind.TIMER || agent.memory.timerCount() == 0);
             agent.health = agent.health.afterTurn(turn.input(), input.kind() == Input.Kind.ENTRY || idle);
             forgetFailureIfGone(agent);
         }
@@ -98,7 +99,7 @@ case Action.Send send -> send(agent, send);
             }
         }
         return false;
-}
+    }
 
     /** Whether unsaved mail would be saved now, and nothing from its sender waits ahead of it. */
     private static boolean isNext(Resident agent, DepotRecord.SaveAndCommit unsaved) {

@@ -18,7 +18,8 @@ import java.util.List;
 final class Batches<R> {
     private static final int VERSION = 1;
     private static final int FULL_BYTES = 1 << 20;
-    private static final int MAX_UNCOMMITTED = 128;
+    private static final int BUSY_RECORDS = 8;
+private static final int MAX_UNCOMMITTED = 128;
     private static final long OVERLOAD_BYTES = 96 << 20;
 
     // The leader applies the records that it made, and spares itself decoding them.
@@ -85,11 +86,12 @@ final class Batches<R> {
         urgent |= open.size() > 0;
     }
 
-    /** Proposes at once if the log is idle. Otherwise records gather for a moment, to share a sync and a packet. */
+    /** Proposes at once after a quiet spell. Otherwise records gather for a moment, to share a sync and a packet. */
     void flush(ReplicatedLog log) {
         if (urgent && uncommitted.size() < MAX_UNCOMMITTED) {
             long now = seat.env().nanos();
-            long wait = uncommitted.isEmpty() ? 0 : cutAt + seat.tuning().batchMicros() * 1000L - now;
+            long gap = seat.tuning().batchMicros() * 1000L;
+long wait = cutAt + (uncommitted.isEmpty() && records.size() < BUSY_RECORDS ? gap / 2 : gap) - now;
             if (wait <= 0) {
                 close();
                 cutAt = now;

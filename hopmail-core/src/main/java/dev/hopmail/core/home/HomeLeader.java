@@ -83,7 +83,7 @@ final class HomeLeader {
                                         >= report.location().incarnation())) {
                     acknowledge(from, name);
                 } else {
-                    seat.propose(new HomeRecord.Moved(from, report));
+                    seat.proposeLazily(new HomeRecord.Moved(from, report));
                 }
             }
             case RouteFrame.Retired retired -> seat.propose(new HomeRecord.Ended(from, retired));

@@ -3,8 +3,8 @@ package dev.hopmail.core.host;
 import dev.hopmail.core.node.Env;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Wakes each guest when its next timer falls due: a binary heap of times and attachments, in flat arrays. */
 final class Alarms {

@@ -1,10 +1,10 @@
 package dev.hopmail.core.host;
 
-import dev.hopmail.core.store.Slab;
-import dev.hopmail.core.store.SlabQueue;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.store.Slab;
+import dev.hopmail.core.store.SlabQueue;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.Memory;
@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A host's working copy of one agent. While a {@link Job} runs, that job alone touches the fields that turns change. */
 final class Guest {
-    final long attachment;
+    /** How far its next timer has come toward firing. */
+enum TimerState { ARMED, DUE, ADMITTED }
+
+final long attachment;
     final String name;
     final String type;
     final long incarnation;
@@ -32,7 +35,7 @@ final class Guest {
     int unfinishedEffects;
     boolean retiring;
     /** When its next timer falls due, or {@code Long.MAX_VALUE}. */
-long dueMicros;
+    long dueMicros;
 
     @Nullable
     Agent instance;
@@ -51,9 +54,11 @@ long dueMicros;
     boolean busy;
 
     boolean queued;
+TimerState timer = TimerState.ARMED;
     long alarmMicros = Long.MAX_VALUE;
 
-    Guest(long attachment, WorkingCopy copy, Slab<ArrayDeque<Entry>> inboxes) { this.inbox = new SlabQueue<>(inboxes);
+    Guest(long attachment, WorkingCopy copy, Slab<ArrayDeque<Entry>> inboxes) {
+        this.inbox = new SlabQueue<>(inboxes);
         this.attachment = attachment;
         name = copy.name();
         type = copy.type();
@@ -69,7 +74,8 @@ long dueMicros;
     }
 
     void findNextTimer() {
-        Action.SetTimer next = memory.nextTimer(); dueMicros = next == null ? Long.MAX_VALUE : next.dueMicros();
+        Action.SetTimer next = memory.nextTimer();
+        dueMicros = next == null ? Long.MAX_VALUE : next.dueMicros();
     }
 
     void noteBacklog(DepotFrame.Backlog backlog) {

@@ -1,7 +1,5 @@
 package dev.hopmail.core.host;
 
-import dev.hopmail.core.store.Slab;
-import java.util.ArrayDeque;
 import dev.hopmail.api.Connector;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.codec.Codec;
@@ -13,9 +11,11 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.parcel.Pieces;
+import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.WorkingCopy;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the agents that its depot seats on it. It keeps nothing that only it has, so it may die at any moment. */
 public final class Host implements Node {
-    private static final int TURN_WINDOW = 1_024;
+    private static final int TURN_WINDOW = 2_048;
     private static final long BACKLOG_BYTES = 8 << 20;
 
     private final Env env;
@@ -41,7 +41,7 @@ public final class Host implements Node {
     private final Long2ObjectHashMap<Guest> guests = new Long2ObjectHashMap<>();
     private final Map<Long, List<byte[]>> loading = new HashMap<>();
     private final Slab<ArrayDeque<Entry>> inboxes = new Slab<>();
-private @Nullable Link uplink;
+    private @Nullable Link uplink;
     private long term;
     private long turnsSent;
     private long turnsApplied;
@@ -66,7 +66,7 @@ private @Nullable Link uplink;
             Tuning tuning) {
         this.env = env;
         this.scheduler = new Scheduler(new Workshop(env, name, code, connectors), handlers, new Front(), tuning);
-        this.tether = new Tether(env, seeds, code, this::lost, scheduler::release);
+        this.tether = new Tether(env, seeds, code, this::lost, scheduler::codeReady);
         this.performer = new Performer(env, connectors, this::send);
     }
 
@@ -140,7 +140,7 @@ private @Nullable Link uplink;
             case DepotFrame.Pulse pulse -> {
                 turnsApplied = Math.max(turnsApplied, pulse.turns());
                 hold = pulse.hold();
-                scheduler.release();
+                
             }
             case DepotFrame.Keep keep -> keep(new HashSet<>(keep.attachments()));
             case DepotFrame.Load load -> load(load);
@@ -189,7 +189,8 @@ private @Nullable Link uplink;
     }
 
     private void drop(Guest guest) {
-        guest.dropped = true; guest.inbox.clear();
+        guest.dropped = true;
+        guest.inbox.clear();
         guests.remove(guest.attachment);
         scheduler.dropped(guest);
     }
@@ -229,17 +230,17 @@ private @Nullable Link uplink;
         }
 
         @Override
-        public boolean takesNewLoad() {
-            return !hold
-                    && turnsSent - turnsApplied < TURN_WINDOW
-                    && uplink != null
-                    && uplink.backlogBytes() < BACKLOG_BYTES;
+        public long roomForTimers() { return hold || uplink == null || uplink.backlogBytes() > BACKLOG_BYTES ? 0 : TURN_WINDOW - (turnsSent - turnsApplied);
         }
 
         @Override
         public void drop(Guest guest) {
-            Host.this.drop(guest); }
+            Host.this.drop(guest);
+        }
 
-@Override public @Nullable Guest guest(long attachment) { return guests.get(attachment); }
+        @Override
+        public @Nullable Guest guest(long attachment) {
+            return guests.get(attachment);
+        }
     }
 }

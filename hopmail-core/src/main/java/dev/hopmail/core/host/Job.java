@@ -48,8 +48,7 @@ final class Job {
         for (int i = 0; i < steps.size() && !guest.dropped; i++) {
             Step step = steps.get(i);
             if (step instanceof Step.Fire fire
-                    && !fire.timer()
-                            .equals(guest.memory.timer(fire.timer().name()))) {
+                    && !fire.timer().equals(guest.memory.timer(fire.timer().name()))) {
                 continue;
             }
             if (unsent != null) {

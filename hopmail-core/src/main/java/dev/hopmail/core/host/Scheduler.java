@@ -1,9 +1,6 @@
 package dev.hopmail.core.host;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import dev.hopmail.core.node.Tuning;
-import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
@@ -11,24 +8,29 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which guests run which turns next. Turns do not wait for each other's commits, as nothing escapes before one. */
 final class Scheduler implements Job.Listener {
     private static final int JOB_STEPS = 64;
+// No more, or enough blocked handlers would stop every timer.
+private static final int JOBS_COUNTED = 1_000;
     private static final long OUTBOX_WAIT_NANOS = 50_000_000;
 
     /** The scheduler's view of its host. */
     interface Desk {
         void send(HostFrame frame);
 
-        /** Whether timers may fire. Under overload they wait while mail is still handled. */
-        boolean takesNewLoad();
+        /** How many more timers may fire now. Under overload they wait while mail is still handled. */
+long roomForTimers();
 
         void drop(Guest guest);
 
-@Nullable Guest guest(long attachment);
+        @Nullable
+        Guest guest(long attachment);
     }
 
     private final Workshop workshop;
@@ -37,7 +39,9 @@ final class Scheduler implements Job.Listener {
     private final long handlerNanos;
     private final Alarms alarms;
     private final ArrayDeque<Guest> runnable = new ArrayDeque<>();
-    private final Set<Guest> heldBack = new LinkedHashSet<>();
+    // Guests with a timer due, in the order in which they get room for it.
+private final ArrayDeque<Guest> due = new ArrayDeque<>();
+private final Set<Guest> awaitingCode = new LinkedHashSet<>();
     private final Set<Job> jobs = new LinkedHashSet<>();
     // Suspected killers take turns, so that a host's death points at one of them. The first has been announced.
     private final ArrayDeque<Job> careful = new ArrayDeque<>();
@@ -58,36 +62,35 @@ final class Scheduler implements Job.Listener {
         }
     }
 
-    /** Whatever held guests back may have passed. */
-    void release() {
-        heldBack.forEach(this::wake);
-        heldBack.clear();
-    }
+    void codeReady() { awaitingCode.forEach(this::wake); awaitingCode.clear(); }
+
+private void timerDue(Guest guest) { if (guest.timer == Guest.TimerState.ARMED) { guest.timer = Guest.TimerState.DUE; due.add(guest); } }
 
     /** Starts a job for each guest that has work. {@code codePending} holds back those that have not run here yet. */
     void dispatch(boolean codePending) {
         long micros = workshop.env().micros();
-        alarms.ring(micros, this::wake);
-        boolean timers = !runnable.isEmpty() && host.takesNewLoad();
-        while (!runnable.isEmpty()) {
-            Guest guest = runnable.remove();
-            guest.queued = false;
-            if (codePending && guest.instance == null) {
-                heldBack.add(guest);
-            } else if (!guest.dropped) {
-                start(guest, plan(guest, micros, timers));
-            }
-        }
-        alarms.scheduleWake(micros);
-    }
+        alarms.ring(micros, this::timerDue);
+// Jobs under way will take room too, once their turns are sent.
+long room = host.roomForTimers() - Math.min(jobs.size(), JOBS_COUNTED);
+while (!runnable.isEmpty() || (room > 0 && !due.isEmpty())) {
+ if (room > 0 && !due.isEmpty()) { room--; Guest admitted = due.remove(); admitted.timer = Guest.TimerState.ADMITTED; wake(admitted); continue; }
+ Guest guest = runnable.remove();
+ guest.queued = false;
+ if (guest.dropped) { continue; }
+ if (codePending && guest.instance == null) { awaitingCode.add(guest); } else { start(guest, plan(guest, micros)); }
+}
+alarms.scheduleWake(micros); }
 
-    private List<Step> plan(Guest guest, long micros, boolean timers) {
+    private List<Step> plan(Guest guest, long micros) {
         List<Step> steps = new ArrayList<>(2);
         int limit = guest.careful ? 1 : JOB_STEPS;
         if (guest.arrival != null) {
             steps.add(new Step.Arrive(guest.arrival));
         }
-        if (guest.dueMicros > micros) { alarms.set(guest, guest.dueMicros); } else if (!timers || !guest.backlogs.isEmpty()) { heldBack.add(guest); } else if (steps.size() < limit && (!guest.careful || guest.inbox.isEmpty())) { steps.add(new Step.Fire(Objects.requireNonNull(guest.memory.nextTimer()))); }
+        if (guest.dueMicros > micros) {
+            alarms.set(guest, guest.dueMicros); if (guest.timer == Guest.TimerState.ADMITTED) { guest.timer = Guest.TimerState.ARMED; } } else if (guest.timer != Guest.TimerState.ADMITTED) { timerDue(guest); } else if (guest.backlogs.isEmpty() && steps.size() < limit && (!guest.careful || guest.inbox.isEmpty())) { guest.timer = Guest.TimerState.ARMED;
+            steps.add(new Step.Fire(Objects.requireNonNull(guest.memory.nextTimer())));
+        }
         while (steps.size() < limit && !guest.inbox.isEmpty()) {
             steps.add(new Step.Handle(guest.inbox.remove()));
         }
@@ -132,7 +135,7 @@ final class Scheduler implements Job.Listener {
     }
 
     void dropped(Guest guest) {
-        heldBack.remove(guest);
+        awaitingCode.remove(guest);
         Job job = careful.peek();
         if (job != null && job.guest == guest && !jobs.contains(job)) {
             announce();

@@ -31,7 +31,7 @@ public final class Lanes {
 
     public Lanes(Image image) {
         last = new NameTable(image.last().size());
-image.last().forEach(last::put);
+        image.last().forEach(last::put);
         floor = image.floor();
         sweeps = image.sweeps();
     }

@@ -1,8 +1,8 @@
 package dev.hopmail.core.mail;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.store.SlabQueue;
-import dev.hopmail.api.Limits;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -19,10 +19,11 @@ public final class Mailbox {
     private long numbered;
     private boolean closed;
     private int size;
-private long bytes;
+    private long bytes;
     private long taken;
 
-    public Mailbox(Image image, Slab<ArrayDeque<Entry>> slab) { entries = new SlabQueue<>(slab);
+    public Mailbox(Image image, Slab<ArrayDeque<Entry>> slab) {
+        entries = new SlabQueue<>(slab);
         image.entries().forEach(this::add);
         numbered = image.numbered();
         closed = image.closed();
@@ -38,7 +39,8 @@ private long bytes;
     }
 
     public void add(Entry entry) {
-        entries.add(entry); size++;
+        entries.add(entry);
+        size++;
         bytes += entry.bytes();
     }
 
@@ -53,7 +55,9 @@ private long bytes;
             entries.remove();
             taken++;
         } else {
-            entries.remove(entry); } size--;
+            entries.remove(entry);
+        }
+        size--;
         bytes -= entry.bytes();
         return entry;
     }
@@ -68,9 +72,12 @@ private long bytes;
     }
 
     /** Frees its share of the slab, when its agent leaves. */
-public void discard() { entries.clear(); size = 0; }
+    public void discard() {
+        entries.clear();
+        size = 0;
+    }
 
-public void close() {
+    public void close() {
         closed = true;
     }
 

@@ -16,11 +16,12 @@ public final class Outbox {
     public record Image(Map<String, List<Outgoing>> queues, long issued) {}
 
     private final Slab<Map<String, Strand>> slab;
-private int slot = Slab.NONE;
+    private int slot = Slab.NONE;
     // Survives hops, so that no number is ever used twice whatever the clocks do.
     private long issued;
 
-    public Outbox(Image image, Slab<Map<String, Strand>> slab) { this.slab = slab;
+    public Outbox(Image image, Slab<Map<String, Strand>> slab) {
+        this.slab = slab;
         image.queues().forEach((receiver, queue) -> queue.forEach(outgoing -> add(receiver, outgoing)));
         issued = image.issued();
     }
@@ -37,8 +38,10 @@ private int slot = Slab.NONE;
     }
 
     public Strand add(String receiver, Outgoing outgoing) {
-        if (slot == Slab.NONE) { slot = slab.put(new LinkedHashMap<>(2)); }
-Strand strand = slab.get(slot).computeIfAbsent(receiver, Strand::new);
+        if (slot == Slab.NONE) {
+            slot = slab.put(new LinkedHashMap<>(2));
+        }
+        Strand strand = slab.get(slot).computeIfAbsent(receiver, Strand::new);
         strand.add(outgoing);
         return strand;
     }
@@ -62,10 +65,18 @@ Strand strand = slab.get(slot).computeIfAbsent(receiver, Strand::new);
 
     private void dropIfEmpty(Strand strand) {
         if (strand.size() == 0) {
-            Map<String, Strand> strands = slab.get(slot); strands.remove(strand.receiver()); if (strands.isEmpty()) { discard(); } } }
+            Map<String, Strand> strands = slab.get(slot);
+            strands.remove(strand.receiver());
+            if (strands.isEmpty()) {
+                discard();
+            }
+        }
+    }
 
-/** Frees its share of the slab, when it is empty or its agent leaves. */
-public void discard() { slot = slab.release(slot); }
+    /** Frees its share of the slab, when it is empty or its agent leaves. */
+    public void discard() {
+        slot = slab.release(slot);
+    }
 
     /** No number at or below the mark will ever be sent to that receiver again. */
     public long mark(String receiver) {

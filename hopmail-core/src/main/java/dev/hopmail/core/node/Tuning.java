@@ -9,7 +9,7 @@ package dev.hopmail.core.node;
  * @param hostSilenceMillis the least silence after which a host has failed
  * @param handlerMillis how long a handler may run
  * @param pieceBytes the size of the pieces in which parcels and loads travel
- * @param batchMicros the least time between a leader's batches while one is uncommitted
+ * @param batchMicros the least time between a busy leader's batches
  */
 public record Tuning(
         int pointerTtlMillis,

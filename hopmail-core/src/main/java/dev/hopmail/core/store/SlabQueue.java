@@ -1,11 +1,11 @@
 package dev.hopmail.core.store;
 
+import java.util.AbstractQueue;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import java.util.AbstractQueue;
 
 /** A queue that is usually empty, and then holds nothing. Its owner must clear it before letting go of it. */
 public final class SlabQueue<T> extends AbstractQueue<T> {
@@ -84,7 +84,9 @@ public final class SlabQueue<T> extends AbstractQueue<T> {
     /** Cannot remove. */
     @Override
     public Iterator<T> iterator() {
-        return size == 0 ? Collections.emptyIterator() : Collections.unmodifiableCollection(slab.get(slot)).iterator();
+        return size == 0
+                ? Collections.emptyIterator()
+                : Collections.unmodifiableCollection(slab.get(slot)).iterator();
     }
 
     @Override

@@ -67,7 +67,7 @@ public final class Network implements AutoCloseable {
 
     /** A loop for a node that only dials: a host or a client. */
     public NodeLoop loop(String name) {
-        return add(new NodeLoop(this, name, Link.STEWARD, false, NodeLoop.SERVER_PACE));
+        return add(new NodeLoop(this, name, Link.STEWARD, false, NodeLoop.PACE));
     }
 
     /**

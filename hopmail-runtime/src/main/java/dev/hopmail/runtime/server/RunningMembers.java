@@ -42,7 +42,7 @@ final class RunningMembers implements Members {
 
     @Override
     public void start(ClusterMap.Group group, Topology topology) {
-        NodeLoop loop = network.loop(group.label().replace(' ', '-'), group.id(), NodeLoop.SERVER_PACE);
+        NodeLoop loop = network.loop(group.label().replace(' ', '-'), group.id(), NodeLoop.PACE);
         ReplicatedLog.Factory log = Raft.factory(storage.group(group.id()), server, group.founders());
         Member<?> member = switch (group.kind()) {
             case ROSTER -> new Member<>(loop, group.id(), server, topology, log, Roster::new, observer, tuning);

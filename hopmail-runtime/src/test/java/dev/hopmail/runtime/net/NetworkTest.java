@@ -51,7 +51,7 @@ final class NetworkTest {
     void start() {
         networks = new Networks(folder);
         server = networks.open(Role.SERVER, "server-0");
-        member = new Probe(server.loop("depot-7", 7, NodeLoop.SERVER_PACE), true);
+        member = new Probe(server.loop("depot-7", 7, NodeLoop.PACE), true);
         port = server.listen("127.0.0.1:0");
         address = "127.0.0.1:" + port;
         hostNetwork = networks.open(Role.HOST, "host-0");
