@@ -19,7 +19,7 @@ final class Batches<R> {
     private static final int VERSION = 1;
     private static final int FULL_BYTES = 1 << 20;
     private static final int BUSY_RECORDS = 8;
-private static final int MAX_UNCOMMITTED = 128;
+    private static final int MAX_UNCOMMITTED = 128;
     private static final long OVERLOAD_BYTES = 96 << 20;
 
     // The leader applies the records that it made, and spares itself decoding them.
@@ -91,7 +91,7 @@ private static final int MAX_UNCOMMITTED = 128;
         if (urgent && uncommitted.size() < MAX_UNCOMMITTED) {
             long now = seat.env().nanos();
             long gap = seat.tuning().batchMicros() * 1000L;
-long wait = cutAt + (uncommitted.isEmpty() && records.size() < BUSY_RECORDS ? gap / 2 : gap) - now;
+            long wait = cutAt + (uncommitted.isEmpty() && records.size() < BUSY_RECORDS ? gap / 2 : gap) - now;
             if (wait <= 0) {
                 close();
                 cutAt = now;

@@ -17,9 +17,13 @@ import org.jspecify.annotations.Nullable;
 /** A host's working copy of one agent. While a {@link Job} runs, that job alone touches the fields that turns change. */
 final class Guest {
     /** How far its next timer has come toward firing. */
-enum TimerState { ARMED, DUE, ADMITTED }
+    enum TimerState {
+        ARMED,
+        DUE,
+        ADMITTED
+    }
 
-final long attachment;
+    final long attachment;
     final String name;
     final String type;
     final long incarnation;
@@ -54,7 +58,7 @@ final long attachment;
     boolean busy;
 
     boolean queued;
-TimerState timer = TimerState.ARMED;
+    TimerState timer = TimerState.ARMED;
     long alarmMicros = Long.MAX_VALUE;
 
     Guest(long attachment, WorkingCopy copy, Slab<ArrayDeque<Entry>> inboxes) {

@@ -140,7 +140,6 @@ public final class Host implements Node {
             case DepotFrame.Pulse pulse -> {
                 turnsApplied = Math.max(turnsApplied, pulse.turns());
                 hold = pulse.hold();
-                
             }
             case DepotFrame.Keep keep -> keep(new HashSet<>(keep.attachments()));
             case DepotFrame.Load load -> load(load);
@@ -230,7 +229,10 @@ public final class Host implements Node {
         }
 
         @Override
-        public long roomForTimers() { return hold || uplink == null || uplink.backlogBytes() > BACKLOG_BYTES ? 0 : TURN_WINDOW - (turnsSent - turnsApplied);
+        public long roomForTimers() {
+            return hold || uplink == null || uplink.backlogBytes() > BACKLOG_BYTES
+                    ? 0
+                    : TURN_WINDOW - (turnsSent - turnsApplied);
         }
 
         @Override

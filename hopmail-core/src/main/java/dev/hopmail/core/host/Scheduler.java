@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** Decides which guests run which turns next. Turns do not wait for each other's commits, as nothing escapes before one. */
 final class Scheduler implements Job.Listener {
     private static final int JOB_STEPS = 64;
-// No more, or enough blocked handlers would stop every timer.
-private static final int JOBS_COUNTED = 1_000;
+    // No more, or enough blocked handlers would stop every timer.
+    private static final int JOBS_COUNTED = 1_000;
     private static final long OUTBOX_WAIT_NANOS = 50_000_000;
 
     /** The scheduler's view of its host. */
@@ -25,7 +25,7 @@ private static final int JOBS_COUNTED = 1_000;
         void send(HostFrame frame);
 
         /** How many more timers may fire now. Under overload they wait while mail is still handled. */
-long roomForTimers();
+        long roomForTimers();
 
         void drop(Guest guest);
 
@@ -40,8 +40,8 @@ long roomForTimers();
     private final Alarms alarms;
     private final ArrayDeque<Guest> runnable = new ArrayDeque<>();
     // Guests with a timer due, in the order in which they get room for it.
-private final ArrayDeque<Guest> due = new ArrayDeque<>();
-private final Set<Guest> awaitingCode = new LinkedHashSet<>();
+    private final ArrayDeque<Guest> due = new ArrayDeque<>();
+    private final Set<Guest> awaitingCode = new LinkedHashSet<>();
     private final Set<Job> jobs = new LinkedHashSet<>();
     // Suspected killers take turns, so that a host's death points at one of them. The first has been announced.
     private final ArrayDeque<Job> careful = new ArrayDeque<>();
@@ -62,24 +62,45 @@ private final Set<Guest> awaitingCode = new LinkedHashSet<>();
         }
     }
 
-    void codeReady() { awaitingCode.forEach(this::wake); awaitingCode.clear(); }
+    void codeReady() {
+        awaitingCode.forEach(this::wake);
+        awaitingCode.clear();
+    }
 
-private void timerDue(Guest guest) { if (guest.timer == Guest.TimerState.ARMED) { guest.timer = Guest.TimerState.DUE; due.add(guest); } }
+    private void timerDue(Guest guest) {
+        if (guest.timer == Guest.TimerState.ARMED) {
+            guest.timer = Guest.TimerState.DUE;
+            due.add(guest);
+        }
+    }
 
     /** Starts a job for each guest that has work. {@code codePending} holds back those that have not run here yet. */
     void dispatch(boolean codePending) {
         long micros = workshop.env().micros();
         alarms.ring(micros, this::timerDue);
-// Jobs under way will take room too, once their turns are sent.
-long room = host.roomForTimers() - Math.min(jobs.size(), JOBS_COUNTED);
-while (!runnable.isEmpty() || (room > 0 && !due.isEmpty())) {
- if (room > 0 && !due.isEmpty()) { room--; Guest admitted = due.remove(); admitted.timer = Guest.TimerState.ADMITTED; wake(admitted); continue; }
- Guest guest = runnable.remove();
- guest.queued = false;
- if (guest.dropped) { continue; }
- if (codePending && guest.instance == null) { awaitingCode.add(guest); } else { start(guest, plan(guest, micros)); }
-}
-alarms.scheduleWake(micros); }
+        // Jobs under way will take room too, once their turns are sent.
+        long room = host.roomForTimers() - Math.min(jobs.size(), JOBS_COUNTED);
+        while (!runnable.isEmpty() || (room > 0 && !due.isEmpty())) {
+            if (room > 0 && !due.isEmpty()) {
+                room--;
+                Guest admitted = due.remove();
+                admitted.timer = Guest.TimerState.ADMITTED;
+                wake(admitted);
+                continue;
+            }
+            Guest guest = runnable.remove();
+            guest.queued = false;
+            if (guest.dropped) {
+                continue;
+            }
+            if (codePending && guest.instance == null) {
+                awaitingCode.add(guest);
+            } else {
+                start(guest, plan(guest, micros));
+            }
+        }
+        alarms.scheduleWake(micros);
+    }
 
     private List<Step> plan(Guest guest, long micros) {
         List<Step> steps = new ArrayList<>(2);
@@ -88,7 +109,14 @@ alarms.scheduleWake(micros); }
             steps.add(new Step.Arrive(guest.arrival));
         }
         if (guest.dueMicros > micros) {
-            alarms.set(guest, guest.dueMicros); if (guest.timer == Guest.TimerState.ADMITTED) { guest.timer = Guest.TimerState.ARMED; } } else if (guest.timer != Guest.TimerState.ADMITTED) { timerDue(guest); } else if (guest.backlogs.isEmpty() && steps.size() < limit && (!guest.careful || guest.inbox.isEmpty())) { guest.timer = Guest.TimerState.ARMED;
+            alarms.set(guest, guest.dueMicros);
+            if (guest.timer == Guest.TimerState.ADMITTED) {
+                guest.timer = Guest.TimerState.ARMED;
+            }
+        } else if (guest.timer != Guest.TimerState.ADMITTED) {
+            timerDue(guest);
+        } else if (guest.backlogs.isEmpty() && steps.size() < limit && (!guest.careful || guest.inbox.isEmpty())) {
+            guest.timer = Guest.TimerState.ARMED;
             steps.add(new Step.Fire(Objects.requireNonNull(guest.memory.nextTimer())));
         }
         while (steps.size() < limit && !guest.inbox.isEmpty()) {
