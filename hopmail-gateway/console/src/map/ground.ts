@@ -53,7 +53,8 @@ function paintRegion(context: CanvasRenderingContext2D, { x, y, radius, region, 
   const down = region.down ? ` · ${count(region.down)} down` : "";
   write(context, region.name, x, labelY + 13, `600 13px ${FONT}`, "#e6ecf8");
   if (radius > 45) {
-    const summary = `${counted(region.hosts.length, "host")}${down} · ${counted(region.agents, "agent")}`;
+    const agents = region.heard ? counted(region.agents, "agent") : "agents unknown";
+    const summary = `${counted(region.hosts.length, "host")}${down} · ${agents}`;
     write(context, summary, x, labelY + 30, `12px ${FONT}`, "#8fa0c0");
   }
 }

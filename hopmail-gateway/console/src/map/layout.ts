@@ -71,11 +71,13 @@ function crowded(points: Point[], radius: number): boolean {
 function fillDisc(region: Region, centre: Point, radius: number, height: number): Disc {
   const count = region.hosts.length;
   const ring = count <= NAMED_HOSTS;
-  const dotRadius = ring ? Math.min(22, radius / 5.5) : Math.min(16, (0.6 * radius) / Math.sqrt(count));
+  const dotRadius = ring
+    ? Math.min(22, radius / Math.max(5.5, count + 1))
+    : Math.min(16, (0.6 * radius) / Math.sqrt(count));
   const reach = radius - dotRadius - 6;
   const dots = region.hosts.map((host, i) => {
     const angle = ring ? (2 * Math.PI * i) / count - (count % 2 ? Math.PI / 2 : Math.PI) : i * GOLDEN_ANGLE;
-    const distance = ring ? Math.min(count - 1, 1) * radius * 0.55 : reach * Math.sqrt((i + 0.5) / count);
+    const distance = ring ? Math.min(count - 1, 1) * radius * 0.6 : reach * Math.sqrt((i + 0.5) / count);
     return { host, x: centre.x + distance * Math.cos(angle), y: centre.y + distance * Math.sin(angle) };
   });
   const labelY = centre.y < height / 2 - 1 ? centre.y - radius - LABEL_HEIGHT : centre.y + radius;

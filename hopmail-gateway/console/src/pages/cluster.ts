@@ -10,9 +10,10 @@ export const clusterPage: Page = ({ caller, feed, signal }) => {
   feed.watch((status) => {
     const code = status.bundle ? `bundle ${status.bundle}` : "no bundle";
     fill(title, el("h1", "", "Cluster"), el("span", "muted", `${code} · types: ${status.agentTypes.join(", ")}`));
-    const regionRows = regionsOf(status.hosts).map(({ name, hosts, down, agents }) => [
+    const regionRows = regionsOf(status.hosts).map(({ name, hosts, down, agents, heard }) => [
       name,
-      ...[hosts.length, down, hosts.filter((host) => host.draining).length, agents].map(count),
+      ...[hosts.length, down, hosts.filter((host) => host.draining).length].map(count),
+      heard ? count(agents) : "unknown",
       el("div", "buttons", drainButton(caller, name, hosts)),
     ]);
     fill(regions, table(["Region", "#Hosts", "#Down", "#Draining", "#Agents", ""], regionRows, "There is no host."));
@@ -39,7 +40,7 @@ function groupRow({ id, kind, health, leader, members, agents, waitingFor }: Gro
     `${kind} ${id}`,
     badge(health),
     el("div", "cells", ...badges),
-    kind !== "roster" && count(agents),
+    kind !== "roster" && leader && count(agents),
     waitingFor,
   ];
 }

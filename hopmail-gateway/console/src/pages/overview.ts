@@ -65,7 +65,7 @@ function drainBars(hosts: Host[], mostToMove: Map<string, number>): HTMLElement[
   return regions.map((region) => {
     const max = Math.max(mostToMove.get(region.name) ?? 1, region.agents);
     mostToMove.set(region.name, max);
-    const heard = region.hosts.every((host) => host.state !== "unknown");
+    const { heard } = region;
     const left = region.agents ? `${counted(region.agents, "agent")} to go` : "safe to switch off";
     return el(
       "div",

@@ -1,6 +1,6 @@
 import { canvas2d, el, fill, resetCanvas } from "../dom";
 import type { Moment } from "../feed";
-import { count, measure } from "../format";
+import { count, counted, measure } from "../format";
 import type { Status } from "../model";
 import type { Visit } from "../page";
 
@@ -62,7 +62,8 @@ function liveTile(tile: Tile, { feed, signal }: Visit): HTMLElement {
   feed.watch((status) => {
     const value = tile.read(status);
     fill(figure, value === undefined ? "–" : measure(value), tile.unit && el("small", "", tile.unit));
-    note.textContent = tile.note(status);
+    const silent = status.groups.filter((group) => group.kind === "depot" && !group.leader).length;
+    note.textContent = silent ? `leaves out ${counted(silent, "silent depot")}` : tile.note(status);
     const values = feed.history.map(tile.read).filter((past) => past !== undefined);
     requestAnimationFrame(() => plot(chart, values, tile.colour));
   }, signal);
