@@ -11,6 +11,7 @@ import dev.hopmail.core.mail.Strand;
 import dev.hopmail.core.uplink.Action;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /** Describes residents and the district, for operators. */
@@ -27,11 +28,14 @@ final class Census {
     }
 
     private static AgentInfo.Phase phase(Resident agent) {
-        Berth berth = agent.duty().berth;
+        Berth berth = agent.duty == null ? null : agent.duty.berth;
         if (agent.health.isPaused()) {
             return AgentInfo.Phase.PAUSED;
         } else if (agent.mailbox.closed()) {
             return AgentInfo.Phase.RETIRING;
+        } else if (agent.duty == null) {
+            // It has left during a listing.
+            return AgentInfo.Phase.HOPPING;
         } else if (berth == null || !berth.inSession()) {
             return AgentInfo.Phase.UNSEATED;
         }
@@ -74,10 +78,18 @@ final class Census {
                 effects);
     }
 
-    static List<AgentInfo> list(DepotState state, int depot, ServerRequest.ListAgents query) {
-        int limit = Math.clamp(query.limit(), 1, MAX_PAGE);
-        TreeMap<String, Resident> page = new TreeMap<>();
-        for (Resident agent : state.agents()) {
+    /** One page of a listing, as it is gathered. */
+    static final class Page {
+        private final ServerRequest.ListAgents query;
+        private final int limit;
+        private final TreeMap<String, Resident> page = new TreeMap<>();
+
+        Page(ServerRequest.ListAgents query) {
+            this.query = query;
+            this.limit = Math.clamp(query.limit(), 1, MAX_PAGE);
+        }
+
+        void offer(Resident agent) {
             if (agent.name.compareTo(query.after()) > 0
                     && (page.size() < limit || agent.name.compareTo(page.lastKey()) < 0)
                     && agent.name.startsWith(query.prefix())
@@ -90,9 +102,40 @@ final class Census {
                 }
             }
         }
-        return page.values().stream()
-                .map(agent -> describe(agent, depot, false))
-                .toList();
+
+        List<AgentInfo> describeAll(int depot) {
+            return page.values().stream()
+                    .map(agent -> describe(agent, depot, false))
+                    .toList();
+        }
+    }
+
+    /** Sums over the residents. Each kind of alert has its own cap, so that a flood of one hides no other. */
+    static final class Totals {
+        private final Map<String, List<DepotStatus.Alert>> alerts = new TreeMap<>();
+        private final List<DepotStatus.Alert> found = new ArrayList<>();
+        private long mailbox;
+        private long outbox;
+        private long effects;
+        private long lanes;
+
+        void add(Resident agent) {
+            if (agent.duty == null) {
+                return;
+            }
+            mailbox += agent.mailbox.size();
+            outbox += agent.outbox.size();
+            effects += agent.effects.size();
+            lanes += agent.lanes.size();
+            addAlerts(agent, found);
+            for (DepotStatus.Alert alert : found) {
+                List<DepotStatus.Alert> ofKind = alerts.computeIfAbsent(alert.kind(), _ -> new ArrayList<>());
+                if (ofKind.size() < MAX_ALERTS) {
+                    ofKind.add(alert);
+                }
+            }
+            found.clear();
+        }
     }
 
     private static void addAlerts(Resident agent, List<DepotStatus.Alert> alerts) {
@@ -125,7 +168,7 @@ final class Census {
         }
     }
 
-    static DepotStatus status(Seat<DepotRecord> seat, DepotState state, Seating seating, Tally tally) {
+    static DepotStatus status(Seat<DepotRecord> seat, DepotState state, Seating seating, Tally tally, Totals totals) {
         List<DepotStatus.Alert> alerts = new ArrayList<>();
         List<DepotStatus.HostStatus> hosts = new ArrayList<>();
         for (ClusterMap.Host host : seat.topology().district(seat.group())) {
@@ -140,25 +183,13 @@ final class Census {
                         "clock-skew", host.name(), "its clock is " + offset / 1_000_000 + " s from its depot's"));
             }
         }
-        long mailbox = 0;
-        long outbox = 0;
-        long effects = 0;
-        long lanes = 0;
-        for (Resident agent : state.agents()) {
-            mailbox += agent.mailbox.size();
-            outbox += agent.outbox.size();
-            effects += agent.effects.size();
-            lanes += agent.lanes.size();
-            if (alerts.size() < MAX_ALERTS) {
-                addAlerts(agent, alerts);
-            }
-        }
+        totals.alerts.values().forEach(alerts::addAll);
         return new DepotStatus(
                 hosts,
-                mailbox,
-                outbox,
-                effects,
-                lanes,
+                totals.mailbox,
+                totals.outbox,
+                totals.effects,
+                totals.lanes,
                 state.pointers.size(),
                 state.outbound.parcels().size(),
                 tally.legs(),

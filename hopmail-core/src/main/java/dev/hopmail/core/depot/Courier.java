@@ -16,14 +16,14 @@ final class Courier {
     private static final int WINDOW_BYTES = 4 << 20;
     private static final int RETRY_WINDOW = 16;
     // Links lose nothing while they last, and a new link or leader brings a resend at once. So silence mostly means
-// overload, which hasty repeats would turn into a collapse.
-private static final long MIN_PATIENCE_NANOS = 1_000_000_000;
+    // overload, which hasty repeats would turn into a collapse.
+    private static final long MIN_PATIENCE_NANOS = 1_000_000_000;
     private static final long MAX_PATIENCE_NANOS = 4_000_000_000L;
     private static final long FULL_WAIT_NANOS = 50_000_000;
     private static final int CHECKS_PER_TICK = 4_096;
     private static final int RESENDS_PER_TICK = 512;
-private static final int OVERLOAD_FRESH = 8_192;
-private static final int OVERLOAD_STRANDS = 500_000;
+    private static final int OVERLOAD_FRESH = 8_192;
+    private static final int OVERLOAD_STRANDS = 500_000;
 
     /** How far one strand has been transmitted. */
     private static final class Progress {
@@ -54,8 +54,9 @@ private static final int OVERLOAD_STRANDS = 500_000;
     private final Router router;
     private final ArrayDeque<Progress> watched = new ArrayDeque<>();
     private int rounds;
-    // Strands whose first transmission awaits its answer. Those that wait on a dead or full receiver soon stop counting.
-private int fresh;
+    // Strands whose first transmission awaits its answer. Those that wait on a dead or full receiver soon stop
+    // counting.
+    private int fresh;
 
     Courier(Seat<DepotRecord> seat, Router router) {
         this.seat = seat;
@@ -76,7 +77,11 @@ private int fresh;
             progress = new Progress(sender, strand);
             progress.round = ++rounds;
             strand.progress = progress;
-            watched.add(progress); fresh++; } else if (strand.size() == 0) { age(progress); }
+            watched.add(progress);
+            fresh++;
+        } else if (strand.size() == 0) {
+            age(progress);
+        }
         if (progress.backlogged || strand.backlogged()) {
             progress.backlogged = strand.backlogged();
             tellBacklog(sender, strand);
@@ -145,10 +150,13 @@ private int fresh;
         }
     }
 
-    private void age(Progress progress) { fresh -= progress.fresh ? 1 : 0; progress.fresh = false; }
+    private void age(Progress progress) {
+        fresh -= progress.fresh ? 1 : 0;
+        progress.fresh = false;
+    }
 
-private static long patience(Progress progress) { return Math.min( MIN_PATIENCE_NANOS << Math.clamp(progress.timeouts, 0, 4),
-                MAX_PATIENCE_NANOS);
+    private static long patience(Progress progress) {
+        return Math.min(MIN_PATIENCE_NANOS << Math.clamp(progress.timeouts, 0, 4), MAX_PATIENCE_NANOS);
     }
 
     private void rewind(Progress progress) {
@@ -176,7 +184,7 @@ private static long patience(Progress progress) { return Math.min( MIN_PATIENCE_
             return;
         }
         age(progress);
-progress.receiverUnknown = response.verdict() == Body.Verdict.NO_SUCH_AGENT;
+        progress.receiverUnknown = response.verdict() == Body.Verdict.NO_SUCH_AGENT;
         switch (response.verdict()) {
             case SAVED -> acknowledged(progress, envelope);
             case GAP -> {
@@ -196,9 +204,9 @@ progress.receiverUnknown = response.verdict() == Body.Verdict.NO_SUCH_AGENT;
 
     private void acknowledged(Progress progress, Envelope envelope) {
         long now = seat.env().nanos();
-        
+
         progress.timeouts = 0;
-        
+
         if (!progress.held) {
             progress.deadline = now + patience(progress);
         }
@@ -231,13 +239,20 @@ progress.receiverUnknown = response.verdict() == Body.Verdict.NO_SUCH_AGENT;
     void tick() {
         long now = seat.env().nanos();
         int resends = 0;
-for (int checks = Math.min(watched.size(), CHECKS_PER_TICK); checks > 0 && resends < RESENDS_PER_TICK; checks--) {
+        for (int checks = Math.min(watched.size(), CHECKS_PER_TICK);
+                checks > 0 && resends < RESENDS_PER_TICK;
+                checks--) {
             Progress progress = watched.remove();
-            if (progress.strand.size() == 0 || progress.sender.duty == null) { age(progress); continue;
+            if (progress.strand.size() == 0 || progress.sender.duty == null) {
+                age(progress);
+                continue;
             }
             watched.add(progress);
             if (now - progress.deadline >= 0) {
-                progress.timeouts = progress.held && !progress.receiverUnknown ? 0 : progress.timeouts + 1; resends++; age(progress); rewind(progress);
+                progress.timeouts = progress.held && !progress.receiverUnknown ? 0 : progress.timeouts + 1;
+                resends++;
+                age(progress);
+                rewind(progress);
             }
         }
     }

@@ -13,6 +13,7 @@ import dev.hopmail.core.uplink.HostFrame;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One member's depot: the replicated state, its links to the district's hosts and, while it leads, the leader's work. */
@@ -128,5 +129,14 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public @Nullable DepotStatus depotStatus() {
         return leader == null ? null : leader.status();
+    }
+
+    @Override
+    public void depotStatus(Consumer<@Nullable DepotStatus> answer) {
+        if (leader == null) {
+            answer.accept(null);
+        } else {
+            leader.status(answer);
+        }
     }
 }

@@ -32,6 +32,7 @@ import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One spell of leading a depot: hands each frame and each committed event to the part that deals with it. */
@@ -55,6 +56,7 @@ final class DepotLeader implements DepotEvents {
     private final Releases releases;
     private final Inquiries inquiries;
     private final Sweeper sweeper;
+    private final Rounds rounds;
     private long ticks;
 
     DepotLeader(Seat<DepotRecord> seat, DepotState state, Uplinks uplinks, Tally tally) {
@@ -74,6 +76,7 @@ final class DepotLeader implements DepotEvents {
         releases = new Releases(seat);
         inquiries = new Inquiries(seat, router, desk, departures);
         sweeper = new Sweeper(seat, state, router, reports::retired);
+        rounds = new Rounds(seat.env(), state);
     }
 
     void start() {
@@ -92,6 +95,7 @@ final class DepotLeader implements DepotEvents {
     }
 
     void stop() {
+        rounds.stop();
         state.agents().forEach(agent -> agent.duty = null);
     }
 
@@ -103,9 +107,13 @@ final class DepotLeader implements DepotEvents {
                     router.route(envelope);
                 }
             }
-            case ServerRequest.ListAgents query ->
-                seat.confirm(() -> link.send(
-                        CallFrame.Return.of(id, new ServerAnswer.Agents(Census.list(state, seat.group(), query)))));
+            case ServerRequest.ListAgents query -> {
+                Census.Page page = new Census.Page(query);
+                seat.confirm(() -> rounds.walk(
+                        page::offer,
+                        () -> link.send(
+                                CallFrame.Return.of(id, new ServerAnswer.Agents(page.describeAll(seat.group()))))));
+            }
             case ServerRequest.GetAudit _ ->
                 seat.confirm(
                         () -> link.send(CallFrame.Return.of(id, new ServerAnswer.Audit(List.copyOf(state.audit)))));
@@ -205,8 +213,6 @@ final class DepotLeader implements DepotEvents {
         }
     }
 
-    
-
     void closed(Link link) {
         desk.closed(link);
     }
@@ -218,7 +224,8 @@ final class DepotLeader implements DepotEvents {
 
     void tick() {
         router.tick();
-        courier.tick();seating.hold(seat.overloaded() || courier.overloaded());
+        courier.tick();
+        seating.hold(seat.overloaded() || courier.overloaded());
         shipper.tick();
         reports.tick();
         departures.tick();
@@ -234,7 +241,14 @@ final class DepotLeader implements DepotEvents {
     }
 
     DepotStatus status() {
-        return Census.status(seat, state, seating, tally);
+        Census.Totals totals = new Census.Totals();
+        state.agents().forEach(totals::add);
+        return Census.status(seat, state, seating, tally, totals);
+    }
+
+    void status(Consumer<@Nullable DepotStatus> answer) {
+        Census.Totals totals = new Census.Totals();
+        rounds.walk(totals::add, () -> answer.accept(Census.status(seat, state, seating, tally, totals)));
     }
 
     @Override

@@ -26,7 +26,7 @@ final class Seating {
     private final DepotState state;
     private final Consumer<Resident> onLoaded;
     private final Map<String, Berth> berths = new LinkedHashMap<>();
-private boolean hold;
+    private boolean hold;
 
     Seating(Seat<DepotRecord> seat, DepotState state, Consumer<Resident> onLoaded) {
         this.seat = seat;
@@ -206,12 +206,21 @@ private boolean hold;
             berth.turnsPulsed = turns;
             seat.afterCommit(() -> {
                 if (berth.uplink == uplink) {
-                    berth.send(new DepotFrame.Pulse(turns, hold)); } }); } }
+                    berth.send(new DepotFrame.Pulse(turns, hold));
+                }
+            });
+        }
+    }
 
-/** Makes the district's timers wait, or lets them fire again. */
-void hold(boolean overloaded) {
- if (overloaded != hold) { hold = overloaded; berths.values().forEach(berth -> berth.send(pulse())); }
-}
+    /** Makes the district's timers wait, or lets them fire again. */
+    void hold(boolean overloaded) {
+        if (overloaded != hold) {
+            hold = overloaded;
+            berths.values().forEach(berth -> berth.send(pulse()));
+        }
+    }
 
-DepotFrame pulse() { return new DepotFrame.Pulse(0, hold); }
+    DepotFrame pulse() {
+        return new DepotFrame.Pulse(0, hold);
+    }
 }

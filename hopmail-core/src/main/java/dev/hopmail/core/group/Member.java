@@ -3,6 +3,7 @@ package dev.hopmail.core.group;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One server's member of one group: a replicated log, the service that it drives, and the links around them. */
 public final class Member<R> implements Node, Seat<R> {
@@ -140,7 +142,7 @@ public final class Member<R> implements Node, Seat<R> {
             String detail = caller.name() + " has the role " + caller.role() + ", and this needs " + request.needs();
             link.send(CallFrame.Return.of(call.id(), new ServerAnswer.Refused(Problem.DENIED, detail)));
         } else if (request instanceof ServerRequest.GetStatus) {
-            link.send(CallFrame.Return.of(call.id(), status()));
+            service.depotStatus(depot -> link.send(CallFrame.Return.of(call.id(), status(depot))));
         } else if (request instanceof ServerRequest.TrustDisk) {
             log.trustDisk();
             link.send(CallFrame.Return.of(call.id(), new ServerAnswer.Done()));
@@ -153,14 +155,17 @@ public final class Member<R> implements Node, Seat<R> {
 
     /** Only on this member's thread. */
     public ServerAnswer.MemberStatus status() {
+        return status(service.depotStatus());
+    }
+
+    private ServerAnswer.MemberStatus status(@Nullable DepotStatus depot) {
         counters[Counter.LOG_ENTRIES.ordinal()] = batches.proposedEntries();
         counters[Counter.LOG_BYTES.ordinal()] = batches.proposedBytes();
         Map<String, Long> named = new LinkedHashMap<>();
         for (Counter counter : Counter.values()) {
             named.put(counter.name(), counters[counter.ordinal()]);
         }
-        return new ServerAnswer.MemberStatus(
-                group, server, leading, log.status(), named, service.agents(), service.depotStatus());
+        return new ServerAnswer.MemberStatus(group, server, leading, log.status(), named, service.agents(), depot);
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,5 +73,10 @@ public interface Service<R> {
     /** For status. */
     default @Nullable DepotStatus depotStatus() {
         return null;
+    }
+
+    /** The same, without holding up other work. It may never answer, so the caller must repeat its call. */
+    default void depotStatus(Consumer<@Nullable DepotStatus> answer) {
+        answer.accept(depotStatus());
     }
 }
