@@ -15,5 +15,11 @@
       <artifactId>hopmail-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.hopmail</groupId>
+      <artifactId>hopmail-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

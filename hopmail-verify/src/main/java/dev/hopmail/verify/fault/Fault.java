@@ -18,6 +18,8 @@ public enum Fault {
     OLD_DISK,
     /** A server's and a host's clocks jump by up to an hour. */
     CLOCK_JUMP,
+    /** Half the hosts are drained, and a server is killed while their agents leave. */
+    DRAIN,
     KILL_EVERYTHING,
     POWER_CUT_EVERYTHING
 }

@@ -99,7 +99,8 @@ public final class Nemesis {
             case KILL_MAJORITY -> kill(others);
             case EMPTY_DISK, OLD_DISK -> forget(servers, fault == Fault.OLD_DISK);
             case CLOCK_JUMP -> jumpClocks(List.of(first, hosts.getLast()));
-            case KILL_EVERYTHING -> kill(cluster.processes());
+            case DRAIN -> drain(hosts.subList(hosts.size() / 2, hosts.size()), first);
+case KILL_EVERYTHING -> kill(cluster.processes());
             case POWER_CUT_EVERYTHING -> cutPower(cluster.processes());
         };
         rest(2_000, 3_500);
@@ -140,6 +141,18 @@ public final class Nemesis {
             all(victims.stream().map(victim -> victim.slowDisk(Duration.ZERO)).toList());
             speak.run();
             restart(victims);
+        };
+    }
+
+    private Runnable drain(List<Puppet> hosts, Puppet server) {
+        List<String> leaving = List.copyOf(names(hosts));
+        operator.awaitGroupsHealthy(PATIENCE);
+        operator.drain(leaving, true);
+        rest(0, 200);
+        Runnable restart = kill(List.of(server));
+        return () -> {
+            restart.run();
+            operator.drain(leaving, false);
         };
     }
 
