@@ -4,6 +4,7 @@ import dev.hopmail.core.uplink.Action;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,9 @@ public final class Effects {
     }
 
     private final Map<Device, ArrayDeque<Pending>> queues = new LinkedHashMap<>();
+    /** The same queues, by the number of each one's oldest effect. */
+    private final Map<Long, ArrayDeque<Pending>> byHead = new HashMap<>();
+
     private long recorded;
     private int size;
 
@@ -54,7 +58,9 @@ public final class Effects {
     }
 
     private void enqueue(Pending pending) {
-        queues.computeIfAbsent(Device.of(pending), _ -> new ArrayDeque<>(2)).add(pending);
+        ArrayDeque<Pending> queue = queues.computeIfAbsent(Device.of(pending), _ -> new ArrayDeque<>(2));
+        queue.add(pending);
+        byHead.put(queue.getFirst().number(), queue);
         size++;
     }
 
@@ -67,10 +73,8 @@ public final class Effects {
 
     @Nullable
     Pending head(long number) {
-        return heads().stream()
-                .filter(head -> head.number() == number)
-                .findAny()
-                .orElse(null);
+        ArrayDeque<Pending> queue = byHead.get(number);
+        return queue == null ? null : queue.getFirst();
     }
 
     void replaceHead(Pending changed) {
@@ -81,10 +85,12 @@ public final class Effects {
 
     void removeHead(Pending head) {
         ArrayDeque<Pending> queue = Objects.requireNonNull(queues.get(Device.of(head)));
-        queue.removeFirst();
+        byHead.remove(queue.removeFirst().number());
         size--;
         if (queue.isEmpty()) {
             queues.remove(Device.of(head));
+        } else {
+            byHead.put(queue.getFirst().number(), queue);
         }
     }
 
