@@ -107,7 +107,7 @@ public class LimitsTest {
 
     @Test
     void aMessageHas1MiBAndALargerOneDoesNotHoldUpTheNext() {
-        var sender = cluster.client().sender("admin");
+        var sender = cluster.client().sender("ops/limits");
         Receipt over = cluster.await(sender.send("glutton", new byte[MIB + 1]));
         assertThat(over.status()).isEqualTo(Receipt.Status.REFUSED);
         assertThat(over.problem()).isEqualTo(Problem.INVALID);

@@ -100,7 +100,7 @@ public final class Nemesis {
             case EMPTY_DISK, OLD_DISK -> forget(servers, fault == Fault.OLD_DISK);
             case CLOCK_JUMP -> jumpClocks(List.of(first, hosts.getLast()));
             case DRAIN -> drain(hosts.subList(hosts.size() / 2, hosts.size()), first);
-case KILL_EVERYTHING -> kill(cluster.processes());
+            case KILL_EVERYTHING -> kill(cluster.processes());
             case POWER_CUT_EVERYTHING -> cutPower(cluster.processes());
         };
         rest(2_000, 3_500);
