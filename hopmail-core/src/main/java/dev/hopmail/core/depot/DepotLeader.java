@@ -35,6 +35,7 @@ import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One spell of leading a depot: hands each frame and each committed event to the part that deals with it. */
@@ -61,6 +62,7 @@ final class DepotLeader implements DepotEvents {
     private final Sweeper sweeper;
     private final Slab<ArrayDeque<Entry>> entries = new Slab<>();
     private final Slab<ArrayDeque<Express.Handed>> handovers = new Slab<>();
+    private final Rounds rounds;
     private long ticks;
 
     DepotLeader(Seat<DepotRecord> seat, DepotState state, Uplinks uplinks, Tally tally) {
@@ -81,6 +83,7 @@ final class DepotLeader implements DepotEvents {
         releases = new Releases(seat);
         inquiries = new Inquiries(seat, router, desk, departures);
         sweeper = new Sweeper(seat, state, router, reports::retired);
+        rounds = new Rounds(seat.env(), state);
     }
 
     void start() {
@@ -99,6 +102,7 @@ final class DepotLeader implements DepotEvents {
     }
 
     void stop() {
+        rounds.stop();
         state.agents().forEach(agent -> agent.duty = null);
     }
 
@@ -110,9 +114,13 @@ final class DepotLeader implements DepotEvents {
                     router.route(envelope);
                 }
             }
-            case ServerRequest.ListAgents query ->
-                seat.confirm(() -> link.send(
-                        CallFrame.Return.of(id, new ServerAnswer.Agents(Census.list(state, seat.group(), query)))));
+            case ServerRequest.ListAgents query -> {
+                Census.Page page = new Census.Page(query);
+                seat.confirm(() -> rounds.walk(
+                        page::offer,
+                        () -> link.send(
+                                CallFrame.Return.of(id, new ServerAnswer.Agents(page.describeAll(seat.group()))))));
+            }
             case ServerRequest.GetAudit _ ->
                 seat.confirm(
                         () -> link.send(CallFrame.Return.of(id, new ServerAnswer.Audit(List.copyOf(state.audit)))));
@@ -241,7 +249,14 @@ final class DepotLeader implements DepotEvents {
     }
 
     DepotStatus status() {
-        return Census.status(seat, state, seating, tally);
+        Census.Totals totals = new Census.Totals();
+        state.agents().forEach(totals::add);
+        return Census.status(seat, state, seating, tally, totals);
+    }
+
+    void status(Consumer<@Nullable DepotStatus> answer) {
+        Census.Totals totals = new Census.Totals();
+        rounds.walk(totals::add, () -> answer.accept(Census.status(seat, state, seating, tally, totals)));
     }
 
     @Override
