@@ -346,7 +346,7 @@ final class Coordinator {
     }
 
     private Tally check(Stage stage, Inquiry inquiry) throws InterruptedException {
-        // The breaker's record is taken first, so that every operation in it has its turn in the trace.
+        crew.ask(deployment.everyone(), new Task.Halt(), Reply.Done.class, LONG_TASK);
         Rows rows = new Rows(deployment.buckets(), participant.courier());
         for (Breaker.Operation operation : breaker.operations()) {
             Connector.Command command = operation.command();

@@ -18,7 +18,7 @@ final class Settling {
     private final Stage stage;
     private final List<String> outstanding = new ArrayList<>();
     private long residents;
-    private boolean allLed;
+    private boolean countable;
 
     Settling(Stage stage) {
         this.stage = stage;
@@ -46,14 +46,17 @@ final class Settling {
         note(stage.outsiders().unacknowledged(), "external messages unacknowledged");
         Groups.Leaders leaders = stage.groups().refresh();
         residents = 0;
-        allLed = true;
+
         for (int depot : stage.groups().topology().depots()) {
             look(depot, leaders.byGroup().get(depot));
         }
-        note(allLed ? Math.abs(agents - residents) : 0, "agents too few or too many in the depots");
+
         // Depots answer at different moments. With no turn in between, nothing can have slipped from one to another.
         stage.census().refresh();
         note(stage.census().turns() - turns, "turns during the last look");
+        // While anything moves, an agent can be counted in no depot or in two.
+        countable = outstanding.isEmpty();
+        note(countable ? Math.abs(agents - residents) : 0, "agents too few or too many in the depots");
         if (!outstanding.isEmpty()) {
             outstanding.addAll(stage.groups().stalls());
         }
@@ -62,7 +65,7 @@ final class Settling {
     private void look(int depot, @Nullable MemberStatus leader) {
         DepotStatus status = leader == null ? null : leader.depot();
         if (leader == null || status == null) {
-            allLed = false;
+
             outstanding.add("depot " + depot + " has no leader");
             return;
         }
@@ -100,7 +103,7 @@ final class Settling {
             tally.violation(Violation.OUTSTANDING, () -> "the system never went quiet");
         }
         // Each agent is also read by name, so with the right total none can be in two depots.
-        if (allLed && residents != agents) {
+        if (countable && residents != agents) {
             tally.violation(Violation.NOT_ONE_COPY, () -> "the depots hold " + residents + " agents, not " + agents);
         }
         return outstanding.stream()

@@ -167,10 +167,8 @@ final class AgentAudit implements Note.Reader {
         }
         int index = sent.indexOf(id);
         if (index < 0) {
-            // While turns still run, the record of a send can be cut off before that of its receipt.
-            report(
-                    inquiry.quiet() || !intact ? Violation.STRAY : Violation.OUTSTANDING,
-                    () -> message(id) + " is in no record of sends to it");
+
+            report(Violation.STRAY, () -> message(id) + " is in no record of sends to it");
         } else if (places[index] != 0) {
             report(Violation.DOUBLED, () -> message(id) + " was applied again in turn " + turn);
         } else {

@@ -57,8 +57,10 @@ public final class StateReader {
         return states.get(agent);
     }
 
-    public void reportFailures(Script script, Tally tally) {
-        failures.forEach((agent, cause) ->
-                tally.violation(Violation.NOT_ONE_COPY, () -> script.name(agent) + " cannot be read: " + cause));
+    /** In a system that is still busy, a read that fails shows only that it is behind. */
+    public void reportFailures(Script script, boolean quiet, Tally tally) {
+        failures.forEach((agent, cause) -> tally.violation(
+                quiet ? Violation.NOT_ONE_COPY : Violation.OUTSTANDING,
+                () -> script.name(agent) + " cannot be read: " + cause));
     }
 }

@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The checker's findings. Those of threads and of machines add up, histogram by histogram. Not thread-safe. */
 public final class Tally {
-    private static final int EXAMPLES = 20;
+    /** Of each kind, so that a flood of one hides no other. */
+    private static final int EXAMPLES = 4;
 
     /** A tally on the wire. */
-    public record Packed(List<Cell> cells, List<String> examples) {}
+    public record Packed(List<Cell> cells, Map<Violation, List<String>> examples) {}
 
     /** One index of one figure. */
     public record Cell(Figure figure, int index, long sum, byte @Nullable [] histogram) {}
@@ -27,7 +28,7 @@ public final class Tally {
     }
 
     private final Map<Figure, List<Slot>> slots = new EnumMap<>(Figure.class);
-    private final List<String> examples = new ArrayList<>();
+    private final Map<Violation, List<String>> examples = new EnumMap<>(Violation.class);
 
     private Slot slot(Figure figure, int index) {
         List<Slot> list = slots.computeIfAbsent(figure, _ -> new ArrayList<>());
@@ -60,10 +61,15 @@ public final class Tally {
     }
 
     public void violation(Violation violation, Supplier<String> example) {
-        if (count(violation) < 3 && examples.size() < EXAMPLES) {
-            examples.add(Units.word(violation) + ": " + example.get());
-        }
+        keep(violation, example);
         add(Figure.VIOLATIONS, violation.ordinal(), 1);
+    }
+
+    private void keep(Violation violation, Supplier<String> example) {
+        List<String> kept = examples.computeIfAbsent(violation, _ -> new ArrayList<>());
+        if (kept.size() < EXAMPLES) {
+            kept.add(example.get());
+        }
     }
 
     public long count(Violation violation) {
@@ -71,7 +77,9 @@ public final class Tally {
     }
 
     public List<String> examples() {
-        return List.copyOf(examples);
+        return examples.entrySet().stream()
+                .flatMap(kind -> kind.getValue().stream().map(example -> Units.word(kind.getKey()) + ": " + example))
+                .toList();
     }
 
     public Packed pack() {
@@ -83,7 +91,7 @@ public final class Tally {
                         figure, i, slot.sum, slot.histogram == null ? null : Histograms.encode(slot.histogram)));
             }
         });
-        return new Packed(cells, examples());
+        return new Packed(cells, examples);
     }
 
     public void merge(Packed other) {
@@ -93,6 +101,6 @@ public final class Tally {
                 histogram(cell.figure(), cell.index()).add(Histograms.decode(cell.histogram()));
             }
         }
-        other.examples().stream().limit(EXAMPLES - examples.size()).forEach(examples::add);
+        other.examples().forEach((violation, list) -> list.forEach(example -> keep(violation, () -> example)));
     }
 }

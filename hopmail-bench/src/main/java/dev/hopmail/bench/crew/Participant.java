@@ -136,6 +136,7 @@ public final class Participant implements AutoCloseable {
                         throw new IllegalStateException("it was started with another workload, machine list or flags");
                     }
                 });
+            case Task.Halt() -> done(processes::halt);
             case Task.Start() -> done(processes::start);
             case Task.SetZero(long wallMicros) -> done(() -> board.setZero(wallMicros));
             case Task.Keep(int bucket, byte[] chunk) -> done(() -> spool.accept(bucket, chunk));
@@ -173,7 +174,7 @@ public final class Participant implements AutoCloseable {
     private Reply check(Inquiry inquiry) {
         StateReader read = Objects.requireNonNull(states, "the states have not been read");
         Tally tally = Checker.check(board.script(), inquiry, spool, deployment.buckets(), this::checks, read::state);
-        read.reportFailures(board.script(), tally);
+        read.reportFailures(board.script(), inquiry.quiet(), tally);
         return new Reply.Findings(tally.pack());
     }
 

@@ -208,10 +208,14 @@ final class Processes implements AutoCloseable {
                         .toList()));
     }
 
-    @Override
-    public void close() throws IOException {
+    void halt() {
         stopped.addAll(started.keySet());
         cluster.close();
+    }
+
+    @Override
+    public void close() throws IOException {
+        halt();
         for (Puppet process : cluster.processes()) {
             Path log = process.log();
             if (logs != null && Files.exists(log)) {

@@ -55,6 +55,10 @@ public sealed interface Task {
     @Tag(11)
     record Finish(int status) implements Task {}
 
+    /** Kills all of this machine's processes, so that the record is complete and stays so. */
+    @Tag(12)
+    record Halt() implements Task {}
+
     /** Something done to processes. Names of processes on other machines are passed over. */
     sealed interface Fault extends Task {}
 

@@ -8,13 +8,11 @@ import dev.hopmail.bench.check.Rows;
 import dev.hopmail.bench.crew.Clients;
 import dev.hopmail.bench.crew.Participant;
 import dev.hopmail.bench.deploy.Deployment;
-import dev.hopmail.bench.wire.Futures;
 import dev.hopmail.bench.workload.Traffic;
-import dev.hopmail.bench.workload.Units;
 import dev.hopmail.bench.workload.Workload;
-import dev.hopmail.client.Sender;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,12 +23,13 @@ public final class Outsiders {
     /** One outside sender. It numbers its messages in the order in which they reach the client. */
     private final class Voice {
         private final int number;
-        private final Sender sender;
+        private final String name;
+        private final Map<Integer, Correspondence> receivers = new HashMap<>();
         private int sent;
 
         Voice(int number) {
             this.number = number;
-            sender = clients.get(number).sender(Deployment.OUTSIDE.name() + "/" + number);
+            name = Deployment.OUTSIDE.name() + "/" + number;
         }
 
         synchronized void send(int stream, int receiver, long due, long luck) {
@@ -39,17 +38,10 @@ public final class Outsiders {
             synchronized (rows) {
                 rows.sent(receiver, number, sent, stream, due);
             }
-            unacknowledged.incrementAndGet();
-            Futures.handle(
-                    sender.send(
-                            script.name(receiver), probe ? letter.seal(receiver, 0) : script.seal(letter, receiver)),
-                    (receipt, _) -> {
-                        if (receipt.acknowledged()) {
-                            unacknowledged.decrementAndGet();
-                        } else {
-                            refusals.merge(Units.word(receipt.status()) + ": " + receipt.problem(), 1L, Long::sum);
-                        }
-                    });
+            receivers
+                    .computeIfAbsent(
+                            receiver, _ -> new Correspondence(clients.get(number), name, script.name(receiver), totals))
+                    .send(probe ? letter.seal(receiver, 0) : script.seal(letter, receiver));
         }
     }
 
@@ -58,8 +50,7 @@ public final class Outsiders {
     private final Clients clients;
     private final Rows rows;
     private final Map<Integer, Voice> voices = new ConcurrentHashMap<>();
-    private final AtomicLong unacknowledged = new AtomicLong();
-    private final Map<String, Long> refusals = new ConcurrentHashMap<>();
+    private final Correspondence.Totals totals = new Correspondence.Totals(new AtomicLong(), new ConcurrentHashMap<>());
 
     public Outsiders(Participant participant, Duration timeout) {
         board = participant.board();
@@ -109,12 +100,12 @@ public final class Outsiders {
     }
 
     public long unacknowledged() {
-        return unacknowledged.get();
+        return totals.unacknowledged().get();
     }
 
-    /** The receipts that acknowledged nothing although the client had the whole run to retry, by their kind. */
+    /** How often attempts were refused, by the cause. */
     public Map<String, Long> refusals() {
-        return new TreeMap<>(refusals);
+        return new TreeMap<>(totals.refusals());
     }
 
     public void handOverRows() {

@@ -31,7 +31,7 @@ public record Evidence(
         Groups.Counts counts,
         Locator locator,
         Breaker breaker,
-        Map<String, Long> externalFailures,
+        Map<String, Long> externalRefusals,
         ClockSync clocks,
         List<String> remarks,
         Map<String, Double> phaseSeconds) {

@@ -89,14 +89,14 @@ public record Report(
      *
      * @param checked all messages applied, with those of warm-up and probes
      * @param refusals transmissions that a full mailbox refused, and that were tried again
-     * @param externalFailures receipts that acknowledged nothing
+     * @param externalRefusals external clients' refused attempts in the whole run, by the cause
      */
     public record Messages(
             double duePerSecond,
             double achievedPerSecond,
             long checked,
             long refusals,
-            Map<String, Long> externalFailures,
+            Map<String, Long> externalRefusals,
             double pointersPerMessage,
             long breakerOperations,
             long breakerRepeats,

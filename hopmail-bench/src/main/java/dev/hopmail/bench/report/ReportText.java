@@ -88,9 +88,9 @@ public final class ReportText {
                 "Messages",
                 number(messages.duePerSecond()) + "/s due, " + number(messages.achievedPerSecond()) + "/s achieved, "
                         + count(messages.checked()) + " checked, " + count(messages.refusals()) + " refusals"
-                        + (messages.externalFailures().isEmpty()
+                        + (messages.externalRefusals().isEmpty()
                                 ? ""
-                                : ", external failures " + messages.externalFailures()));
+                                : "; external attempts refused: " + messages.externalRefusals()));
         item(
                 "Hops",
                 number(hops.duePerSecond()) + "/s due, " + number(hops.achievedPerSecond()) + "/s achieved, "

@@ -133,7 +133,7 @@ public final class Reporter {
                 tally.sum(Figure.ACHIEVED, 0) / seconds,
                 tally.sum(Figure.APPLIED, 0),
                 counts.of(Counter.MESSAGES_REFUSED),
-                evidence.externalFailures(),
+                evidence.externalRefusals(),
                 (double) counts.of(Counter.POINTERS_FOLLOWED) / counts.of(Counter.MESSAGES_APPLIED),
                 tally.sum(Figure.OPERATIONS, 0),
                 evidence.breaker().repeats(),
