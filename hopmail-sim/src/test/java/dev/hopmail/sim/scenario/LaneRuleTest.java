@@ -1,0 +1,21 @@
+package dev.hopmail.sim.scenario;
+
+import dev.hopmail.core.mail.Lanes;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A race too narrow for a few hundred seeds to be sure of reaching. */
+class LaneRuleTest {
+    @Test
+    void aLateRepeatOfVouchedMailIsInDoubtAgainOnceItsLaneIsForgotten() {
+        Lanes lanes = new Lanes(new Lanes.Image(Map.of(), 10, 0));
+        assertThat(lanes.judge("s", 5, Lanes.NONE, Lanes.UNVOUCHED)).isEqualTo(Lanes.Verdict.DOUBT);
+        long vouched = lanes.sweeps();
+        assertThat(lanes.judge("s", 5, Lanes.NONE, vouched)).isEqualTo(Lanes.Verdict.NEXT);
+        lanes.advance("s", 5);
+
+        assertThat(lanes.forget("s", 5)).isTrue();
+        assertThat(lanes.judge("s", 5, Lanes.NONE, vouched)).isEqualTo(Lanes.Verdict.DOUBT);
+    }
+}
