@@ -28,6 +28,8 @@ class SimulationTest {
         assertThat(tally.paths())
                 .containsKeys(
                         "MESSAGES_DOUBTED",
+                        "MESSAGES_EXPRESS",
+                        "MESSAGES_EXPRESS_LOGGED",
                         "MESSAGES_DUPLICATE",
                         "LANES_FORGOTTEN",
                         "POINTERS_FOLLOWED",

@@ -7,6 +7,7 @@ public enum Counter {
     TURNS_FAILED("Handlers that threw or hung"),
     MESSAGES_APPLIED("Messages whose turn committed"),
     MESSAGES_EXPRESS("Messages saved by the commit of their own turn"),
+    MESSAGES_EXPRESS_LOGGED("Messages handed to a host that had to be saved by themselves after all"),
     MESSAGES_RESENT("Transmissions of mail after the first"),
     MESSAGES_DUPLICATE("Repeats of mail that was already saved"),
     MESSAGES_REFUSED("Transmissions refused by a full mailbox"),

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot;
 
+import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.group.Seat;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
@@ -126,6 +127,7 @@ final class Express {
     private void save(Handed handed) {
         if (!handed.proposed) {
             handed.proposed = true;
+            seat.count(Counter.MESSAGES_EXPRESS_LOGGED);
             seat.propose(new DepotRecord.Accept(handed.envelope));
         }
     }

@@ -1,9 +1,10 @@
 package dev.hopmail.sim.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.hopmail.core.mail.Lanes;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A race too narrow for a few hundred seeds to be sure of reaching. */
 class LaneRuleTest {
