@@ -8,13 +8,12 @@ import dev.hopmail.client.Client;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Sender;
-import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -34,10 +33,16 @@ final class Correspondence {
 
     private final Client client;
     private final Totals totals;
-    private final Queue<Payload> unsent = new ArrayDeque<>(1);
-    private final SortedSet<Long> posted = new TreeSet<>();
+    private final SortedMap<Long, Payload> unacknowledged = new TreeMap<>();
     private @Nullable Lane lane;
     private long last;
+    private long next = 1;
+
+    /** How far ahead of the oldest unacknowledged number it posts. 0 during the pause after a refusal. */
+    private int window = Limits.LANE_WINDOW;
+
+    /** Counts the fresh starts, so that the refusals of one round cause only one. */
+    private int round;
 
     Correspondence(Client client, String sender, String agent, Totals totals) {
         this.client = client;
@@ -49,8 +54,8 @@ final class Correspondence {
         Futures.handle(client.openLane(sender, agent), (opened, failure) -> {
             if (failure == null) {
                 opened(opened);
-            } else if (failure.getCause() instanceof HopmailException refusal) {
-                refused(refusal.problem(), () -> open(sender, agent));
+            } else if (failure.getCause() instanceof HopmailException refusal && passes(refusal.problem())) {
+                AFTER_A_PAUSE.execute(() -> open(sender, agent));
             }
         });
     }
@@ -62,41 +67,51 @@ final class Correspondence {
 
     synchronized void send(Payload payload) {
         totals.unacknowledged().incrementAndGet();
-        unsent.add(payload);
+        unacknowledged.put(++last, payload);
         pump();
     }
 
-    /** Stays within the lane's window, so that no retry is too old. */
     private void pump() {
         while (lane != null
-                && !unsent.isEmpty()
-                && (posted.isEmpty() || last + 1 - posted.first() < Limits.LANE_WINDOW)) {
-            posted.add(++last);
-            post(lane, last, unsent.remove());
+                && !unacknowledged.isEmpty()
+                && next <= last
+                && next - unacknowledged.firstKey() < window
+                && window > 0) {
+            long number = next++;
+            int postedIn = round;
+            Payload payload = unacknowledged.get(number);
+            if (payload != null) {
+                Futures.handle(
+                        client.post(lane, number, payload, null), (receipt, _) -> answered(number, postedIn, receipt));
+            }
         }
     }
 
-    private void post(Lane open, long number, Payload payload) {
-        Futures.handle(client.post(open, number, payload, null), (receipt, _) -> {
-            if (receipt.acknowledged()) {
-                acknowledged(number);
-            } else {
-                refused(Objects.requireNonNull(receipt.problem()), () -> post(open, number, payload));
+    private synchronized void answered(long number, int postedIn, Receipt receipt) {
+        if (receipt.acknowledged()) {
+            if (unacknowledged.remove(number) != null) {
+                totals.unacknowledged().decrementAndGet();
+                window = window == 0 ? 0 : Math.min(window + 1, Limits.LANE_WINDOW);
+                pump();
             }
-        });
+        } else if (postedIn == round
+                && unacknowledged.containsKey(number)
+                && passes(Objects.requireNonNull(receipt.problem()))) {
+            round++;
+            window = 0;
+            AFTER_A_PAUSE.execute(this::startAgain);
+        }
     }
 
-    private synchronized void acknowledged(long number) {
-        totals.unacknowledged().decrementAndGet();
-        posted.remove(number);
+    private synchronized void startAgain() {
+        next = unacknowledged.isEmpty() ? last + 1 : unacknowledged.firstKey();
+        window = 1;
         pump();
     }
 
-    /** Any other refusal would only come again, so its message stays unacknowledged and fails the run. */
-    private void refused(Problem problem, Runnable retry) {
+    /** Counts a refusal. One that would only come again leaves its message unacknowledged, which fails the run. */
+    private boolean passes(Problem problem) {
         totals.refusals().merge(Units.word(problem), 1L, Long::sum);
-        if (problem == Problem.OVERLOADED || problem == Problem.OUT_OF_ORDER || problem == Problem.TIMEOUT) {
-            AFTER_A_PAUSE.execute(retry);
-        }
+        return problem == Problem.OVERLOADED || problem == Problem.OUT_OF_ORDER || problem == Problem.TIMEOUT;
     }
 }
