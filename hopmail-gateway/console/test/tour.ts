@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { launch } from "./browser";
 
-const [link = "", hostile = "", screenshots = "."] = process.argv.slice(2);
+const [link = "", hostile = "", screenshots = ".", gateway = "", credentials = ""] = process.argv.slice(2);
 const browser = await launch();
 const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
 page.setDefaultTimeout(60_000);
@@ -90,8 +90,25 @@ async function saysWhenItIsOutOfDate(): Promise<void> {
   await page.getByText("out of date").waitFor({ state: "hidden" });
 }
 
+async function isServedToACertificate(): Promise<void> {
+  const certificate = { origin: gateway, certPath: `${credentials}/cert.pem`, keyPath: `${credentials}/key.pem` };
+  // This browser has not imported the cluster's authority.
+  const direct = await browser.newPage({ clientCertificates: [certificate], ignoreHTTPSErrors: true });
+  await direct.goto(`${gateway}/#/agent?name=meter-00`);
+  await direct.getByRole("button", { name: "Pause" }).click();
+  await direct.getByRole("dialog").getByRole("button", { name: "Pause" }).click();
+  await direct.getByText("paused by admin").waitFor();
+}
+
 try {
-  for (const step of [signsInOnce, searchesAndPages, operatesAnAgent, drainsARegion, saysWhenItIsOutOfDate]) {
+  for (const step of [
+    signsInOnce,
+    searchesAndPages,
+    operatesAnAgent,
+    drainsARegion,
+    saysWhenItIsOutOfDate,
+    isServedToACertificate,
+  ]) {
     await step();
     console.log(`ok ${step.name}`);
   }

@@ -3,6 +3,7 @@ package dev.hopmail.cli.http;
 import static dev.hopmail.cli.http.Grid.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -13,11 +14,13 @@ import dev.hopmail.runtime.tls.Credentials;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLEncoder;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterAll;
@@ -269,6 +272,29 @@ class ApiTest {
                     .contains("# HELP hopmail_" + counter.name().toLowerCase(Locale.ROOT) + "_total " + counter.help());
         }
         assertThat(lines).noneMatch(line -> line.contains("\"counted\"") || line.contains("/counted"));
+    }
+
+    @Test
+    void prometheusAcceptsTheMetricsAndTheExampleRules() throws Exception {
+        assumeTrue(
+                !grid.run(grid.home, "bash", "-c", "command -v promtool || true")
+                        .isEmpty(),
+                "needs promtool");
+        String scraped = await(() -> admin.get("/metrics").text(), seen -> seen.contains("hopmail_hosts{"));
+        Files.write(
+                grid.home.resolve("scraped"),
+                scraped.lines().filter(line -> line.contains("hopmail_")).toList());
+        assertThat(grid.run(grid.home, "bash", "-c", "promtool check metrics < scraped"))
+                .isEmpty();
+        Path rules = Path.of("../docs/alerts.yml").toAbsolutePath();
+        assertThat(grid.run(grid.home, "promtool", "check", "rules", rules.toString()))
+                .contains("SUCCESS");
+        // hopmail_alerts exists only while something is wrong.
+        assertThat(Pattern.compile("hopmail_(?!alerts)\\w+")
+                        .matcher(Files.readString(rules))
+                        .results())
+                .isNotEmpty()
+                .allSatisfy(name -> assertThat(scraped).containsPattern("(?m)^" + name.group() + "[{ ]"));
     }
 
     private static double sum(List<String> lines, String series) {

@@ -50,8 +50,21 @@ class ConsoleTest {
             grid.admin.meter("meter-%02d".formatted(i));
         }
         String screenshots = Path.of("target/screenshots").toAbsolutePath().toString();
-        assertThat(grid.run(SOURCES, "npm", "run", "--silent", "tour", "--", link, HOSTILE_NAME, screenshots))
-                .contains("ok saysWhenItIsOutOfDate");
+        String gateway = "https://" + grid.gateways().getFirst();
+        String credentials = grid.folder.credentials("admin").toString();
+        assertThat(grid.run(
+                        SOURCES,
+                        "npm",
+                        "run",
+                        "--silent",
+                        "tour",
+                        "--",
+                        link,
+                        HOSTILE_NAME,
+                        screenshots,
+                        gateway,
+                        credentials))
+                .contains("ok isServedToACertificate");
     }
 
     @Test
