@@ -20,7 +20,7 @@ public final class StatusCommand extends OperatorCommand {
 
     @Override
     int run(Operator operator) {
-        ClusterStatus status = operator.status();
+        ClusterStatus status = operator.settledStatus();
         output.print(status, () -> {
             summarise(status);
             servers(status);

@@ -61,6 +61,11 @@ public record ClusterStatus(
             return !leader.isEmpty() && members.values().stream().allMatch(State.OK::equals);
         }
 
+        /** Whether all that it lacks is a leader. */
+        public boolean electing() {
+            return leader.isEmpty() && members.values().stream().allMatch(State.OK::equals);
+        }
+
         /** What is wrong with it, in a line. */
         public String trouble() {
             Stream<String> unwell = members.entrySet().stream()

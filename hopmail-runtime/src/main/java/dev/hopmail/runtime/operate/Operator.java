@@ -38,7 +38,8 @@ import java.util.stream.Collectors;
  */
 public final class Operator {
     private static final Duration POLL = Duration.ofMillis(200);
-    private static final long PING_SECONDS = 2;
+
+    private static final Duration ELECTION = Duration.ofSeconds(5);
 
     private final ClientNode client;
 
@@ -53,11 +54,28 @@ public final class Operator {
 
     /** Works while the roster or any other group is stalled. */
     public ClusterStatus status() {
-        return status(await(client.topology()).map(), client.status());
+        ClusterMap map = await(client.topology()).map();
+        return status(map, () -> RollCall.take(client, map));
     }
 
-    /** As above, for a caller that wants the members' accounts too. */
+    /** As {@link #status}, but it gives an election a few seconds to end, so that a change of leader is not taken for a stall. */
+    public ClusterStatus settledStatus() {
+        ClusterStatus status = status();
+        boolean electing = status.groups().stream().anyMatch(ClusterStatus.Group::electing);
+        long deadline = System.nanoTime() + ELECTION.toNanos();
+        while (electing && !status.healthy() && System.nanoTime() - deadline < 0) {
+            LockSupport.parkNanos(POLL.toNanos());
+            status = status();
+        }
+        return status;
+    }
+
+    /** As {@link #status}, for a caller that wants the members' accounts too. */
     public ClusterStatus status(ClusterMap map, CompletableFuture<List<ServerAnswer.MemberStatus>> asked) {
+        return status(map, () -> await(asked));
+    }
+
+    private ClusterStatus status(ClusterMap map, Supplier<List<ServerAnswer.MemberStatus>> ask) {
         Set<String> busy = new HashSet<>();
         map.groups().forEach(group -> busy.addAll(group.members()));
         Map<String, CompletableFuture<Boolean>> pings = new HashMap<>();
@@ -65,17 +83,19 @@ public final class Operator {
                 .map(ClusterMap.Server::name)
                 .filter(name -> !busy.contains(name))
                 .forEach(name -> pings.put(name, boot(name).thenApply(Optional::isPresent)));
-        List<ServerAnswer.MemberStatus> accounts = await(asked);
-        pings.values().removeIf(ping -> !ping.join());
+        List<ServerAnswer.MemberStatus> accounts = ask.get();
+        var _ = CompletableFuture.allOf(pings.values().toArray(CompletableFuture<?>[]::new))
+                .completeOnTimeout(null, RollCall.LEAST_QUIET.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        pings.values().removeIf(ping -> !ping.getNow(false));
         return ClusterStatus.of(map, accounts, pings.keySet());
     }
 
-    /** The server's current boot, or none if it does not answer soon. */
+    /** The server's current boot, or none if it does not answer. */
     private CompletableFuture<Optional<Long>> boot(String server) {
         return client.callMember(server, Link.STEWARD, new StewardRequest.GetBoot())
                 .thenApply(answer -> Optional.of(((RosterAnswer.Boot) answer).boot()))
-                .exceptionally(_ -> Optional.empty())
-                .completeOnTimeout(Optional.empty(), PING_SECONDS, TimeUnit.SECONDS);
+                .exceptionally(_ -> Optional.empty());
     }
 
     /** The hosts of a region. */
