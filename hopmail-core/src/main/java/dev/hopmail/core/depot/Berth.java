@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot;
 
+import java.util.ArrayDeque;
 import dev.hopmail.core.uplink.DepotFrame;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -10,7 +11,10 @@ final class Berth {
     final String host;
     final Set<Resident> agents = new LinkedHashSet<>();
 
-    /** The link on which it was last welcomed. */
+    /** For the agents whose copies it could not keep. */
+final ArrayDeque<DepotRecord.Attach> reloads = new ArrayDeque<>();
+
+/** The link on which it was last welcomed. */
     Uplinks.@Nullable Uplink uplink;
     /** Whether its offer on that link has been answered, so that agents, mail and effects may be sent. */
     boolean ready;

@@ -231,7 +231,7 @@ final class DepotLeader implements DepotEvents {
 
     void tick() {
         router.tick();
-        express.tick();
+        express.tick();seating.tick();
         courier.tick();
         seating.hold(seat.overloaded() || courier.overloaded());
         shipper.tick();
