@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot;
 
+import dev.hopmail.core.route.Envelope;
+import java.util.ArrayList;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.group.Chunks;
@@ -21,7 +23,10 @@ public final class Depot implements Service<DepotRecord> {
     private final Seat<DepotRecord> seat;
     private final Uplinks uplinks;
     private final Tally tally = new Tally();
-    private Machine machine;
+    // Turns and envelopes wait for the end of their burst, so that their agents can be read ahead together.
+private final List<Frame> burst = new ArrayList<>();
+private final List<Uplinks.@Nullable Uplink> sources = new ArrayList<>();
+private Machine machine;
     private @Nullable DepotLeader leader;
 
     public Depot(Seat<DepotRecord> seat) {
@@ -40,8 +45,9 @@ public final class Depot implements Service<DepotRecord> {
         machine.apply(record, micros);
     }
 
-    @Override
-    public Iterator<byte[]> snapshot() {
+    @Override public void expect(List<DepotRecord> records) { machine.lookahead.read(records); }
+
+@Override public Iterator<byte[]> snapshot() {
         return machine.rules.state.snapshot();
     }
 
@@ -65,7 +71,7 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public void follow() {
         Objects.requireNonNull(leader).stop();
-        leader = null;
+        leader = null; flush();
         machine.rules.events = DepotEvents.NONE;
     }
 
@@ -77,21 +83,30 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public void receive(Link link, Frame frame) {
         if (link.peer().role() == Identity.Role.SERVER) {
-            if (leader != null) {
-                leader.fromGroup(link.peerGroup(), frame);
-            }
+            if (leader != null && frame instanceof Envelope) { gather(frame, null); } else if (leader != null) { flush(); leader.fromGroup(link.peerGroup(), frame); }
         } else if (frame instanceof HostFrame hostFrame) {
             Uplinks.Uplink uplink = uplinks.heard(link, hostFrame);
-            if (uplink != null && leader != null) {
-                leader.fromHost(uplink, hostFrame);
+            if (uplink != null && leader != null && frame instanceof HostFrame.Turned) { gather(frame, uplink); } else if (uplink != null && leader != null) { flush(); leader.fromHost(uplink, hostFrame);
             } else if (uplink != null && frame instanceof HostFrame.Beat) {
                 link.send(new DepotFrame.Pulse(0, false));
             }
         }
     }
 
-    @Override
-    public void closed(Link link) {
+    private void gather(Frame frame, Uplinks.@Nullable Uplink source) { burst.add(frame); sources.add(source); if (burst.size() == Lookahead.WIDTH) { flush(); } }
+
+@Override public void flush() {
+ if (leader != null && !burst.isEmpty()) {
+  machine.lookahead.read(burst);
+  for (int i = 0; i < burst.size(); i++) {
+   Uplinks.Uplink source = sources.get(i);
+   if (source != null) { leader.fromHost(source, (HostFrame) burst.get(i)); } else { leader.route((Envelope) burst.get(i)); }
+  }
+ }
+ burst.clear(); sources.clear();
+}
+
+@Override public void closed(Link link) { flush();
         uplinks.closed(link);
         if (leader != null) {
             leader.closed(link);

@@ -130,9 +130,9 @@ final class DepotLeader implements DepotEvents {
         }
     }
 
-    void fromGroup(int group, Frame frame) {
-        switch (frame) {
-            case Envelope envelope -> router.route(envelope);
+    void route(Envelope envelope) { router.route(envelope); }
+
+void fromGroup(int group, Frame frame) { switch (frame) {
             case RouteFrame.Relay relay -> desk.relay(relay);
             case RouteFrame.Recorded recorded -> {
                 Resident agent = reports.recorded(recorded);

@@ -6,7 +6,9 @@ import dev.hopmail.core.group.Seat;
 final class Machine {
     final Rules rules = new Rules();
 
-    private final TurnRules turns;
+    final Lookahead lookahead = new Lookahead(rules.state);
+
+private final TurnRules turns;
     private final EffectRules effects = new EffectRules(rules);
     private final MailRules mail = new MailRules(rules, new ClientRules(rules, effects));
     private final HopRules hops;

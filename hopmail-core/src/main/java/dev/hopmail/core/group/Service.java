@@ -22,7 +22,10 @@ public interface Service<R> {
     /** Applies a committed record. {@code micros} is the proposing leader's clock. */
     void apply(R record, long micros);
 
-    /** As {@code StateMachine.snapshot}. */
+    /** Shows the records that are about to be applied. It must change nothing. */
+default void expect(List<R> records) {}
+
+/** As {@code StateMachine.snapshot}. */
     Iterator<byte[]> snapshot();
 
     void clear();

@@ -88,7 +88,10 @@ public final class Lanes {
         return last.get(sender);
     }
 
-    public long sweeps() {
+    /** As {@link NameTable#peek}. */
+public long peek(String sender) { return last.peek(sender); }
+
+public long sweeps() {
         return sweeps;
     }
 

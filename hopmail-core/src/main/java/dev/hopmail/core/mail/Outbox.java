@@ -37,7 +37,9 @@ public final class Outbox {
         return issued;
     }
 
-    public Strand add(String receiver, Outgoing outgoing) {
+    public long issued() { return issued; }
+
+public Strand add(String receiver, Outgoing outgoing) {
         if (slot == Slab.NONE) {
             slot = slab.put(new LinkedHashMap<>(2));
         }

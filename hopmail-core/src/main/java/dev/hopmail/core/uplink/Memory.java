@@ -88,7 +88,13 @@ public final class Memory {
         }
     }
 
-    private void put(String key, byte[] value) {
+    /** Brings what a patch will change into the cache. The result means nothing. */
+public long peek(Action.Patch patch) { byte[] value = values.get(patch.key()); return value == null || patch.offset() < 0 || patch.offset() >= value.length ? 0 : value[patch.offset()]; }
+
+/** The same for the timer that is likeliest to fire. */
+public long peekTimer() { return latest == null ? 0 : latest.dueMicros + latest.payload.bytes().length; }
+
+private void put(String key, byte[] value) {
         // Agents of a type mostly use the same few keys, and one shared copy of each stays in the processor's cache.
         bytes += size(key, value) - size(key, values.put(values.size() < 8 ? key.intern() : key, value));
     }
