@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot;
 
+import dev.hopmail.core.store.NameIndex;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.mail.Entry;
@@ -30,7 +31,7 @@ final class DepotState {
 
     final ArrayDeque<AuditEntry> audit = new ArrayDeque<>();
 
-    private final Map<String, Resident> agents = new HashMap<>();
+    private final NameIndex<Resident> agents = new NameIndex<>(agent -> agent.name);
     private final Long2ObjectHashMap<Resident> attached = new Long2ObjectHashMap<>();
     private final Slab<ArrayDeque<Entry>> mailboxes = new Slab<>();
     private final Slab<Map<String, Strand>> outboxes = new Slab<>();
@@ -49,8 +50,10 @@ final class DepotState {
     }
 
     Collection<Resident> agents() {
-        return agents.values();
-    }
+        return agents; }
+
+/** As {@link NameIndex#guess}. */
+@Nullable Resident guess(String name) { return agents.guess(name); }
 
     /** Precedes every change to a resident, so that a snapshot under way gets it as it was. */
     void edit(Resident agent) {
@@ -73,13 +76,13 @@ final class DepotState {
     Resident add(AgentImage image) {
         Resident agent = new Resident(image, mailboxes, outboxes);
         agent.snapshot = snapshots;
-        Invariant.check(agents.put(agent.name, agent) == null, "an agent lands only where it is not");
+        Invariant.check(agents.add(agent), "an agent lands only where it is not");
         pointers.remove(agent.name);
         return agent;
     }
 
     void remove(Resident agent) {
-        agents.remove(agent.name);
+        agents.removeNamed(agent.name);
         agent.mailbox.discard();
         agent.outbox.discard();
     }
@@ -114,7 +117,7 @@ final class DepotState {
                 attachments, outbound.issued(), inbound.landed(), inbound.partials(), List.copyOf(audit)));
         outbound.parcels().forEach(parcel -> fixed.add(new DepotItem.Shipping(parcel)));
         Iterator<DepotItem> first = fixed.iterator();
-        ArrayDeque<Resident> left = new ArrayDeque<>(agents.values());
+        ArrayDeque<Resident> left = new ArrayDeque<>(agents);
         snapshot = new Chunks<>(DepotItem.class, new Iterator<DepotItem>() {
             @Override
             public boolean hasNext() {

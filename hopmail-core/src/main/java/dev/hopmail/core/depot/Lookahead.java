@@ -49,13 +49,13 @@ final class Lookahead {
         for (int i = 0; i < count; i++) {
             agents[i] = items[i] instanceof HostFrame.Turned turn
                     ? state.attached(turn.attachment())
-                    : items[i] instanceof Envelope envelope ? state.agent(envelope.to()) : null;
+                    : items[i] instanceof Envelope envelope ? state.guess(envelope.to()) : null;
         }
         long sum = 0;
         for (int i = 0; i < count; i++) {
             Resident agent = agents[i];
             if (agent != null) {
-                sum += agent.memory.bytes() + agent.mailbox.size() + agent.lanes.size() + agent.outbox.issued() + agent.name.length();
+                sum += agent.memory.bytes() + agent.mailbox.size() + agent.lanes.size() + agent.outbox.issued() + agent.name.charAt(0);
                 sum += agent.duty == null ? 0 : agent.duty.handed.size() + agent.duty.undelivered.size() + agent.effects.size();
             }
         }

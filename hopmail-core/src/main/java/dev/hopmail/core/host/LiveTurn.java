@@ -164,7 +164,7 @@ final class LiveTurn implements Turn {
     }
 
     private Action restoreValue(String key) {
-        byte[] old = memory.values().get(key);
+        byte[] old = memory.value(key);
         return old == null ? new Action.Remove(key) : new Action.Put(key, old.clone());
     }
 
@@ -219,13 +219,13 @@ final class LiveTurn implements Turn {
 
     @Override
     public <T> Optional<T> get(StateKey<T> key) {
-        byte[] value = memory.values().get(key.name());
+        byte[] value = memory.value(key.name());
         return value == null ? Optional.empty() : Optional.ofNullable(key.decode(value));
     }
 
     @Override
     public <T> void set(StateKey<T> key, T value) {
-        byte[] old = memory.values().get(key.name());
+        byte[] old = memory.value(key.name());
         String name = old == null ? Limits.checkText("a key's", key.name()) : key.name();
         byte[] encoded = key.encode(value);
         write(
@@ -236,14 +236,14 @@ final class LiveTurn implements Turn {
 
     @Override
     public void remove(StateKey<?> key) {
-        if (memory.values().containsKey(key.name())) {
+        if (memory.value(key.name()) != null) {
             write(new Action.Remove(key.name()), key.name().length(), 0);
         }
     }
 
     @Override
     public Set<String> keys() {
-        return Collections.unmodifiableSet(new TreeSet<>(memory.values().keySet()));
+        return Collections.unmodifiableSet(memory.values().keySet());
     }
 
     @Override
@@ -261,7 +261,7 @@ final class LiveTurn implements Turn {
     }
 
     private byte[] range(StateKey<byte[]> key, int offset, int length) {
-        byte[] value = memory.values().get(key.name());
+        byte[] value = memory.value(key.name());
         if (value == null) {
             throw new IllegalArgumentException("the key " + key.name() + " has no value; set it first");
         }

@@ -1,5 +1,7 @@
 package dev.hopmail.core.uplink;
 
+import java.util.SortedMap;
+import java.util.TreeMap;
 import dev.hopmail.api.Payload;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,7 +33,12 @@ public final class Memory {
         }
     }
 
-    private final Map<String, byte[]> values = new LinkedHashMap<>(4);
+    // Most agents have few keys. The first two are kept here, three cache misses nearer than those in the map.
+private @Nullable String firstKey;
+private byte @Nullable [] firstValue;
+private @Nullable String secondKey;
+private byte @Nullable [] secondValue;
+private final Map<String, byte[]> otherValues = new HashMap<>();
     private final Map<String, Slot> timers = new HashMap<>(2);
     // The last timer to end stays in the map, unset, since it is usually set again at once.
     private @Nullable Slot latest;
@@ -44,7 +51,7 @@ public final class Memory {
         image.timers().forEach(this::set);
     }
 
-    /** The timers are sorted, so that every member encodes a parcel to the same bytes. */
+    /** Sorted, so that every member encodes a parcel to the same bytes. */
     public Image image() {
         List<Action.SetTimer> set = new ArrayList<>(timerCount);
         for (Slot slot : timers.values()) {
@@ -53,7 +60,7 @@ public final class Memory {
             }
         }
         set.sort(Comparator.comparing(Action.SetTimer::name));
-        return new Image(values, set);
+        return new Image(values(), set);
     }
 
     /** What a value or a timer counts toward the limit on state. */
@@ -65,7 +72,7 @@ public final class Memory {
     public void apply(Action action) {
         switch (action) {
             case Action.Put(String key, byte[] value) -> {
-                byte[] old = values.get(key);
+                byte[] old = value(key);
                 if (old != null && old.length == value.length) {
                     System.arraycopy(value, 0, old, 0, value.length);
                 } else {
@@ -73,7 +80,7 @@ public final class Memory {
                 }
             }
             case Action.Patch patch -> patch(patch);
-            case Action.Remove(String key) -> bytes -= size(key, values.remove(key));
+            case Action.Remove(String key) -> put(key, null);
             case Action.SetTimer timer -> set(timer);
             case Action.CancelTimer(String name) -> cancel(name);
             default -> throw new IllegalArgumentException("changes no memory: " + action);
@@ -81,7 +88,7 @@ public final class Memory {
     }
 
     public void patch(Action.Patch patch) {
-        byte[] value = values.get(patch.key());
+        byte[] value = value(patch.key());
         // A sound host has checked the range. A faulty one must not be able to stop the depot.
         if (value != null && patch.offset() >= 0 && patch.offset() <= value.length - patch.bytes().length) {
             System.arraycopy(patch.bytes(), 0, value, patch.offset(), patch.bytes().length);
@@ -89,17 +96,26 @@ public final class Memory {
     }
 
     /** Brings what a patch will change into the cache. The result means nothing. */
-public long peek(Action.Patch patch) { byte[] value = values.get(patch.key()); return value == null || patch.offset() < 0 || patch.offset() >= value.length ? 0 : value[patch.offset()]; }
+public long peek(Action.Patch patch) { byte[] value = value(patch.key()); return value == null || patch.offset() < 0 || patch.offset() >= value.length ? 0 : value[patch.offset()]; }
 
 /** The same for the timer that is likeliest to fire. */
 public long peekTimer() { return latest == null ? 0 : latest.dueMicros + latest.payload.bytes().length; }
 
-private void put(String key, byte[] value) {
-        // Agents of a type mostly use the same few keys, and one shared copy of each stays in the processor's cache.
-        bytes += size(key, value) - size(key, values.put(values.size() < 8 ? key.intern() : key, value));
-    }
+public byte @Nullable [] value(String key) {
+ return key.equals(firstKey) ? firstValue : key.equals(secondKey) ? secondValue : otherValues.get(key);
+}
 
-    private void set(Action.SetTimer timer) {
+/** A null value removes the key. */
+private void put(String key, byte @Nullable [] value) {
+ byte[] old = value(key);
+ bytes += size(key, value) - size(key, old);
+ // Agents of a type mostly use the same keys, and one shared copy of each stays in the processor's cache.
+ if (key.equals(firstKey) || (old == null && firstKey == null)) { firstKey = value == null ? null : key.intern(); firstValue = value; }
+ else if (key.equals(secondKey) || (old == null && secondKey == null)) { secondKey = value == null ? null : key.intern(); secondValue = value; }
+ else { otherValues.compute(key, (_, _) -> value); }
+}
+
+private void set(Action.SetTimer timer) {
         cancel(timer.name());
         Slot slot = slot(timer.name());
         if (slot == null) {
@@ -161,9 +177,12 @@ private void put(String key, byte[] value) {
         return timerCount;
     }
 
-    public Map<String, byte[]> values() {
-        return values;
-    }
+    /** All values, by key. The arrays are shared. */
+public SortedMap<String, byte[]> values() {
+ SortedMap<String, byte[]> all = new TreeMap<>(otherValues);
+ if (firstKey != null && firstValue != null) { all.put(firstKey, firstValue); }
+ if (secondKey != null && secondValue != null) { all.put(secondKey, secondValue); }
+ return all; }
 
     public long bytes() {
         return bytes;
