@@ -1,7 +1,7 @@
 package dev.hopmail.core.depot;
 
-import java.util.ArrayDeque;
 import dev.hopmail.core.uplink.DepotFrame;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +12,9 @@ final class Berth {
     final Set<Resident> agents = new LinkedHashSet<>();
 
     /** For the agents whose copies it could not keep. */
-final ArrayDeque<DepotRecord.Attach> reloads = new ArrayDeque<>();
+    final ArrayDeque<DepotRecord.Attach> reloads = new ArrayDeque<>();
 
-/** The link on which it was last welcomed. */
+    /** The link on which it was last welcomed. */
     Uplinks.@Nullable Uplink uplink;
     /** Whether its offer on that link has been answered, so that agents, mail and effects may be sent. */
     boolean ready;

@@ -1,7 +1,5 @@
 package dev.hopmail.core.depot;
 
-import dev.hopmail.core.route.Envelope;
-import java.util.ArrayList;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.group.Chunks;
@@ -10,8 +8,10 @@ import dev.hopmail.core.group.Service;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -24,9 +24,9 @@ public final class Depot implements Service<DepotRecord> {
     private final Uplinks uplinks;
     private final Tally tally = new Tally();
     // Turns and envelopes wait for the end of their burst, so that their agents can be read ahead together.
-private final List<Frame> burst = new ArrayList<>();
-private final List<Uplinks.@Nullable Uplink> sources = new ArrayList<>();
-private Machine machine;
+    private final List<Frame> burst = new ArrayList<>();
+    private final List<Uplinks.@Nullable Uplink> sources = new ArrayList<>();
+    private Machine machine;
     private @Nullable DepotLeader leader;
 
     public Depot(Seat<DepotRecord> seat) {
@@ -45,9 +45,13 @@ private Machine machine;
         machine.apply(record, micros);
     }
 
-    @Override public void expect(List<DepotRecord> records) { machine.lookahead.read(records); }
+    @Override
+    public void expect(List<DepotRecord> records) {
+        machine.lookahead.read(records);
+    }
 
-@Override public Iterator<byte[]> snapshot() {
+    @Override
+    public Iterator<byte[]> snapshot() {
         return machine.rules.state.snapshot();
     }
 
@@ -71,7 +75,8 @@ private Machine machine;
     @Override
     public void follow() {
         Objects.requireNonNull(leader).stop();
-        leader = null; flush();
+        leader = null;
+        flush();
         machine.rules.events = DepotEvents.NONE;
     }
 
@@ -83,30 +88,53 @@ private Machine machine;
     @Override
     public void receive(Link link, Frame frame) {
         if (link.peer().role() == Identity.Role.SERVER) {
-            if (leader != null && frame instanceof Envelope) { gather(frame, null); } else if (leader != null) { flush(); leader.fromGroup(link.peerGroup(), frame); }
+            if (leader != null && frame instanceof Envelope) {
+                gather(frame, null);
+            } else if (leader != null) {
+                flush();
+                leader.fromGroup(link.peerGroup(), frame);
+            }
         } else if (frame instanceof HostFrame hostFrame) {
             Uplinks.Uplink uplink = uplinks.heard(link, hostFrame);
-            if (uplink != null && leader != null && frame instanceof HostFrame.Turned) { gather(frame, uplink); } else if (uplink != null && leader != null) { flush(); leader.fromHost(uplink, hostFrame);
+            if (uplink != null && leader != null && frame instanceof HostFrame.Turned) {
+                gather(frame, uplink);
+            } else if (uplink != null && leader != null) {
+                flush();
+                leader.fromHost(uplink, hostFrame);
             } else if (uplink != null && frame instanceof HostFrame.Beat) {
                 link.send(new DepotFrame.Pulse(0, false));
             }
         }
     }
 
-    private void gather(Frame frame, Uplinks.@Nullable Uplink source) { burst.add(frame); sources.add(source); if (burst.size() == Lookahead.WIDTH) { flush(); } }
+    private void gather(Frame frame, Uplinks.@Nullable Uplink source) {
+        burst.add(frame);
+        sources.add(source);
+        if (burst.size() == Lookahead.WIDTH) {
+            flush();
+        }
+    }
 
-@Override public void flush() {
- if (leader != null && !burst.isEmpty()) {
-  machine.lookahead.read(burst);
-  for (int i = 0; i < burst.size(); i++) {
-   Uplinks.Uplink source = sources.get(i);
-   if (source != null) { leader.fromHost(source, (HostFrame) burst.get(i)); } else { leader.route((Envelope) burst.get(i)); }
-  }
- }
- burst.clear(); sources.clear();
-}
+    @Override
+    public void flush() {
+        if (leader != null && !burst.isEmpty()) {
+            machine.lookahead.read(burst);
+            for (int i = 0; i < burst.size(); i++) {
+                Uplinks.Uplink source = sources.get(i);
+                if (source != null) {
+                    leader.fromHost(source, (HostFrame) burst.get(i));
+                } else {
+                    leader.route((Envelope) burst.get(i));
+                }
+            }
+        }
+        burst.clear();
+        sources.clear();
+    }
 
-@Override public void closed(Link link) { flush();
+    @Override
+    public void closed(Link link) {
+        flush();
         uplinks.closed(link);
         if (leader != null) {
             leader.closed(link);

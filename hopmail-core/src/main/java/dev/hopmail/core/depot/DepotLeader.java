@@ -130,9 +130,12 @@ final class DepotLeader implements DepotEvents {
         }
     }
 
-    void route(Envelope envelope) { router.route(envelope); }
+    void route(Envelope envelope) {
+        router.route(envelope);
+    }
 
-void fromGroup(int group, Frame frame) { switch (frame) {
+    void fromGroup(int group, Frame frame) {
+        switch (frame) {
             case RouteFrame.Relay relay -> desk.relay(relay);
             case RouteFrame.Recorded recorded -> {
                 Resident agent = reports.recorded(recorded);
@@ -231,7 +234,8 @@ void fromGroup(int group, Frame frame) { switch (frame) {
 
     void tick() {
         router.tick();
-        express.tick();seating.tick();
+        express.tick();
+        seating.tick();
         courier.tick();
         seating.hold(seat.overloaded() || courier.overloaded());
         shipper.tick();

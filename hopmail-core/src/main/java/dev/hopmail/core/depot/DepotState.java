@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot;
 
-import dev.hopmail.core.store.NameIndex;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.mail.Entry;
@@ -8,11 +7,11 @@ import dev.hopmail.core.mail.Strand;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.parcel.Inbound;
 import dev.hopmail.core.parcel.Outbound;
+import dev.hopmail.core.store.NameIndex;
 import dev.hopmail.core.store.Slab;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,10 +49,14 @@ final class DepotState {
     }
 
     Collection<Resident> agents() {
-        return agents; }
+        return agents;
+    }
 
-/** As {@link NameIndex#guess}. */
-@Nullable Resident guess(String name) { return agents.guess(name); }
+    /** As {@link NameIndex#guess}. */
+    @Nullable
+    Resident guess(String name) {
+        return agents.guess(name);
+    }
 
     /** Precedes every change to a resident, so that a snapshot under way gets it as it was. */
     void edit(Resident agent) {

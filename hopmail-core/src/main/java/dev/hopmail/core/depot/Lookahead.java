@@ -55,8 +55,14 @@ final class Lookahead {
         for (int i = 0; i < count; i++) {
             Resident agent = agents[i];
             if (agent != null) {
-                sum += agent.memory.bytes() + agent.mailbox.size() + agent.lanes.size() + agent.outbox.issued() + agent.name.charAt(0);
-                sum += agent.duty == null ? 0 : agent.duty.handed.size() + agent.duty.undelivered.size() + agent.effects.size();
+                sum += agent.memory.bytes()
+                        + agent.mailbox.size()
+                        + agent.lanes.size()
+                        + agent.outbox.issued()
+                        + agent.name.charAt(0);
+                sum += agent.duty == null
+                        ? 0
+                        : agent.duty.handed.size() + agent.duty.undelivered.size() + agent.effects.size();
             }
         }
         return sum;
@@ -67,8 +73,12 @@ final class Lookahead {
         for (int i = 0; i < count; i++) {
             Resident agent = agents[i];
             if (agent != null && items[i] instanceof HostFrame.Turned turn) {
-                sum += turn.input().kind() == Input.Kind.ENTRY ? agent.lanes.peek(turn.input().key()) : agent.memory.peekTimer();
-            } else if (agent != null && items[i] instanceof Envelope envelope && envelope.body() instanceof Body.Mail mail) {
+                sum += turn.input().kind() == Input.Kind.ENTRY
+                        ? agent.lanes.peek(turn.input().key())
+                        : agent.memory.peekTimer();
+            } else if (agent != null
+                    && items[i] instanceof Envelope envelope
+                    && envelope.body() instanceof Body.Mail mail) {
                 sum += agent.lanes.peek(mail.letter().sender());
             }
         }

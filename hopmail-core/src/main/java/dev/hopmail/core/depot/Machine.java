@@ -8,7 +8,7 @@ final class Machine {
 
     final Lookahead lookahead = new Lookahead(rules.state);
 
-private final TurnRules turns;
+    private final TurnRules turns;
     private final EffectRules effects = new EffectRules(rules);
     private final MailRules mail = new MailRules(rules, new ClientRules(rules, effects));
     private final HopRules hops;

@@ -21,8 +21,8 @@ final class Seating {
     private static final int DELIVERY_WINDOW = 256;
     private static final int PULSE_TURNS = 128;
     private static final int RELOADS_PER_TICK = 256;
-private static final int RELOAD_BACKLOG_BYTES = 2 << 20;
-private static final long PIECE_NANOS = 500_000;
+    private static final int RELOAD_BACKLOG_BYTES = 2 << 20;
+    private static final long PIECE_NANOS = 500_000;
     private static final long RETRY_NANOS = 200_000_000;
 
     private final Seat<DepotRecord> seat;
@@ -66,7 +66,8 @@ private static final long PIECE_NANOS = 500_000;
         Berth berth = berth(uplink.host);
         if (berth.uplink != uplink) {
             berth.uplink = uplink;
-            berth.ready = false; berth.reloads.clear();
+            berth.ready = false;
+            berth.reloads.clear();
             berth.turnsReceived = 0;
             berth.turnsPulsed = 0;
             uplink.link.send(new DepotFrame.Welcome(seat.term()));
@@ -96,16 +97,29 @@ private static final long PIECE_NANOS = 500_000;
         berth.send(
                 new DepotFrame.Keep(kept.stream().map(agent -> agent.attachment).toList()));
         kept.forEach(this::loaded);
-        berth.agents.forEach(each); reload(berth); }
+        berth.agents.forEach(each);
+        reload(berth);
+    }
 
-/** A few at a time. All at once could keep the link busy until the host gave it up, and so on for ever. */
-private void reload(Berth berth) {
- if (berth.uplink != null && berth.inSession() && berth.uplink.link.backlogBytes() < RELOAD_BACKLOG_BYTES && !seat.overloaded()) {
-  for (int i = 0; i < RELOADS_PER_TICK && !berth.reloads.isEmpty(); i++) { seat.propose(berth.reloads.remove()); }
- }
-}
+    /** A few at a time. All at once could keep the link busy until the host gave it up, and so on for ever. */
+    private void reload(Berth berth) {
+        if (berth.uplink != null
+                && berth.inSession()
+                && berth.uplink.link.backlogBytes() < RELOAD_BACKLOG_BYTES
+                && !seat.overloaded()) {
+            for (int i = 0; i < RELOADS_PER_TICK && !berth.reloads.isEmpty(); i++) {
+                seat.propose(berth.reloads.remove());
+            }
+        }
+    }
 
-void tick() { for (Berth berth : berths.values()) { if (!berth.reloads.isEmpty()) { reload(berth); } } }
+    void tick() {
+        for (Berth berth : berths.values()) {
+            if (!berth.reloads.isEmpty()) {
+                reload(berth);
+            }
+        }
+    }
 
     /** Sends a new attachment to its host. Nothing else ever does, so no attachment is loaded twice. */
     void load(Resident agent) {

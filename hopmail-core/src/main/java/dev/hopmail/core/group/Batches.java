@@ -19,7 +19,7 @@ final class Batches<R> {
     private static final int VERSION = 1;
     private static final int FULL_BYTES = 1 << 20;
     private static final int DECODED_RECORDS = 64;
-private static final int BUSY_RECORDS = 8;
+    private static final int BUSY_RECORDS = 8;
     private static final int MAX_UNCOMMITTED = 128;
     private static final long OVERLOAD_BYTES = 96 << 20;
 
@@ -115,7 +115,9 @@ private static final int BUSY_RECORDS = 8;
         if (own != null) {
             Invariant.check(own.entry().length == entry.length, "a leader applies what it proposed");
             pendingBytes -= entry.length;
-            for (R record : own.records()) { service.apply(record, own.micros()); }
+            for (R record : own.records()) {
+                service.apply(record, own.micros());
+            }
             own.afterwards().forEach(Runnable::run);
             return;
         }
@@ -126,12 +128,20 @@ private static final int BUSY_RECORDS = 8;
         }
         long stamp = in.readLong();
         List<R> some = new ArrayList<>(DECODED_RECORDS);
-while (in.hasMore()) {
- while (in.hasMore() && some.size() < DECODED_RECORDS) { some.add(codec.read(in)); }
- applyAll(some, stamp); some.clear();
-} }
+        while (in.hasMore()) {
+            while (in.hasMore() && some.size() < DECODED_RECORDS) {
+                some.add(codec.read(in));
+            }
+            applyAll(some, stamp);
+            some.clear();
+        }
+    }
 
-private void applyAll(List<R> committed, long stamp) { service.expect(committed); for (R record : committed) { service.apply(record, stamp); }
+    private void applyAll(List<R> committed, long stamp) {
+        service.expect(committed);
+        for (R record : committed) {
+            service.apply(record, stamp);
+        }
     }
 
     void abandon() {

@@ -23,9 +23,9 @@ public interface Service<R> {
     void apply(R record, long micros);
 
     /** Shows the records that are about to be applied. It must change nothing. */
-default void expect(List<R> records) {}
+    default void expect(List<R> records) {}
 
-/** As {@code StateMachine.snapshot}. */
+    /** As {@code StateMachine.snapshot}. */
     Iterator<byte[]> snapshot();
 
     void clear();

@@ -89,9 +89,11 @@ public final class Lanes {
     }
 
     /** As {@link NameTable#peek}. */
-public long peek(String sender) { return last.peek(sender); }
+    public long peek(String sender) {
+        return last.peek(sender);
+    }
 
-public long sweeps() {
+    public long sweeps() {
         return sweeps;
     }
 

@@ -37,9 +37,11 @@ public final class Outbox {
         return issued;
     }
 
-    public long issued() { return issued; }
+    public long issued() {
+        return issued;
+    }
 
-public Strand add(String receiver, Outgoing outgoing) {
+    public Strand add(String receiver, Outgoing outgoing) {
         if (slot == Slab.NONE) {
             slot = slab.put(new LinkedHashMap<>(2));
         }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.store;
 
+import java.util.AbstractCollection;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -7,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import java.util.AbstractCollection;
 
 /** Finds items by their names, with linear probing. Unlike a {@code HashMap}, a miss reads one cache line and no item. */
 public final class NameIndex<T> extends AbstractCollection<T> {
@@ -35,7 +35,9 @@ public final class NameIndex<T> extends AbstractCollection<T> {
         int hash = hash(name);
         int mask = hashes.length - 1;
         int slot = hash & mask;
-        while (hashes[slot] != FREE && !(hashes[slot] == hash && nameOf.apply(Objects.requireNonNull(items.get(slot))).equals(name))) {
+        while (hashes[slot] != FREE
+                && !(hashes[slot] == hash
+                        && nameOf.apply(Objects.requireNonNull(items.get(slot))).equals(name))) {
             slot = (slot + 1) & mask;
         }
         return slot;

@@ -65,9 +65,11 @@ public final class NameTable {
     }
 
     /** Brings what a lookup of that name will read into the cache. The result means nothing. */
-public long peek(String name) { return text[(int) slots[start(hash(name))] ]; }
+    public long peek(String name) {
+        return text[(int) slots[start(hash(name))]];
+    }
 
-public void put(String name, long value) {
+    public void put(String name, long value) {
         Invariant.check(value > ABSENT && name.length() <= Character.MAX_VALUE, "a positive number for a short name");
         int slot = find(name);
         if (slots[slot + 1] == ABSENT) {

@@ -1,14 +1,13 @@
 package dev.hopmail.core.uplink;
 
-import java.util.SortedMap;
-import java.util.TreeMap;
 import dev.hopmail.api.Payload;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** An agent's values and timers. The depot's copy and the host's change by this one piece of code. */
@@ -34,11 +33,11 @@ public final class Memory {
     }
 
     // Most agents have few keys. The first two are kept here, three cache misses nearer than those in the map.
-private @Nullable String firstKey;
-private byte @Nullable [] firstValue;
-private @Nullable String secondKey;
-private byte @Nullable [] secondValue;
-private final Map<String, byte[]> otherValues = new HashMap<>();
+    private @Nullable String firstKey;
+    private byte @Nullable [] firstValue;
+    private @Nullable String secondKey;
+    private byte @Nullable [] secondValue;
+    private final Map<String, byte[]> otherValues = new HashMap<>();
     private final Map<String, Slot> timers = new HashMap<>(2);
     // The last timer to end stays in the map, unset, since it is usually set again at once.
     private @Nullable Slot latest;
@@ -96,26 +95,37 @@ private final Map<String, byte[]> otherValues = new HashMap<>();
     }
 
     /** Brings what a patch will change into the cache. The result means nothing. */
-public long peek(Action.Patch patch) { byte[] value = value(patch.key()); return value == null || patch.offset() < 0 || patch.offset() >= value.length ? 0 : value[patch.offset()]; }
+    public long peek(Action.Patch patch) {
+        byte[] value = value(patch.key());
+        return value == null || patch.offset() < 0 || patch.offset() >= value.length ? 0 : value[patch.offset()];
+    }
 
-/** The same for the timer that is likeliest to fire. */
-public long peekTimer() { return latest == null ? 0 : latest.dueMicros + latest.payload.bytes().length; }
+    /** The same for the timer that is likeliest to fire. */
+    public long peekTimer() {
+        return latest == null ? 0 : latest.dueMicros + latest.payload.bytes().length;
+    }
 
-public byte @Nullable [] value(String key) {
- return key.equals(firstKey) ? firstValue : key.equals(secondKey) ? secondValue : otherValues.get(key);
-}
+    public byte @Nullable [] value(String key) {
+        return key.equals(firstKey) ? firstValue : key.equals(secondKey) ? secondValue : otherValues.get(key);
+    }
 
-/** A null value removes the key. */
-private void put(String key, byte @Nullable [] value) {
- byte[] old = value(key);
- bytes += size(key, value) - size(key, old);
- // Agents of a type mostly use the same keys, and one shared copy of each stays in the processor's cache.
- if (key.equals(firstKey) || (old == null && firstKey == null)) { firstKey = value == null ? null : key.intern(); firstValue = value; }
- else if (key.equals(secondKey) || (old == null && secondKey == null)) { secondKey = value == null ? null : key.intern(); secondValue = value; }
- else { otherValues.compute(key, (_, _) -> value); }
-}
+    /** A null value removes the key. */
+    private void put(String key, byte @Nullable [] value) {
+        byte[] old = value(key);
+        bytes += size(key, value) - size(key, old);
+        // Agents of a type mostly use the same keys, and one shared copy of each stays in the processor's cache.
+        if (key.equals(firstKey) || (old == null && firstKey == null)) {
+            firstKey = value == null ? null : key.intern();
+            firstValue = value;
+        } else if (key.equals(secondKey) || (old == null && secondKey == null)) {
+            secondKey = value == null ? null : key.intern();
+            secondValue = value;
+        } else {
+            otherValues.compute(key, (_, _) -> value);
+        }
+    }
 
-private void set(Action.SetTimer timer) {
+    private void set(Action.SetTimer timer) {
         cancel(timer.name());
         Slot slot = slot(timer.name());
         if (slot == null) {
@@ -178,11 +188,16 @@ private void set(Action.SetTimer timer) {
     }
 
     /** All values, by key. The arrays are shared. */
-public SortedMap<String, byte[]> values() {
- SortedMap<String, byte[]> all = new TreeMap<>(otherValues);
- if (firstKey != null && firstValue != null) { all.put(firstKey, firstValue); }
- if (secondKey != null && secondValue != null) { all.put(secondKey, secondValue); }
- return all; }
+    public SortedMap<String, byte[]> values() {
+        SortedMap<String, byte[]> all = new TreeMap<>(otherValues);
+        if (firstKey != null && firstValue != null) {
+            all.put(firstKey, firstValue);
+        }
+        if (secondKey != null && secondValue != null) {
+            all.put(secondKey, secondValue);
+        }
+        return all;
+    }
 
     public long bytes() {
         return bytes;
