@@ -1,7 +1,9 @@
 package dev.hopmail.sim.load;
 
 import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.AgentState;
 import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.sim.check.Ledger;
 import dev.hopmail.sim.check.Violation;
@@ -81,11 +83,20 @@ public final class Load {
     public void audit() {
         for (String agent : ledger.living()) {
             int turns = ledger.oneIncarnation().turns(agent);
-            ledger.oneIncarnation().read(agent, turns, await(console.read(agent)));
+            ledger.oneIncarnation().read(agent, turns, await(readResuming(agent)));
             for (String sender : SENDERS) {
                 await(console.openLane(sender, agent).thenCompose(console::closeLane));
             }
         }
+    }
+
+    /** The operator's last pause, and mail behind it, may land only now. */
+    private CompletableFuture<AgentState> readResuming(String agent) {
+        return console.read(agent)
+                .exceptionallyCompose(error ->
+                        error.getCause() instanceof HopmailException refusal && refusal.problem() == Problem.CONFLICT
+                                ? console.resume(agent).thenCompose(_ -> console.read(agent))
+                                : CompletableFuture.failedFuture(error));
     }
 
     /** Checks that the depots hold each living agent once, and nobody else. */
