@@ -9,7 +9,6 @@ import dev.hopmail.runtime.tls.Credentials;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.verify.evidence.Evidence.Via;
-import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -24,7 +23,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -148,13 +150,16 @@ final class HttpDoor implements Door<String>, AutoCloseable {
                                 ? HttpRequest.BodyPublishers.noBody()
                                 : HttpRequest.BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body)))
                 .build();
+        // The request's own timeout ends with the headers, and a server may lose power in the middle of a body.
+        CompletableFuture<HttpResponse<byte[]>> response =
+                http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
         try {
-            return http.send(request, HttpResponse.BodyHandlers.ofByteArray());
-        } catch (IOException e) {
-            throw new HopmailException(Problem.TIMEOUT, address + " did not answer: " + e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new HopmailException(Problem.TIMEOUT, "interrupted");
+            return response.copy()
+                    .orTimeout(2 * PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        } catch (CompletionException e) {
+            response.cancel(true);
+            throw new HopmailException(Problem.TIMEOUT, address + " did not answer: " + e.getCause());
         }
     }
 
