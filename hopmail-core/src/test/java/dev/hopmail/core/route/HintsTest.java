@@ -1,0 +1,41 @@
+package dev.hopmail.core.route;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HintsTest {
+    private final Hints hints = new Hints(100, 0);
+
+    @Test
+    void onlyALaterIncarnationReplacesAHint() {
+        hints.learn("a", 4, 7);
+        hints.learn("a", 5, 6);
+        assertThat(hints.get("a")).isEqualTo(new Place(4, 7));
+        hints.learn("a", 6, 8);
+        assertThat(hints.get("a")).isEqualTo(new Place(6, 8));
+    }
+
+    @Test
+    void aHintThatIsNotConfirmedLapses() {
+        hints.learn("idle", 4, 1);
+        hints.learn("busy", 4, 1);
+        hints.tick(101);
+        hints.learn("busy", 4, 1);
+        hints.tick(202);
+        assertThat(hints.get("idle")).isNull();
+        assertThat(hints.get("busy")).isEqualTo(new Place(4, 1));
+    }
+
+    @Test
+    void itGrowsToHoldAFleet() {
+        for (int round = 0; round < 2; round++) {
+            IntStream.range(0, 200_000).forEach(i -> hints.learn("a-" + i, i % 50, i + 1L));
+        }
+        assertThat(IntStream.range(0, 200_000)
+                        .filter(i -> new Place(i % 50, i + 1L).equals(hints.get("a-" + i)))
+                        .count())
+                .isGreaterThan(196_000);
+    }
+}

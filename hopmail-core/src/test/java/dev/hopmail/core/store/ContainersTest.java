@@ -1,0 +1,94 @@
+package dev.hopmail.core.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Each container against the standard one that it stands in for, while it grows and then shrinks. */
+class ContainersTest {
+    private static final int STEPS = 60_000;
+
+    /** "Aa" and "BB" have one hash code, so every name collides with another. */
+    private static String name(Random random) {
+        return (random.nextBoolean() ? "Aa" : "BB") + "é".repeat(random.nextInt(3)) + random.nextInt(400);
+    }
+
+    private static boolean adds(Random random, int step) {
+        return random.nextInt(100) < (step < STEPS / 2 ? 70 : 2);
+    }
+
+    @Test
+    void nameTableActsAsAMap() {
+        Random random = new Random(1);
+        NameTable table = new NameTable(0);
+        Map<String, Long> model = new HashMap<>();
+        for (int step = 1; step <= STEPS; step++) {
+            String name = name(random);
+            assertThat(table.get(name)).isEqualTo(model.getOrDefault(name, NameTable.ABSENT));
+            table.peek(name);
+            if (adds(random, step)) {
+                table.put(name, step);
+                model.put(name, (long) step);
+            } else {
+                table.remove(name);
+                model.remove(name);
+            }
+            if (step % 1_000 == 0) {
+                Map<String, Long> listed = new HashMap<>();
+                table.forEach(_ -> true, listed::put);
+                assertThat(listed).isEqualTo(model).hasSize(table.size());
+            }
+        }
+    }
+
+    @Test
+    void nameIndexActsAsAMap() {
+        Random random = new Random(2);
+        NameIndex<List<String>> index = new NameIndex<>(List::getFirst);
+        Map<String, List<String>> model = new HashMap<>();
+        for (int step = 1; step <= STEPS; step++) {
+            String name = name(random);
+            assertThat(index.get(name)).isEqualTo(model.get(name));
+            if (adds(random, step)) {
+                List<String> item = List.of(name, "step " + step);
+                assertThat(index.add(item)).isEqualTo(model.putIfAbsent(name, item) == null);
+            } else {
+                index.removeNamed(name);
+                model.remove(name);
+            }
+        }
+        assertThat(index).containsExactlyInAnyOrderElementsOf(model.values());
+    }
+
+    @Test
+    void queuesThatShareASlabKeepTheirOwnItems() {
+        Random random = new Random(3);
+        Slab<ArrayDeque<Integer>> slab = new Slab<>();
+        Map<Integer, SlabQueue<Integer>> queues = new HashMap<>();
+        Map<Integer, ArrayDeque<Integer>> models = new HashMap<>();
+        for (int step = 1; step <= STEPS; step++) {
+            int which = random.nextInt(50);
+            SlabQueue<Integer> queue = queues.computeIfAbsent(which, _ -> new SlabQueue<>(slab));
+            ArrayDeque<Integer> model = models.computeIfAbsent(which, _ -> new ArrayDeque<>());
+            switch (random.nextInt(6)) {
+                case 0 -> assertThat(queue.add(step)).isEqualTo(model.add(step));
+                case 1 -> {
+                    queue.addFirst(step);
+                    model.addFirst(step);
+                }
+                case 2 -> assertThat(queue.remove(model.peekLast())).isEqualTo(model.pollLast() != null);
+                case 3 -> {
+                    queue.clear();
+                    model.clear();
+                }
+                default -> assertThat(queue.poll()).isEqualTo(model.poll());
+            }
+            assertThat(List.copyOf(queue)).isEqualTo(List.copyOf(model));
+        }
+    }
+}
