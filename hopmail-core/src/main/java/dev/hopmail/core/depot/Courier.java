@@ -22,7 +22,7 @@ final class Courier {
     private static final long FULL_WAIT_NANOS = 50_000_000;
     private static final int CHECKS_PER_TICK = 4_096;
     private static final int RESENDS_PER_TICK = 512;
-    private static final int OVERLOAD_FRESH = 8_192;
+    private static final int OVERLOAD_FRESH = 2_500;
     private static final int OVERLOAD_STRANDS = 500_000;
 
     /** How far one strand has been transmitted. */
@@ -135,9 +135,7 @@ final class Courier {
                 outgoing.spawn());
         if (outgoing.spawn() != null) {
             router.sendHome(Envelope.of(strand.receiver(), 0, mail));
-        } else {
-            router.send(strand.receiver(), mail, progress.timeouts % 2 == 1);
-        }
+        } else if (!router.send(strand.receiver(), mail, progress.timeouts % 2 == 1)) { age(progress); }
     }
 
     /** Mail for a name that does not exist would otherwise keep the letter that creates it outside the window. */
@@ -250,15 +248,13 @@ final class Courier {
             watched.add(progress);
             if (now - progress.deadline >= 0) {
                 progress.timeouts = progress.held && !progress.receiverUnknown ? 0 : progress.timeouts + 1;
-                resends++;
-                age(progress);
-                rewind(progress);
+                resends++; if (progress.timeouts > 2) { age(progress); } rewind(progress);
             }
         }
     }
 
-    boolean overloaded() {
-        return fresh > OVERLOAD_FRESH || watched.size() > OVERLOAD_STRANDS;
+    /** Deep queues make all work dearer, so load is held back early. Once {@code holding}, it waits for some room. */
+boolean overloaded(boolean holding) { return fresh > (holding ? OVERLOAD_FRESH * 3 / 4 : OVERLOAD_FRESH) || watched.size() > OVERLOAD_STRANDS;
     }
 
     static boolean receiverUnknown(Strand strand) {

@@ -128,8 +128,7 @@ public final class Depot implements Service<DepotRecord> {
                 }
             }
         }
-        burst.clear();
-        sources.clear();
+        burst.clear(); sources.clear(); if (leader != null) { leader.flush(); }
     }
 
     @Override

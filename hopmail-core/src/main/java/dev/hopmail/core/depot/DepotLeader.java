@@ -219,7 +219,7 @@ final class DepotLeader implements DepotEvents {
             }
         }
         if (berth.ready) {
-            seating.turnReceived(berth);
+            seating.turnReceived(berth, turn.weight());
         }
     }
 
@@ -227,7 +227,9 @@ final class DepotLeader implements DepotEvents {
         desk.closed(link);
     }
 
-    void leaderChanged(int group) {
+    void flush() { seating.hold(seat.overloaded() || courier.overloaded(seating.holding())); }
+
+void leaderChanged(int group) {
         shipper.leaderChanged(group);
         courier.leaderChanged();
     }
@@ -237,12 +239,12 @@ final class DepotLeader implements DepotEvents {
         express.tick();
         seating.tick();
         courier.tick();
-        seating.hold(seat.overloaded() || courier.overloaded());
+        
         shipper.tick();
         reports.tick();
         departures.tick();
         rescue.tick();
-        sweeper.tick();
+        if (!seating.holding()) { sweeper.tick(); }
         if (++ticks % POINTER_REVIEW_TICKS == 0) {
             reports.reviewPointers(POINTERS_PER_REVIEW);
         }

@@ -230,8 +230,7 @@ final class Seating {
     }
 
     /** Counts a turn, and opens the host's window once enough have been applied. */
-    void turnReceived(Berth berth) {
-        if (++berth.turnsReceived - berth.turnsPulsed >= PULSE_TURNS) {
+    void turnReceived(Berth berth, int weight) { berth.turnsReceived += weight; if (berth.turnsReceived - berth.turnsPulsed >= PULSE_TURNS) {
             Uplinks.Uplink uplink = berth.uplink;
             long turns = berth.turnsReceived;
             berth.turnsPulsed = turns;
@@ -251,7 +250,9 @@ final class Seating {
         }
     }
 
-    DepotFrame pulse() {
+    boolean holding() { return hold; }
+
+DepotFrame pulse() {
         return new DepotFrame.Pulse(0, hold);
     }
 }

@@ -21,7 +21,7 @@ final class Batches<R> {
     private static final int DECODED_RECORDS = 64;
     private static final int BUSY_RECORDS = 8;
     private static final int MAX_UNCOMMITTED = 128;
-    private static final long OVERLOAD_BYTES = 96 << 20;
+    private static final long OVERLOAD_BYTES = 48 << 20;
 
     // The leader applies the records that it made, and spares itself decoding them.
     private record Batch<R>(byte[] entry, long micros, List<R> records, List<Runnable> afterwards) {}

@@ -13,7 +13,9 @@ final class Alarms {
     // The wall clock may jump, so no wait is trusted for long.
     private static final long LONGEST_MICROS = 500_000;
 
-    private final Env env;
+    private static final long WAITING_MICROS = 2_000;
+
+private final Env env;
     private final LongFunction<@Nullable Guest> guests;
     private long[] times = new long[64];
     private long[] attachments = new long[64];
@@ -93,12 +95,11 @@ final class Alarms {
         }
     }
 
-    /** Makes sure that the host flushes again in time for the next alarm. */
-    void scheduleWake(long micros) {
-        if (size == 0) {
+    /** Makes sure that the host flushes again in time for the next alarm, or soon if timers are {@code waiting}. */
+ void scheduleWake(long micros, boolean waiting) { if (size == 0 && !waiting) {
             return;
         }
-        long delay = Math.clamp(times[0] - micros, GRAIN_MICROS, LONGEST_MICROS) * 1000;
+        long delay = Math.clamp(waiting ? WAITING_MICROS : times[0] - micros, GRAIN_MICROS, LONGEST_MICROS) * 1000;
         long at = env.nanos() + delay;
         if (!waking || wakeNanos - at > GRAIN_MICROS * 1000) {
             waking = true;

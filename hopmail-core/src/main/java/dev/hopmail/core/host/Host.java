@@ -198,7 +198,7 @@ public final class Host implements Node {
     private void send(HostFrame frame) {
         if (uplink != null && inSession) {
             uplink.send(frame);
-            turnsSent += frame instanceof HostFrame.Turned ? 1 : 0;
+            turnsSent += frame instanceof HostFrame.Turned turn ? turn.weight() : 0;
         }
     }
 

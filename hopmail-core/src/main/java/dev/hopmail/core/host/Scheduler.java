@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** Decides which guests run which turns next. Turns do not wait for each other's commits, as nothing escapes before one. */
 final class Scheduler implements Job.Listener {
     private static final int JOB_STEPS = 64;
-    // No more, or enough blocked handlers would stop every timer.
-    private static final int JOBS_COUNTED = 1_000;
+    private static final int TIMERS_AT_ONCE = 128;
+private static final int TIMER_WEIGHT = 4;
+// No more, or enough blocked handlers would stop every timer.
+private static final int JOBS_WEIGHT = 1_500;
     private static final long OUTBOX_WAIT_NANOS = 50_000_000;
 
     /** The scheduler's view of its host. */
@@ -79,7 +81,7 @@ final class Scheduler implements Job.Listener {
         long micros = workshop.env().micros();
         alarms.ring(micros, this::timerDue);
         // Jobs under way will take room too, once their turns are sent.
-        long room = host.roomForTimers() - Math.min(jobs.size(), JOBS_COUNTED);
+        long room = Math.min(TIMERS_AT_ONCE, host.roomForTimers() - Math.min(TIMER_WEIGHT * jobs.size(), JOBS_WEIGHT));
         while (!runnable.isEmpty() || (room > 0 && !due.isEmpty())) {
             if (room > 0 && !due.isEmpty()) {
                 room--;
@@ -99,8 +101,7 @@ final class Scheduler implements Job.Listener {
                 start(guest, plan(guest, micros));
             }
         }
-        alarms.scheduleWake(micros);
-    }
+        alarms.scheduleWake(micros, !due.isEmpty()); }
 
     private List<Step> plan(Guest guest, long micros) {
         List<Step> steps = new ArrayList<>(2);

@@ -11,7 +11,7 @@ public sealed interface DepotFrame extends Frame {
     /**
      * A sign of life. From the leader it also paces the host.
      *
-     * @param turns how many of this session's turns have been applied or rejected
+     * @param turns the weight of this session's turns that have been applied or rejected
      * @param hold the depot is overloaded, so timers must wait
      */
     @Tag(80)
