@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Wakes each guest when its next timer falls due: a binary heap of times and attachments, in flat arrays. */
 final class Alarms {
     // Timers that fall due this close together share a wake-up and a packet.
-    private static final long GRAIN_MICROS = 400;
+    private static final long GRAIN_MICROS = 1_000;
     // The wall clock may jump, so no wait is trusted for long.
     private static final long LONGEST_MICROS = 500_000;
 

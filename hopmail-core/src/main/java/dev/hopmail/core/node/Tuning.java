@@ -20,5 +20,5 @@ public record Tuning(
         int handlerMillis,
         int pieceBytes,
         int batchMicros) {
-    public static final Tuning DEFAULT = new Tuning(120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 1_500);
+    public static final Tuning DEFAULT = new Tuning(120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 2_000);
 }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * node flush, and then writes once to each link that has something to send.
  */
 public final class NodeLoop implements Env, AutoCloseable {
-    public static final long PACE = Long.getLong("hopmail.paceMicros", 500) * 1_000;
+    public static final long PACE = Long.getLong("hopmail.paceMicros", 1_000) * 1_000;
 
     private static final long SECOND = 1_000_000_000;
 
