@@ -65,7 +65,7 @@ final class Processes implements AutoCloseable {
                 .serverArguments("--trace", workspace.trace().toString(), "--http", "off")
                 .serverArguments(server -> join(tuning, seating.listenOnAll() ? listenOnAll(server) : List.of()))
                 .hostArguments(host -> join(tuning, BreakerConnector.hostArguments(host, breaker)))
-                .serverJvm(choices.serverJvm().toArray(String[]::new))
+                .serverJvm(join(deployment.serverHeap(), choices.serverJvm()).toArray(String[]::new))
                 .hostJvm(choices.hostJvm().toArray(String[]::new))
                 .hostJvm("-D" + Noticeboard.PROPERTY + "=" + workspace.noticeboard())
                 .hostProfile(deployment.hostProfile())

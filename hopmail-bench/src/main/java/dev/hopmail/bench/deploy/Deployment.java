@@ -33,8 +33,9 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
     public static final Identity PARTICIPANT = new Identity(Identity.Role.SERVER, "bench-participant");
 
     /** About what a depot's one leader thread can take. */
-    private static final double DEPOT_RATE = 35_000;
+    private static final double DEPOT_RATE = 25_000;
 
+    private static final double AGENT_OVERHEAD_BYTES = 3_000;
     private static final double BUSY_HOST_RATE = 1_000;
     private static final double BUSY_HOST_BYTES = 64 << 20;
     private static final int MOST_DEFAULT_SERVERS = 7;
@@ -109,10 +110,28 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
         return "region-" + number;
     }
 
-    public Jvm.Profile hostProfile() {
-        double bytes = workload.groups().stream()
+    private double stateBytes() {
+        return workload.groups().stream()
                 .mapToDouble(group -> group.agents().size() * group.state().mean())
                 .sum();
+    }
+
+    /** A starting heap for a busy server on a shared machine, as an operator would set. A growing one maps memory in its pauses. */
+    public List<String> serverHeap() {
+        if (sites.size() > 1 || hostProfile() == Jvm.Profile.HOST) {
+            return List.of();
+        }
+        double share = Math.min(1, (double) choices.groupSize() / (map.servers().size() - choices.homeServers()));
+        long mebibytes =
+                2048 + (long) (3 * share * (stateBytes() + AGENT_OVERHEAD_BYTES * workload.agents())) / (1 << 20);
+        // Touching it all would slow a restart, and is no part of what recovery should measure.
+        boolean restarts =
+                workload.events().stream().anyMatch(event -> event.action().stops());
+        return List.of("-Xms" + mebibytes + "m", "-XX:" + (restarts ? "-" : "+") + "AlwaysPreTouch");
+    }
+
+    public Jvm.Profile hostProfile() {
+        double bytes = stateBytes();
         boolean busy =
                 workload.peakRate() / workload.hosts() > BUSY_HOST_RATE || bytes / workload.hosts() > BUSY_HOST_BYTES;
         return busy ? Jvm.Profile.LARGE_HOST : Jvm.Profile.HOST;

@@ -135,7 +135,9 @@ final class Courier {
                 outgoing.spawn());
         if (outgoing.spawn() != null) {
             router.sendHome(Envelope.of(strand.receiver(), 0, mail));
-        } else if (!router.send(strand.receiver(), mail, progress.timeouts % 2 == 1)) { age(progress); }
+        } else if (!router.send(strand.receiver(), mail, progress.timeouts % 2 == 1)) {
+            age(progress);
+        }
     }
 
     /** Mail for a name that does not exist would otherwise keep the letter that creates it outside the window. */
@@ -248,13 +250,18 @@ final class Courier {
             watched.add(progress);
             if (now - progress.deadline >= 0) {
                 progress.timeouts = progress.held && !progress.receiverUnknown ? 0 : progress.timeouts + 1;
-                resends++; if (progress.timeouts > 2) { age(progress); } rewind(progress);
+                resends++;
+                if (progress.timeouts > 2) {
+                    age(progress);
+                }
+                rewind(progress);
             }
         }
     }
 
     /** Deep queues make all work dearer, so load is held back early. Once {@code holding}, it waits for some room. */
-boolean overloaded(boolean holding) { return fresh > (holding ? OVERLOAD_FRESH * 3 / 4 : OVERLOAD_FRESH) || watched.size() > OVERLOAD_STRANDS;
+    boolean overloaded(boolean holding) {
+        return fresh > (holding ? OVERLOAD_FRESH * 3 / 4 : OVERLOAD_FRESH) || watched.size() > OVERLOAD_STRANDS;
     }
 
     static boolean receiverUnknown(Strand strand) {

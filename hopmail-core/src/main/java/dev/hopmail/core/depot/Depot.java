@@ -128,7 +128,11 @@ public final class Depot implements Service<DepotRecord> {
                 }
             }
         }
-        burst.clear(); sources.clear(); if (leader != null) { leader.flush(); }
+        burst.clear();
+        sources.clear();
+        if (leader != null) {
+            leader.flush();
+        }
     }
 
     @Override

@@ -227,9 +227,11 @@ final class DepotLeader implements DepotEvents {
         desk.closed(link);
     }
 
-    void flush() { seating.hold(seat.overloaded() || courier.overloaded(seating.holding())); }
+    void flush() {
+        seating.hold(seat.overloaded() || courier.overloaded(seating.holding()));
+    }
 
-void leaderChanged(int group) {
+    void leaderChanged(int group) {
         shipper.leaderChanged(group);
         courier.leaderChanged();
     }
@@ -239,12 +241,14 @@ void leaderChanged(int group) {
         express.tick();
         seating.tick();
         courier.tick();
-        
+
         shipper.tick();
         reports.tick();
         departures.tick();
         rescue.tick();
-        if (!seating.holding()) { sweeper.tick(); }
+        if (!seating.holding()) {
+            sweeper.tick();
+        }
         if (++ticks % POINTER_REVIEW_TICKS == 0) {
             reports.reviewPointers(POINTERS_PER_REVIEW);
         }

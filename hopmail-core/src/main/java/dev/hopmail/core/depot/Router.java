@@ -37,11 +37,20 @@ final class Router {
     }
 
     /** Starts an envelope from this depot. {@code distrustHint} is for mail whose hint has brought no answer.
-@return false if it went toward a group that is out of reach */ boolean send(String agent, Body body, boolean distrustHint) {
+     * @return false if it went toward a group that is out of reach */
+    boolean send(String agent, Body body, boolean distrustHint) {
         Place hint = hints.get(agent);
         if (hint == null || hint.depot() == seat.group()) {
-            route(Envelope.of(agent, 0, body)); return hint != null || homeReachable(agent); }
- if (distrustHint && homeReachable(agent)) { sendHome(Envelope.of(agent, 0, body)); } else { seat.send(hint.depot(), new Envelope(agent, hint.incarnation(), Envelope.Via.HINT, 1, 0, false, body)); } return seat.reachable(hint.depot()); }
+            route(Envelope.of(agent, 0, body));
+            return hint != null || homeReachable(agent);
+        }
+        if (distrustHint && homeReachable(agent)) {
+            sendHome(Envelope.of(agent, 0, body));
+        } else {
+            seat.send(hint.depot(), new Envelope(agent, hint.incarnation(), Envelope.Via.HINT, 1, 0, false, body));
+        }
+        return seat.reachable(hint.depot());
+    }
 
     /** Sends an answer to where its question came from. */
     void reply(String agent, Place place, Body body) {

@@ -230,7 +230,9 @@ final class Seating {
     }
 
     /** Counts a turn, and opens the host's window once enough have been applied. */
-    void turnReceived(Berth berth, int weight) { berth.turnsReceived += weight; if (berth.turnsReceived - berth.turnsPulsed >= PULSE_TURNS) {
+    void turnReceived(Berth berth, int weight) {
+        berth.turnsReceived += weight;
+        if (berth.turnsReceived - berth.turnsPulsed >= PULSE_TURNS) {
             Uplinks.Uplink uplink = berth.uplink;
             long turns = berth.turnsReceived;
             berth.turnsPulsed = turns;
@@ -250,9 +252,11 @@ final class Seating {
         }
     }
 
-    boolean holding() { return hold; }
+    boolean holding() {
+        return hold;
+    }
 
-DepotFrame pulse() {
+    DepotFrame pulse() {
         return new DepotFrame.Pulse(0, hold);
     }
 }

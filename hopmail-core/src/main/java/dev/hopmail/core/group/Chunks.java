@@ -16,8 +16,9 @@ import java.util.function.Consumer;
  */
 public final class Chunks<T> implements Iterator<byte[]> {
     private static final int VERSION = 1;
-    // A burst of chunks outlives young collections. At this size the collector leaves them in place and does not copy them.
-private static final int CHUNK_BYTES = 1_800 << 10;
+    // A burst of chunks outlives young collections. At this size the collector leaves them in place and does not copy
+    // them.
+    private static final int CHUNK_BYTES = 1_800 << 10;
 
     private final Codec<T> codec;
     private final Iterator<? extends T> items;

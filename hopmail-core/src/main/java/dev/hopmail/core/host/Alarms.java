@@ -15,7 +15,7 @@ final class Alarms {
 
     private static final long WAITING_MICROS = 2_000;
 
-private final Env env;
+    private final Env env;
     private final LongFunction<@Nullable Guest> guests;
     private long[] times = new long[64];
     private long[] attachments = new long[64];
@@ -96,7 +96,8 @@ private final Env env;
     }
 
     /** Makes sure that the host flushes again in time for the next alarm, or soon if timers are {@code waiting}. */
- void scheduleWake(long micros, boolean waiting) { if (size == 0 && !waiting) {
+    void scheduleWake(long micros, boolean waiting) {
+        if (size == 0 && !waiting) {
             return;
         }
         long delay = Math.clamp(waiting ? WAITING_MICROS : times[0] - micros, GRAIN_MICROS, LONGEST_MICROS) * 1000;

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class Scheduler implements Job.Listener {
     private static final int JOB_STEPS = 64;
     private static final int TIMERS_AT_ONCE = 128;
-private static final int TIMER_WEIGHT = 4;
-// No more, or enough blocked handlers would stop every timer.
-private static final int JOBS_WEIGHT = 1_500;
+    private static final int TIMER_WEIGHT = 4;
+    // No more, or enough blocked handlers would stop every timer.
+    private static final int JOBS_WEIGHT = 1_500;
     private static final long OUTBOX_WAIT_NANOS = 50_000_000;
 
     /** The scheduler's view of its host. */
@@ -101,7 +101,8 @@ private static final int JOBS_WEIGHT = 1_500;
                 start(guest, plan(guest, micros));
             }
         }
-        alarms.scheduleWake(micros, !due.isEmpty()); }
+        alarms.scheduleWake(micros, !due.isEmpty());
+    }
 
     private List<Step> plan(Guest guest, long micros) {
         List<Step> steps = new ArrayList<>(2);

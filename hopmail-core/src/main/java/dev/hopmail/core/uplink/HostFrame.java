@@ -21,8 +21,15 @@ public sealed interface HostFrame extends Frame {
     /** A turn to commit: the agent's {@code turn}-th, which ran on the state that the one before left. A hop is its last action. */
     @Tag(72)
     record Turned(long attachment, long turn, Input input, List<Action> actions) implements HostFrame {
-/** What it takes of its host's window: one, and one for each message that it sets off. */
-public int weight() { int weight = 1; for (int i = 0; i < actions.size(); i++) { weight += actions.get(i) instanceof Action.Send ? 1 : 0; } return weight; } }
+        /** What it takes of its host's window: one, and one for each message that it sets off. */
+        public int weight() {
+            int weight = 1;
+            for (int i = 0; i < actions.size(); i++) {
+                weight += actions.get(i) instanceof Action.Send ? 1 : 0;
+            }
+            return weight;
+        }
+    }
 
     /** A handler threw or hung. The host has dropped its copy. */
     @Tag(73)
