@@ -110,6 +110,11 @@ final class Scheduler implements Job.Listener {
         if (guest.arrival != null) {
             steps.add(new Step.Arrive(guest.arrival));
         }
+        // Mail goes before the timer. Turns behind a hop are fenced, so an agent that is always due to hop would handle
+        // none.
+        while (steps.size() < limit && !guest.inbox.isEmpty()) {
+            steps.add(new Step.Handle(guest.inbox.remove()));
+        }
         if (guest.dueMicros > micros) {
             alarms.set(guest, guest.dueMicros);
             if (guest.timer == Guest.TimerState.ADMITTED) {
@@ -117,13 +122,11 @@ final class Scheduler implements Job.Listener {
             }
         } else if (guest.timer != Guest.TimerState.ADMITTED) {
             timerDue(guest);
-        } else if (guest.backlogs.isEmpty() && steps.size() < limit && (!guest.careful || guest.inbox.isEmpty())) {
+        } else if (guest.backlogs.isEmpty() && (!guest.careful || steps.isEmpty())) {
             guest.timer = Guest.TimerState.ARMED;
             steps.add(new Step.Fire(Objects.requireNonNull(guest.memory.nextTimer())));
         }
-        while (steps.size() < limit && !guest.inbox.isEmpty()) {
-            steps.add(new Step.Handle(guest.inbox.remove()));
-        }
+
         return steps;
     }
 
