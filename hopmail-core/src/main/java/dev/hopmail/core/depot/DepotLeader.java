@@ -361,7 +361,7 @@ final class DepotLeader implements DepotEvents {
             seat.count(Counter.MESSAGES_APPLIED);
             tally.applied(seat.env().micros() - letter.sentMicros());
         }
-        releases.review(agent);
+        releases.turned(agent);
         departures.review(agent);
         inquiries.review(agent);
     }

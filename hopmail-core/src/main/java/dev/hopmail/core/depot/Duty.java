@@ -27,6 +27,8 @@ final class Duty {
     Berth berth;
     /** Whether its host has its current attachment, in the current session. */
     boolean loaded;
+    /** How many effects it had recorded when they were last looked at. */
+    long effectsSeen;
     /** Entries sent to the host and not yet consumed. */
     int delivered;
     /** A departure or a hop's failure has been proposed and not applied. */

@@ -22,8 +22,16 @@ final class Releases {
         review(agent);
     }
 
-    void review(Resident agent) {
+    /** After a turn, which matters only if it recorded an effect. */
+    void turned(Resident agent) {
+        if (agent.effects.recorded() != agent.duty().effectsSeen) {
+            review(agent);
+        }
+    }
+
+    private void review(Resident agent) {
         Duty duty = agent.duty();
+        duty.effectsSeen = agent.effects.recorded();
         if (agent.effects.size() == 0 || duty.berth == null || !duty.berth.inSession()) {
             return;
         }
