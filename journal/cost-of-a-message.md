@@ -15,8 +15,8 @@ All figures here are single runs, most on a machine that was shared, so only the
 | Share of a server's CPU | Cause | Change | After |
 |---|---|---|---|
 | 38%, the collector | Each turn stored new objects into old ones: timers, lanes, outbox and mailbox entries | Flat arrays for lanes, hints and alarms; timers changed in place; usually empty queues in a dense slab (`core/store`) | 4.5% at the same load |
-| About 35%, cache misses | A turn follows some 35 pointers on each replica | An open-addressed index of agents, the first two values inline, and reading ahead of each batch (`depot/Lookahead`) | About 25%. The read-ahead was never measured by itself |
-| Up to half at modest rates, wake-ups and packets | Each member's loop ran up to 3,000 bursts a second | Busy loops run at most once a millisecond, and batches are 1 to 2 ms apart | With the row above, `chains.toml` at half rate went from 12,900 to 15,500 messages a core-second, at a pace of 0.6 ms |
+| About 35%, in lookups that do little but miss the cache | By a count of the code, a turn followed some 35 pointers on each replica | An open-addressed index of agents, the first two values inline, and reading ahead of each batch (`depot/Lookahead`) | Not measured by themselves, so the read-ahead's worth is unproven |
+| Up to half at modest rates, wake-ups and packets | Each member's loop ran up to 3,000 bursts a second | Busy loops run at most once a millisecond, and batches are 1 to 2 ms apart | With the read-ahead and new collector flags, `chains.toml` at half rate went from 12,900 to 15,500 messages a core-second, at a pace of 0.6 ms |
 
 ## The collector
 
