@@ -39,6 +39,11 @@ final class Applier {
         return !restoring && applied > log.snapshot().index();
     }
 
+    /** Whether what it must apply next has to come from the disk. */
+    boolean replaying() {
+        return !log.cached(applied + 1);
+    }
+
     /** For good: this boot has ended. */
     void stop() {
         stopped = true;

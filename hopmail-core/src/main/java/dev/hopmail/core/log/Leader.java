@@ -170,19 +170,37 @@ final class Leader implements Role {
         String wanted = successor;
         successor = null;
         if (wanted != null && canSucceed(wanted)) {
-            // All that was proposed is on its way ahead of this, so the successor wins and commits it.
-            replica.network.send(wanted, new TakeOver(replica.term()));
-            replica.become(Candidate.after(replica, replica.tuning.loyaltyMillis()));
+            handOver(wanted);
+        } else if (!leading && replica.verified && replica.applier.replaying()) {
+            spareTheReplay();
         }
+    }
+
+    /** A restarted member can win by having the longest log. One whose state is already built can serve much sooner. */
+    private void spareTheReplay() {
+        peers.values().stream()
+                .filter(peer -> peer.applied() > replica.applier.applied() && canWin(peer.name))
+                .max(Comparator.comparingLong(Peer::applied))
+                .filter(peer -> peer.match() == log.lastIndex())
+                .ifPresent(peer -> handOver(peer.name));
+    }
+
+    /** All that was proposed is on its way ahead of this, so the successor wins and commits it. */
+    private void handOver(String member) {
+        replica.network.send(member, new TakeOver(replica.term()));
+        replica.become(Candidate.after(replica, replica.tuning.loyaltyMillis()));
     }
 
     /** Its disk must keep up with the quorum's, or it would step aside again and leadership would swing. */
     private boolean canSucceed(String member) {
+        return canWin(member) && caughtUp(member) && peer(member).match() >= mustHaveApplied.value();
+    }
+
+    private boolean canWin(String member) {
         return peers.containsKey(member)
                 && log.roll().voters().contains(member)
                 && log.commit() >= log.rollIndex()
-                && caughtUp(member)
-                && peer(member).match() >= mustHaveApplied.value()
+                && responsive(member)
                 && peer(member).sentThrough() == log.lastIndex()
                 && Quorum.reached(log.roll().voters(), voter -> responsive(voter) ? Word.VERIFIED : Word.NONE);
     }

@@ -101,6 +101,25 @@ class RaftTest {
         assertThat(group.member(2).values).contains(value);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void afterAMajorityRestartsASurvivorLeadsWithoutWaitingForTheirReplay(int size) {
+        for (int seed = 0; seed < 20; seed++) {
+            TestGroup group = new TestGroup(seed, size, new LogTuning(100, 650, 64, 4 << 20, 16 << 20));
+            group.members.values().forEach(TestMember::start);
+            IntStream.range(0, 1_000).forEach(_ -> group.commit());
+            List<TestMember> restarted =
+                    IntStream.rangeClosed(0, size / 2).mapToObj(group::member).toList();
+            restarted.forEach(TestMember::kill);
+            group.run(3_000);
+            restarted.forEach(TestMember::start);
+            group.commit();
+
+            assertThat(restarted).allMatch(member -> !member.leading && member.values.size() < 1_000);
+            group.awaitAgreement();
+        }
+    }
+
     @Test
     void aCutOffLeaderConfirmsNoReadAndResigns() {
         TestGroup group = TestGroup.running(1, 3);
