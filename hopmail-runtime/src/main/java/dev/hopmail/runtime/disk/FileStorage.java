@@ -45,7 +45,12 @@ public final class FileStorage implements Closeable {
         this.tuning = tuning;
         Disk disk = new Disk(folder.formatFile(), faults);
         snapshots = new SnapshotFiles(folder.snapshots(), disk);
+        long startNanos = System.nanoTime();
         Recovery recovery = new Recovery(folder.wal(), snapshots);
+        if (!recovery.used().isEmpty()) {
+            long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+            LOG.info("Read {} log files in {} ms", recovery.used().size(), millis);
+        }
         damage = recovery.damage();
         segments = new Segments(folder.wal(), disk, tuning.segmentBytes(), recovery);
         reader = new WalReader(disk, segments);
@@ -107,12 +112,12 @@ public final class FileStorage implements Closeable {
     }
 
     /** Whether an entry in that segment has fallen so far behind that it holds too much of the log in place. */
-    boolean tooOld(long segment) {
+    boolean tooOld(long segment, long floorBytes) {
         long snapshotBytes = 0;
         for (MemberStorage member : members.values()) {
             snapshotBytes += member.snapshotBytes();
         }
-        long limitBytes = Math.max(tuning.sharedLogBytes(), DiskTuning.LOG_TO_SNAPSHOT * snapshotBytes);
+        long limitBytes = Math.max(floorBytes, DiskTuning.LOG_TO_SNAPSHOT * snapshotBytes);
         return segments.newest() - segment > limitBytes / tuning.segmentBytes();
     }
 

@@ -45,6 +45,7 @@ final class MemberStorage implements Storage {
     private Snapshot snapshot;
     private long logBytes;
     private boolean hasTurn;
+    private long snapshotAtNanos = System.nanoTime();
     private long nextTryNanos = System.nanoTime();
 
     MemberStorage(FileStorage files, int group, Recovery.Holding holding) {
@@ -176,9 +177,13 @@ final class MemberStorage implements Storage {
         if (System.nanoTime() - nextTryNanos < 0 || !fault().isEmpty()) {
             return false;
         }
-        long limitBytes = Math.max(files.tuning.memberLogBytes(), DiskTuning.LOG_TO_SNAPSHOT * snapshotBytes);
+        boolean recent =
+                System.nanoTime() - snapshotAtNanos < files.tuning.patience().toNanos() * stagger;
+        DiskTuning floors = recent ? files.tuning : files.tuning.lowered();
+        long limitBytes = Math.max(floors.memberLogBytes(), DiskTuning.LOG_TO_SNAPSHOT * snapshotBytes);
         long oldest = index.oldestNeeded();
-        hasTurn = (logBytes > limitBytes * stagger || files.tooOld(oldest)) && files.snapshotTurns.claim(group, oldest);
+        hasTurn = (logBytes > limitBytes * stagger || files.tooOld(oldest, floors.sharedLogBytes()))
+                && files.snapshotTurns.claim(group, oldest);
         return hasTurn;
     }
 
@@ -195,6 +200,7 @@ final class MemberStorage implements Storage {
                     job = null;
                     snapshot = next;
                     snapshotBytes = bytes;
+                    snapshotAtNanos = System.nanoTime();
                     logBytes -= coveredBytes;
                     index.cover(next.index());
                     files.reclaim();

@@ -9,6 +9,7 @@ import dev.hopmail.core.log.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FileStorageTest {
-    private static final DiskTuning SMALL = new DiskTuning(32 << 10, 100 << 10, 300 << 10);
+    private static final DiskTuning SMALL = new DiskTuning(32 << 10, 100 << 10, 300 << 10, Duration.ofDays(1));
 
     @TempDir
     private Path folder;
@@ -112,6 +113,18 @@ class FileStorageTest {
             assertThat(stalled.last).isEqualTo(3);
             assertThat(stalled.recovered.damage()).isEmpty();
             assertThat(new TestLog(files, 2).verify().last).isEqualTo(2_400);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aShortLogIsSnapshottedOnlyOnceItIsOldAndLargerThanTheState(int patienceDays) throws IOException {
+        DiskTuning tuning = new DiskTuning(1 << 20, 100 << 10, 100 << 20, Duration.ofDays(patienceDays));
+        try (FileStorage files = FileStorage.open(folder, faults, tuning)) {
+            TestLog log = new TestLog(files, 1).nextTerm().append(10).sync();
+            assertThat(log.storage.wantsSnapshot()).isEqualTo(patienceDays == 0);
+            assertThat(log.snapshot()).isTrue();
+            assertThat(log.append(2).sync().storage.wantsSnapshot()).isFalse();
         }
     }
 
