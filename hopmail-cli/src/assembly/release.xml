@@ -15,6 +15,7 @@
       <directory>..</directory>
       <outputDirectory/>
       <includes>
+        <include>CHANGELOG.md</include>
         <include>README.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>

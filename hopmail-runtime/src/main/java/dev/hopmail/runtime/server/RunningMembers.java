@@ -8,6 +8,7 @@ import dev.hopmail.core.home.Home;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.log.Raft;
 import dev.hopmail.core.log.ReplicatedLog;
+import dev.hopmail.core.log.Storage;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.Members;
@@ -42,8 +43,12 @@ final class RunningMembers implements Members {
 
     @Override
     public void start(ClusterMap.Group group, Topology topology) {
+        start(group, topology, storage.group(group.id()));
+    }
+
+    void start(ClusterMap.Group group, Topology topology, Storage disk) {
         NodeLoop loop = network.loop(group.label().replace(' ', '-'), group.id(), NodeLoop.PACE);
-        ReplicatedLog.Factory log = Raft.factory(storage.group(group.id()), server, group.founders());
+        ReplicatedLog.Factory log = Raft.factory(disk, server, group.founders());
         Member<?> member = switch (group.kind()) {
             case ROSTER -> new Member<>(loop, group.id(), server, topology, log, Roster::new, observer, tuning);
             case HOME -> new Member<>(loop, group.id(), server, topology, log, Home::new, observer, tuning);
