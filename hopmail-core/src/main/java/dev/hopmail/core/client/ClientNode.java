@@ -41,7 +41,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Client}, with the calls that operators' tools need as well. Every method hands over to the node's thread. */
 public final class ClientNode implements Node, Client {
-    private static final long STATUS_NANOS = 1_500_000_000;
+    /** The least time without an answer after which {@link #status} gives up on the rest. */
+    public static final Duration STATUS_QUIET = Duration.ofMillis(1_500);
+
     // A pipelined message may overtake the one before it, but a skipped number deserves a quick answer.
     private static final long OVERTAKING_NANOS = 1_000_000_000;
 
@@ -127,19 +129,12 @@ public final class ClientNode implements Node, Client {
 
     /** The status of every member that answers soon. */
     public CompletableFuture<List<ServerAnswer.MemberStatus>> status() {
-        return topology()
-                .thenComposeAsync(
-                        topology -> gather(topology.map().groups().stream()
-                                .flatMap(
-                                        group -> group.members().stream().map(server -> statusOf(server, group.id())))),
-                        env);
+        return topology().thenCompose(topology -> status(topology.map()));
     }
 
-    private CompletableFuture<List<ServerAnswer.MemberStatus>> statusOf(String server, int group) {
-        Attempt call = new Attempt(new Attempt.OneMember(server, group), new ServerRequest.GetStatus(), STATUS_NANOS);
-        return calls.start(call)
-                .handle((answer, _) ->
-                        answer instanceof ServerAnswer.MemberStatus status ? List.of(status) : List.of());
+    /** As {@link #status()}, for the members in that map. */
+    public CompletableFuture<List<ServerAnswer.MemberStatus>> status(ClusterMap map) {
+        return submit(() -> RollCall.take(env, calls, map));
     }
 
     /** One page of agents from all depots, in name order. An agent that is between depots at that moment is missed. */

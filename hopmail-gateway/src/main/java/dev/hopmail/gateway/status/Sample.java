@@ -16,7 +16,7 @@ public record Sample(long nanos, Topology topology, List<MemberStatus> members, 
     public static Sample take(ClientNode client) {
         Topology topology = client.topology().join();
         long nanos = System.nanoTime();
-        var members = client.status();
+        var members = client.status(topology.map());
         ClusterStatus summary = new Operator(client).status(topology.map(), members);
         return new Sample(nanos, topology, members.join(), summary);
     }

@@ -55,7 +55,7 @@ public final class Operator {
     /** Works while the roster or any other group is stalled. */
     public ClusterStatus status() {
         ClusterMap map = await(client.topology()).map();
-        return status(map, () -> RollCall.take(client, map));
+        return status(map, client.status(map));
     }
 
     /** As {@link #status}, but it gives an election a few seconds to end, so that a change of leader is not taken for a stall. */
@@ -72,10 +72,6 @@ public final class Operator {
 
     /** As {@link #status}, for a caller that wants the members' accounts too. */
     public ClusterStatus status(ClusterMap map, CompletableFuture<List<ServerAnswer.MemberStatus>> asked) {
-        return status(map, () -> await(asked));
-    }
-
-    private ClusterStatus status(ClusterMap map, Supplier<List<ServerAnswer.MemberStatus>> ask) {
         Set<String> busy = new HashSet<>();
         map.groups().forEach(group -> busy.addAll(group.members()));
         Map<String, CompletableFuture<Boolean>> pings = new HashMap<>();
@@ -83,9 +79,9 @@ public final class Operator {
                 .map(ClusterMap.Server::name)
                 .filter(name -> !busy.contains(name))
                 .forEach(name -> pings.put(name, boot(name).thenApply(Optional::isPresent)));
-        List<ServerAnswer.MemberStatus> accounts = ask.get();
+        List<ServerAnswer.MemberStatus> accounts = await(asked);
         var _ = CompletableFuture.allOf(pings.values().toArray(CompletableFuture<?>[]::new))
-                .completeOnTimeout(null, RollCall.LEAST_QUIET.toMillis(), TimeUnit.MILLISECONDS)
+                .completeOnTimeout(null, ClientNode.STATUS_QUIET.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
         pings.values().removeIf(ping -> !ping.getNow(false));
         return ClusterStatus.of(map, accounts, pings.keySet());

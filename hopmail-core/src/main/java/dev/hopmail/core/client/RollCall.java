@@ -1,0 +1,78 @@
+package dev.hopmail.core.client;
+
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.ServerAnswer.MemberStatus;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.Env;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks every member for its status, for as long as answers keep coming. A fixed time would be either long whenever a
+ * server is down, or too short for a new client's handshakes on a busy machine, which would then see all as down.
+ */
+final class RollCall {
+    private static final long FIRST_ANSWER_NANOS = 10_000_000_000L;
+
+    private final Env env;
+    private final Calls calls;
+    private final long startedAt;
+    private final List<Attempt> asked = new ArrayList<>();
+    private final List<MemberStatus> accounts = new ArrayList<>();
+    private final CompletableFuture<List<MemberStatus>> result = new CompletableFuture<>();
+    private int ended;
+
+    private RollCall(Env env, Calls calls) {
+        this.env = env;
+        this.calls = calls;
+        this.startedAt = env.nanos();
+    }
+
+    /** On the client's thread only. */
+    static CompletableFuture<List<MemberStatus>> take(Env env, Calls calls, ClusterMap map) {
+        RollCall roll = new RollCall(env, calls);
+        for (ClusterMap.Group group : map.groups()) {
+            for (String server : group.members()) {
+                roll.asked.add(calls.to(new Attempt.OneMember(server, group.id()), new ServerRequest.GetStatus()));
+            }
+        }
+        roll.finishIfQuiet(FIRST_ANSWER_NANOS);
+        for (Attempt call : roll.asked) {
+            var _ = calls.start(call).whenComplete((answer, _) -> roll.hear(answer));
+        }
+        return roll.result;
+    }
+
+    private void hear(@Nullable Answer answer) {
+        if (answer instanceof MemberStatus status) {
+            accounts.add(status);
+        }
+        if (++ended == asked.size()) {
+            finish();
+        } else {
+            // The slower the others have been, the longer the rest are given.
+            finishIfQuiet(
+                    Math.clamp(2 * (env.nanos() - startedAt), ClientNode.STATUS_QUIET.toNanos(), FIRST_ANSWER_NANOS));
+        }
+    }
+
+    private void finishIfQuiet(long nanos) {
+        int endedSoFar = ended;
+        env.schedule(nanos, () -> {
+            if (ended == endedSoFar) {
+                finish();
+            }
+        });
+    }
+
+    private void finish() {
+        asked.forEach(calls::cancel);
+        result.complete(accounts.stream()
+                .sorted(Comparator.comparingInt(MemberStatus::group).thenComparing(MemberStatus::server))
+                .toList());
+    }
+}
