@@ -2,7 +2,11 @@ package dev.hopmail.api;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -23,6 +27,18 @@ public record Payload(String kind, byte[] bytes) {
                 .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
                 .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
                 .build();
+
+        private static final Pattern BRACKET_PLACE = Pattern.compile(" \\([^(]* at \\[Source: REDACTED.*");
+
+        static <T> T read(byte[] bytes, Class<T> type) {
+            try {
+                return MAPPER.readValue(bytes, type);
+            } catch (JacksonException e) {
+                // The message becomes a pause's reason, and its place in the input says only that it is redacted.
+                Matcher bracket = BRACKET_PLACE.matcher(e.getOriginalMessage());
+                throw bracket.find() ? new StreamReadException(null, bracket.replaceFirst("")) : e.clearLocation();
+            }
+        }
     }
 
     /** Encodes a record, string, number or other JSON value. A {@code byte[]} is copied, and a payload is kept. */
@@ -40,7 +56,7 @@ public record Payload(String kind, byte[] bytes) {
 
     /** Decodes the value, and throws if it does not fit the type. */
     public <T> T as(Class<T> type) {
-        return type == byte[].class ? type.cast(bytes.clone()) : Json.MAPPER.readValue(bytes, type);
+        return type == byte[].class ? type.cast(bytes.clone()) : Json.read(bytes, type);
     }
 
     @Override

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PayloadTest {
     record Tap(String name, int position) {}
@@ -22,5 +24,19 @@ class PayloadTest {
 
     private static Tap read(String json) {
         return new Payload("Tap", json.getBytes(UTF_8)).as(Tap.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"position\":\"high\"}",
+                "{\"position\":1.5}",
+                "{\"amps\":1}",
+                "{\"position\":x}",
+                "{\"position\":1",
+                "{\"position\":1]"
+            })
+    void anErrorSaysNothingOfRedactedInput(String json) {
+        assertThatThrownBy(() -> read(json)).hasMessageNotContainingAny("REDACTED", "location");
     }
 }
