@@ -26,14 +26,6 @@ public record Workload(
         return regions.stream().limit(region).mapToInt(Integer::intValue).sum();
     }
 
-    public int regionOf(int host) {
-        int region = 0;
-        for (int end = regions.getFirst(); host >= end; end += regions.get(region)) {
-            region++;
-        }
-        return region;
-    }
-
     /** The hosts of an {@code all}, {@code host:} or {@code region:} selector. */
     public Range hostsOf(Selector selector) {
         return switch (selector.kind()) {

@@ -10,11 +10,9 @@ import dev.hopmail.runtime.cluster.ClusterFile;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Kit;
 import dev.hopmail.runtime.cluster.MachinesFile;
-import dev.hopmail.runtime.host.BuiltInCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,7 +37,7 @@ public final class InitCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        ClusterFile file = MachinesFile.plan(machines, List.copyOf(new BuiltInCode().types()));
+        ClusterFile file = MachinesFile.plan(machines, BuiltInTypes.offered());
         Connectors.open(file.connectors());
         ClusterMap map = file.map();
         Path kits = folder.folder().path().resolve("machines");

@@ -12,7 +12,6 @@ import dev.hopmail.runtime.cluster.LocalCluster;
 import dev.hopmail.runtime.cluster.MachinesFile;
 import dev.hopmail.runtime.cluster.Ports;
 import dev.hopmail.runtime.cluster.Supervisor;
-import dev.hopmail.runtime.host.BuiltInCode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -117,8 +116,7 @@ public final class UpCommand implements Callable<Integer> {
         Layout layout = new Layout(districtSize, groupSize, homes, homeServers, spares);
         int count = servers == 0 ? layout.leastServers() : servers;
         List<String> addresses = port == 0 ? Ports.free(count) : Ports.from(port, count);
-        return Planner.local(
-                Planner.split(hosts, regionCount), addresses, layout, List.copyOf(new BuiltInCode().types()));
+        return Planner.local(Planner.split(hosts, regionCount), addresses, layout, BuiltInTypes.offered());
     }
 
     /** The same command line must work twice, but one that asks for another shape must not be ignored in silence. */
