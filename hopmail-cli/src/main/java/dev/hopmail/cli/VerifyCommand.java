@@ -2,7 +2,7 @@ package dev.hopmail.cli;
 
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.node.Identity;
-import dev.hopmail.runtime.cluster.PrivateFiles;
+import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.net.Addresses;
 import dev.hopmail.runtime.tls.Credentials;
 import dev.hopmail.verify.Verification;

@@ -2,7 +2,7 @@ package dev.hopmail.bench.crew;
 
 import dev.hopmail.bench.deploy.Deployment;
 import dev.hopmail.runtime.cluster.ClusterFolder;
-import dev.hopmail.runtime.cluster.PrivateFiles;
+import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

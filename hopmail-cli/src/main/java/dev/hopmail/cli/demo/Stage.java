@@ -6,7 +6,7 @@ import dev.hopmail.core.cluster.Planner;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.LocalCluster;
 import dev.hopmail.runtime.cluster.Ports;
-import dev.hopmail.runtime.cluster.PrivateFiles;
+import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +21,8 @@ final class Stage implements AutoCloseable {
     final LocalCluster cluster;
 
     private final Consumer<String> story;
-    private boolean keepFiles = true;
+    private volatile boolean keepFiles = true;
+    private boolean closed;
 
     Stage(Consumer<String> story) throws IOException {
         this.story = story;
@@ -30,6 +31,17 @@ final class Stage implements AutoCloseable {
         cluster = LocalCluster.of(ClusterFolder.create(folder.resolve("cluster"), map, connectors))
                 .testing()
                 .build();
+        Runtime.getRuntime().addShutdownHook(new Thread(this::abandon, "demo-clean-up"));
+    }
+
+    /** An interrupted demo has no failure to explain. */
+    private void abandon() {
+        discardFiles();
+        try {
+            close();
+        } catch (IOException e) {
+            story.accept("Could not delete " + folder + ": " + e);
+        }
     }
 
     /** Without this call the logs and data stay, to explain a failure. */
@@ -38,7 +50,11 @@ final class Stage implements AutoCloseable {
     }
 
     @Override
-    public void close() throws IOException {
+    public synchronized void close() throws IOException {
+        if (closed) {
+            return;
+        }
+        closed = true;
         try (breaker) {
             cluster.close();
         }

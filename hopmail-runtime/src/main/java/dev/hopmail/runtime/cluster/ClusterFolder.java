@@ -4,6 +4,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.tls.Authority;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;

@@ -1,6 +1,7 @@
 package dev.hopmail.runtime.cluster;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -10,7 +10,7 @@ import dev.hopmail.core.roster.StewardCaller;
 import dev.hopmail.core.roster.StewardRequest;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Kit;
-import dev.hopmail.runtime.cluster.PrivateFiles;
+import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
 import dev.hopmail.runtime.tls.Authority;

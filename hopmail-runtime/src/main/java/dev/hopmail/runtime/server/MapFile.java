@@ -3,7 +3,7 @@ package dev.hopmail.runtime.server;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.roster.MapStore;
-import dev.hopmail.runtime.cluster.PrivateFiles;
+import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

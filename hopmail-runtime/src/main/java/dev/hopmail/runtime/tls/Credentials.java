@@ -5,18 +5,19 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermission;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
@@ -36,8 +37,8 @@ public final class Credentials {
     private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
     private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
 
-    /** A certificate and its key, as the files held them when the certificate's file had that time. */
-    record Proof(X509Certificate certificate, PrivateKey key, FileTime written) {}
+    /** A certificate and its key, as their files held them at those times of change. */
+    record Proof(X509Certificate certificate, PrivateKey key, List<Long> written) {}
 
     private final Path folder;
     private final X509Certificate authority;
@@ -56,7 +57,7 @@ public final class Credentials {
         return new Credentials(folder);
     }
 
-    /** The certificate goes last, since its change is what makes a running process read the key again. */
+    /** The certificate goes last, since it is what marks a folder as complete. */
     public static void save(Path folder, X509Certificate authority, X509Certificate certificate, PrivateKey key) {
         Pem.write(folder.resolve(CA_FILE), authority);
         Pem.write(folder.resolve(KEY_FILE), key);
@@ -100,7 +101,7 @@ public final class Credentials {
 
     private Proof readProof() {
         Path file = folder.resolve(CERTIFICATE_FILE);
-        FileTime written = written();
+        List<Long> written = written();
         X509Certificate certificate = Pem.readCertificate(file);
         if (!certificate.getIssuerX500Principal().equals(authority.getSubjectX500Principal())) {
             throw new IllegalArgumentException(file + " is from another cluster than the " + CA_FILE + " beside it");
@@ -119,8 +120,30 @@ public final class Credentials {
         return new Proof(certificate, key, written);
     }
 
-    private FileTime written() {
-        return FileTime.fromMillis(folder.resolve(CERTIFICATE_FILE).toFile().lastModified());
+    private List<Long> written() {
+        return List.of(
+                folder.resolve(CERTIFICATE_FILE).toFile().lastModified(),
+                folder.resolve(KEY_FILE).toFile().lastModified());
+    }
+
+    /** The two files are copied in one at a time, in either order, so a handshake may come between them. */
+    private void checkRenewal(Proof renewed) {
+        if (!identityOf(renewed.certificate()).equals(identity)) {
+            throw new IllegalArgumentException("the new certificate is not for " + identity.name());
+        }
+        try {
+            renewed.certificate().verify(authority.getPublicKey());
+            Signature signature = Signature.getInstance("SHA256withECDSA");
+            signature.initSign(renewed.key());
+            byte[] signed = signature.sign();
+            signature.initVerify(renewed.certificate().getPublicKey());
+            if (!signature.verify(signed)) {
+                throw new IllegalArgumentException(
+                        KEY_FILE + " is not the key of " + CERTIFICATE_FILE + " in " + folder);
+            }
+        } catch (GeneralSecurityException e) {
+            throw new IllegalArgumentException("the new certificate is not this cluster's: " + e.getMessage(), e);
+        }
     }
 
     private static void warnIfShared(Path key) {
@@ -135,13 +158,11 @@ public final class Credentials {
 
     /** Asked at each handshake. */
     synchronized Proof proof() {
-        FileTime written = written();
+        List<Long> written = written();
         if (!written.equals(proof.written())) {
             try {
                 Proof renewed = readProof();
-                if (!identityOf(renewed.certificate()).equals(identity)) {
-                    throw new IllegalArgumentException("the new certificate is not for " + identity.name());
-                }
+                checkRenewal(renewed);
                 proof = renewed;
                 LOG.info("using the renewed certificate in {}", folder);
             } catch (IllegalArgumentException e) {

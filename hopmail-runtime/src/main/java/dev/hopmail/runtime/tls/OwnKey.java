@@ -28,7 +28,7 @@ final class OwnKey extends X509ExtendedKeyManager {
         }
         Credentials.Proof proof = credentials.proof();
         String alias = proof.certificate().getSerialNumber().toString(16);
-        offered.putIfAbsent(alias, proof);
+        offered.put(alias, proof);
         return alias;
     }
 

@@ -7,6 +7,7 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Identity.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyPair;
 import java.security.KeyStore;
@@ -97,5 +98,34 @@ final class CredentialsTest {
         KeyStore store = KeyStore.getInstance(folder.resolve("own.p12").toFile(), password);
         assertThat(store.getKey("server-0", password)).isEqualTo(Pem.readKey(own.resolve("key.pem")));
         assertThat(store.getCertificateChain("server-0")).hasSize(2);
+    }
+
+    @Test
+    void aRenewalWhoseCertificateComesFirstWaitsForItsKey() throws Exception {
+        Credentials credentials = Credentials.load(own);
+        X509Certificate before = credentials.certificate();
+        Path next = folder.resolve("next");
+        authority.issue(SERVER, List.of(), next);
+        copyIn(next, "cert.pem");
+        assertThat(credentials.certificate()).isEqualTo(before);
+        copyIn(next, "key.pem");
+        assertThat(credentials.certificate()).isEqualTo(Credentials.load(next).certificate());
+        assertThat(credentials.proof().key()).isEqualTo(Pem.readKey(next.resolve("key.pem")));
+    }
+
+    @Test
+    void aRenewalFromAnotherClusterOfTheSameNameIsNotUsed() throws Exception {
+        Credentials credentials = Credentials.load(own);
+        X509Certificate before = credentials.certificate();
+        Path next = folder.resolve("next");
+        Authority.create(folder.resolve("twin"), "Tallow, Grid").issue(SERVER, List.of(), next);
+        copyIn(next, "key.pem");
+        copyIn(next, "cert.pem");
+        assertThat(credentials.certificate()).isEqualTo(before);
+    }
+
+    private void copyIn(Path from, String name) throws Exception {
+        Files.write(own.resolve(name), Files.readAllBytes(from.resolve(name)));
+        Files.setLastModifiedTime(own.resolve(name), FileTime.fromMillis(1_000));
     }
 }

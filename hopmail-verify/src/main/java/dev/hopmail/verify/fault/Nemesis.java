@@ -2,9 +2,9 @@ package dev.hopmail.verify.fault;
 
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.runtime.cluster.LocalCluster;
-import dev.hopmail.runtime.cluster.PrivateFiles;
 import dev.hopmail.runtime.fault.NetworkFaults;
 import dev.hopmail.runtime.fault.Puppet;
+import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.operate.Operator;
 import dev.hopmail.verify.evidence.Recorder;
 import dev.hopmail.verify.load.Crew;

@@ -1,4 +1,4 @@
-package dev.hopmail.runtime.cluster;
+package dev.hopmail.runtime.files;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -15,9 +15,15 @@ import java.util.stream.Stream;
 public final class PrivateFiles {
     private PrivateFiles() {}
 
+    /** Makes a folder and its missing parents. Each new name is synced, or a power cut could take all below it. */
     public static Path folder(Path folder) throws IOException {
-        return Files.createDirectories(
-                folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        if (!Files.isDirectory(folder)) {
+            Path parent = folder(parentOf(folder));
+            Files.createDirectories(
+                    folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            sync(parent);
+        }
+        return folder;
     }
 
     /** Deletes a folder and all that is in it. */
@@ -30,7 +36,7 @@ public final class PrivateFiles {
     }
 
     public static void replace(Path file, byte[] bytes) throws IOException {
-        Path folder = folder(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+        Path folder = folder(parentOf(file));
         Path next = Files.createTempFile(folder, "." + file.getFileName(), ".new");
         try {
             Files.write(next, bytes, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
@@ -38,6 +44,14 @@ public final class PrivateFiles {
         } finally {
             Files.deleteIfExists(next);
         }
+        sync(folder);
+    }
+
+    private static Path parentOf(Path path) {
+        return Objects.requireNonNull(path.toAbsolutePath().getParent());
+    }
+
+    private static void sync(Path folder) throws IOException {
         try (FileChannel directory = FileChannel.open(folder)) {
             directory.force(true);
         }
