@@ -36,7 +36,7 @@ public record Payload(String kind, byte[] bytes) {
             } catch (JacksonException e) {
                 // The message becomes a pause's reason, and its place in the input says only that it is redacted.
                 Matcher bracket = BRACKET_PLACE.matcher(e.getOriginalMessage());
-                throw bracket.find() ? new StreamReadException(null, bracket.replaceFirst("")) : e.clearLocation();
+                throw (bracket.find() ? new StreamReadException(null, bracket.replaceFirst("")) : e).clearLocation();
             }
         }
     }
