@@ -25,6 +25,9 @@ import java.util.random.RandomGenerator;
 
 /** A roster's leader whose records commit at once, on a clock that the test moves. */
 final class LoneLeader implements Seat<RosterRecord>, Env {
+    /** Just under the ten seconds that a command waits by default. */
+    private static final int PATIENCE_SECONDS = 9;
+
     final Roster roster;
     private final Topology seed;
     private final Map<String, Wire> stewards = new TreeMap<>();
@@ -121,7 +124,10 @@ final class LoneLeader implements Seat<RosterRecord>, Env {
 
     private Answer answerOn(Wire wire) {
         commit();
-        while (wire.sent().isEmpty()) {
+        for (int waited = 0; wire.sent().isEmpty(); waited++) {
+            if (waited == PATIENCE_SECONDS) {
+                throw new AssertionError("the roster gave no answer before a command would time out");
+            }
             pass(1);
         }
         return ((CallFrame.Return) wire.sent().getFirst()).answer();

@@ -111,7 +111,10 @@ final class PuppetTest {
         Link attempt = host.dial("server-0", address, 1);
         host.expectSilence();
         undo.run();
-        assertThat(List.of(host.next().link(), host.next().link())).containsExactlyInAnyOrder(link, attempt);
+        assertThat(List.of(host.next(), host.next()))
+                .allMatch(event -> event.frame() == null, "the end of a link")
+                .extracting(Probe.Event::link)
+                .containsExactlyInAnyOrder(link, attempt);
     }
 
     @Test
