@@ -61,6 +61,30 @@ After those changes, one run each, with percentiles over 5 s windows after the f
 The aims at the higher load were 20 GB and a restart of a few seconds, and both are missed. They pull against the
 snapshots' share: a shorter log means more snapshot bytes, on a disk that three servers already load with 1 GB/s.
 
+## Slow restarts
+
+A kill of two servers in `crash.toml` took 25.5 s to recover. Five of those were the outage, and that run's next event
+cut off a server for six more just as the others returned, while the restart rule needed all three.
+
+**The wrong guess was the disk.** In profiles of two restarted servers' first 9 s, the JIT compilers took 53 to 57% of the
+CPU, the main thread (much of it loading classes) 8 to 10%, the depots' threads 9 to 10% and the log's readers 4%. But a
+restarted member often won the election, and then its group waited while cold code replayed the whole log. Two changes:
+
+- A leader that has yet to replay hands over to a verified member that has applied more. Who may win is unchanged.
+- The least log for a snapshot falls after 10 s. It must still be three times the last snapshot.
+
+Worst probe latency with 6,000 agents, 4,000 msg/s, 600 hops/s and 3 hosts, for a 3 s outage after 38 s of load. One run
+each, on 16 cores that other work shared, with both changes together:
+
+| Fault | Before | After | Load average, before and after |
+|---|---|---|---|
+| Two of three servers killed | 12.9 s | 11.3 s | 34, 32 |
+| Every server and host loses power | 22.6 s | 26.3 s | 37, 69 |
+
+So the first gain is small, and the second row shows none. In the first row a server still took 3 s to listen, of which
+0.25 s went on reading the log, and then worked off the backlog with cold code. A class archive or an ahead-of-time cache
+for servers is the next thing to try.
+
 ## Evidence
 
 `RaftSimulationTest` runs groups of 1, 3 and 5 under loss, reordering, partitions, pauses, kills, power cuts, full, old,
