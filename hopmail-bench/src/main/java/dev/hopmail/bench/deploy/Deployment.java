@@ -43,7 +43,11 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
 
     /** Everything on this machine, on free loopback ports. */
     public static Deployment local(Workload workload, Choices choices) throws IOException {
-        Layout layout = layout(workload, choices, 0);
+        // Half-loaded leaders can catch up after a fault, as long as there are cores for more of them.
+        int roomy = (int) Math.min(
+                Math.ceil(2 * workload.peakRate() / DEPOT_RATE),
+                Runtime.getRuntime().availableProcessors() / 3.0);
+        Layout layout = layout(workload, choices, roomy);
         int servers = choices.servers() != 0
                 ? choices.servers()
                 : Math.clamp(workload.regions().size(), layout.groupSize(), MOST_DEFAULT_SERVERS);
