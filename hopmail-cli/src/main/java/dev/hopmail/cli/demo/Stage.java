@@ -17,21 +17,26 @@ import java.util.function.Consumer;
 /** The demo's processes and files. None of the processes outlives it. */
 final class Stage implements AutoCloseable {
     final SimulatedBreaker breaker = new SimulatedBreaker();
-    final Path folder = Files.createTempDirectory("hopmail-demo-");
+    final Path folder;
     final LocalCluster cluster;
 
     private final Consumer<String> story;
     private volatile boolean keepFiles = true;
-    private boolean closed;
+    private boolean closed = true;
 
     Stage(Consumer<String> story) throws IOException {
         this.story = story;
-        ClusterMap map = Planner.local(List.of(2, 2, 2), Ports.free(3), Layout.DEFAULT, List.of());
-        Map<String, String> connectors = Map.of("breakers.url", breaker.url(), "breakers.stores_ids", "true");
-        cluster = LocalCluster.of(ClusterFolder.create(folder.resolve("cluster"), map, connectors))
-                .testing()
-                .build();
-        Runtime.getRuntime().addShutdownHook(new Thread(this::abandon, "demo-clean-up"));
+        // A signal that comes while the credentials are being written waits for them, and then deletes them too.
+        synchronized (this) {
+            Runtime.getRuntime().addShutdownHook(new Thread(this::abandon, "demo-clean-up"));
+            folder = Files.createTempDirectory("hopmail-demo-");
+            ClusterMap map = Planner.local(List.of(2, 2, 2), Ports.free(3), Layout.DEFAULT, List.of());
+            Map<String, String> connectors = Map.of("breakers.url", breaker.url(), "breakers.stores_ids", "true");
+            cluster = LocalCluster.of(ClusterFolder.create(folder.resolve("cluster"), map, connectors))
+                    .testing()
+                    .build();
+            closed = false;
+        }
     }
 
     /** An interrupted demo has no failure to explain. */
