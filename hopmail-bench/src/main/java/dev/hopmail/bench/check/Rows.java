@@ -28,6 +28,7 @@ public final class Rows {
     }
 
     private final Out[] buckets;
+    private final int[] fullAt;
     private final Sink sink;
     private final Out row = new Out(256);
 
@@ -35,6 +36,9 @@ public final class Rows {
         this.sink = sink;
         buckets = new Out[bucketCount];
         Arrays.setAll(buckets, _ -> new Out(256));
+        // Buckets fill at one speed. First chunks of different sizes keep them from all being sent at once.
+        fullAt = new int[bucketCount];
+        Arrays.setAll(fullAt, bucket -> CHUNK_BYTES * (bucket + 1) / bucketCount);
     }
 
     public void turn(int agent, long turn, long incarnation, int host, long time, byte[] note) {
@@ -76,7 +80,8 @@ public final class Rows {
         out.writeByte(row.size());
         out.writeRaw(row.array(), 0, row.size());
         row.clear();
-        if (out.size() >= CHUNK_BYTES) {
+        if (out.size() >= fullAt[bucket]) {
+            fullAt[bucket] = CHUNK_BYTES;
             handOn(bucket);
         }
     }
