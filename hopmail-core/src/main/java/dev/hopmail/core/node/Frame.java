@@ -26,4 +26,9 @@ public interface Frame {
     int VERSION = 1;
 
     int MAX_BYTES = 80 << 20;
+
+    /** Whether it may wait a moment to share a later frame's packet, since no message's delivery waits for it. */
+    default boolean patient() {
+        return false;
+    }
 }

@@ -27,6 +27,15 @@ public record Envelope(String to, long seek, Via via, int legs, int forwards, bo
         return new Envelope(to, seek, Via.HINT, 0, 0, false, body);
     }
 
+    @Override
+    public boolean patient() {
+        return switch (body) {
+            case Body.Response response -> response.verdict() == Body.Verdict.SAVED;
+            case Body.AskMark _, Body.Mark _ -> true;
+            case Body.Mail _, Body.Query _ -> false;
+        };
+    }
+
     public Envelope byHint(long incarnation) {
         return new Envelope(to, incarnation, Via.HINT, legs + 1, forwards, missed, body);
     }
