@@ -20,6 +20,7 @@ final class Courier {
     private static final long MIN_PATIENCE_NANOS = 1_000_000_000;
     private static final long MAX_PATIENCE_NANOS = 4_000_000_000L;
     private static final long FULL_WAIT_NANOS = 50_000_000;
+    private static final int MOST_FULL_DOUBLINGS = 5;
     private static final int CHECKS_PER_TICK = 4_096;
     private static final int RESENDS_PER_TICK = 512;
     private static final int OVERLOAD_FRESH = 2_500;
@@ -34,6 +35,9 @@ final class Courier {
 
         int round;
         int timeouts;
+        /** The waits that a full mailbox has asked for since it last took anything. */
+        int refusals;
+
         boolean fresh = true;
         long deadline;
         /** The receiver has asked for a wait. */
@@ -196,9 +200,17 @@ final class Courier {
                 hold(progress, patience(progress));
                 seat.propose(new DepotRecord.Accept(envelope));
             }
-            case FULL -> hold(progress, FULL_WAIT_NANOS);
+            case FULL -> refused(progress);
             case NO_SUCH_AGENT -> hold(progress, patience(progress) / 4);
             case RETIRED, NAME_TAKEN, BAD_SPAWN -> seat.propose(new DepotRecord.Accept(envelope));
+        }
+    }
+
+    /** A popular mailbox has thousands of senders, whose repeats at a fixed pace would keep its depot from emptying it. */
+    private void refused(Progress progress) {
+        if (!progress.held) {
+            long most = FULL_WAIT_NANOS << Math.min(progress.refusals++, MOST_FULL_DOUBLINGS);
+            hold(progress, seat.env().random().nextLong(most / 2, most));
         }
     }
 
@@ -206,6 +218,7 @@ final class Courier {
         long now = seat.env().nanos();
 
         progress.timeouts = 0;
+        progress.refusals = 0;
 
         if (!progress.held) {
             progress.deadline = now + patience(progress);

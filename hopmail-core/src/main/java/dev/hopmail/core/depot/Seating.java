@@ -22,7 +22,8 @@ final class Seating {
     private static final int PULSE_TURNS = 128;
     private static final int RELOADS_PER_TICK = 256;
     private static final int RELOAD_BACKLOG_BYTES = 2 << 20;
-    private static final long PIECE_NANOS = 500_000;
+    // About 250 Mbit/s. Faster, the pieces queue below the socket, where every other link of the server waits too.
+    private static final long PIECE_NANOS = 4_000_000;
     private static final long RETRY_NANOS = 200_000_000;
 
     private final Seat<DepotRecord> seat;
