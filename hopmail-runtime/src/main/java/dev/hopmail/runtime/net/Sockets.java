@@ -48,7 +48,7 @@ final class Sockets {
         // A few reads at a time, so that one busy peer cannot keep the loop from the others.
         channel.config()
                 .setRecvByteBufAllocator(
-                        new AdaptiveRecvByteBufAllocator(2 << 10, 4 << 10, 256 << 10).maxMessagesPerRead(8));
+                        new AdaptiveRecvByteBufAllocator(2 << 10, 4 << 10, 128 << 10).maxMessagesPerRead(2));
         faults.meter(channel);
         SslHandler handler = tls.newHandler(channel.alloc());
         // The set-up as a whole has a deadline.
