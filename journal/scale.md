@@ -1,0 +1,60 @@
+# Climbing to 5,000 hosts
+
+The machines and the figures are in [docs/fleet.md](../docs/fleet.md). Every comparison here is of single runs, and
+several changed more than one thing, so causes are likely and not proved.
+
+## Packets, and not bytes, set the latency
+
+**How we knew.** At 1,000 hosts on five servers p50 was 31 ms, against 11 ms at 100 hosts. Syncs took 0.2 ms and leaders
+were 60% busy. But a bare TCP round trip between servers had gone from 2 ms to 5 or 6, and the machine's one tunnel thread
+was 70% busy. Among many depots a link is nearly idle, so batching saves little: each message has packets of its own.
+
+| Hosts | Messages a second for each server | Round trip between servers | p50 |
+|---|---|---|---|
+| 1,000 | 16,000 | 5 to 6 ms | 31 ms |
+| 1,000 | 8,000 | 1.3 to 2.2 ms | 21 ms |
+| 5,000 | 10,000 | 7 to 15 ms | 52 to 68 ms |
+| 5,000 | 3,800 | 7 to 11 ms from one starved machine; not sampled elsewhere | 24 to 32 ms |
+
+**Choice.** Acknowledgments and the sweep's questions now wait up to 30 ms for another frame's packet (`Frame.patient`),
+since no delivery waits for them. That went in by argument; its gain was not measured by itself.
+
+**What stayed.** The p99 bound was missed at every size with faults. On 105 servers, a 4 s sample showed the hypervisor
+withholding 2 or more of the 8 cores from a tenth of the machines, and 3.75 from the worst. A message passes through at
+least six machines, so the slowest ones set the tail. We could not separate that from any tail of Hopmail's own. Only
+100 hosts without faults met the bound (p99 18.5 ms, over 15 s).
+
+## One large agent stalled a server
+
+At 1,000 hosts, p99 jumped to 200 or 400 ms about every 6 s, which is how often one of the four 16 MiB agents hops. A load
+sent 128 KiB each 0.5 ms. It did check the link's backlog, but the queue was below the socket, where the server's other
+links waited too. At one piece each 4 ms, p99.9 fell from 260 ms to 102, in a run that also doubled the servers. The
+price is half a second to load such an agent.
+
+## A full mailbox fed an overload
+
+Ten servers, five of them with 4 cores, started cold under ZGC and never caught up: 3.0 million messages drew 2.0 million
+refusals, and check 5 failed. The depot that was behind held 9,301 waiting messages, and the late ones were for the most
+popular agent, whose thousands of senders each repeated every 50 ms. A refused sender now doubles its wait, with jitter,
+up to 1.6 s. That layout was not run again, and no later run had a refusal, so only the simulator has exercised the change.
+
+## The drain
+
+On 40 servers, 39,842 agents left 1,000 hosts in 6.5 s, over the 5 s bound. The rest of the fleet's latency was back to
+normal in about 3 s. The likely stragglers are the 16 MiB agents: a parcel has three pieces in flight, so one needs 43
+commits in a row, and the worst hop of the run took 7 s. On 105 servers, with quicker commits, the drain took 2.5 s.
+A wider window for parcels was not tried.
+
+On 105 servers, lookups had a p99.9 of 2.6 s and outside mail of 1.6 s, far above agents' mail. Both come from the one
+driver machine, which also polls every member each second. The cause was not found.
+
+## Wrong guesses
+
+- That the servers' collector made the tail. G1 paused for 10 to 20 ms, but ZGC on ten servers gave p99 71 ms against 63.
+- That hosts, which spend 0.07 cores on 80 messages a second, were short of TLB entries. Huge pages gave 0.069 against 0.071.
+- That three servers can share a machine for a rehearsal. It doubled p99, to 36 ms, at 100 hosts.
+
+## Runs that did not happen
+
+Machines could not be had for a while, so the 1,000-host step ran on fewer than planned and without its events. The first
+attempt on 110 servers never began, because four machines could not be given their files.
