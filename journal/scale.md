@@ -19,10 +19,11 @@ was 70% busy. Among many depots a link is nearly idle, so batching saves little:
 **Choice.** Acknowledgments and the sweep's questions now wait up to 30 ms for another frame's packet (`Frame.patient`),
 since no delivery waits for them. That went in by argument; its gain was not measured by itself.
 
-**What stayed.** The p99 bound was missed at every size with faults. On 105 servers, a 4 s sample showed the hypervisor
+**What stayed.** The p99 bound was missed at 1,000 and 5,000 hosts. On 105 servers, a 4 s sample showed the hypervisor
 withholding 2 or more of the 8 cores from a tenth of the machines, and 3.75 from the worst. A message passes through at
-least six machines, so the slowest ones set the tail. We could not separate that from any tail of Hopmail's own. Only
-100 hosts without faults met the bound (p99 18.5 ms, over 15 s).
+least six machines, so the slowest ones set the tail. We could not separate that from any tail of Hopmail's own.
+`fleet-100.toml` ran twice. Its p99 was 28 ms, and 22.9 with the changes below and a heap touched in advance; on the WAN,
+123 and 101 ms.
 
 ## One large agent stalled a server
 
@@ -40,19 +41,22 @@ up to 1.6 s. That layout was not run again, and no later run had a refusal, so o
 
 ## The drain
 
-On 40 servers, 39,842 agents left 1,000 hosts in 6.5 s, over the 5 s bound. The rest of the fleet's latency was back to
-normal in about 3 s. The likely stragglers are the 16 MiB agents: a parcel has three pieces in flight, so one needs 43
+On 40 servers, 39,842 agents left 1,000 hosts in 6.5 s, over the 5 s bound.
+The likely stragglers are the 16 MiB agents: a parcel has three pieces in flight, so one needs 43
 commits in a row, and the worst hop of the run took 7 s. On 105 servers, with quicker commits, the drain took 2.5 s.
 A wider window for parcels was not tried.
 
 On 105 servers, lookups had a p99.9 of 2.6 s and outside mail of 1.6 s, far above agents' mail. Both come from the one
 driver machine, which also polls every member each second. The cause was not found.
 
+Both full runs had a spike just before the drain: p99 1.6 s and 0.5 s, some 12 s after the killed server was restarted.
+Leadership returning to its cold JVM would explain that, but was not confirmed.
+
 ## Wrong guesses
 
 - That the servers' collector made the tail. G1 paused for 10 to 20 ms, but ZGC on ten servers gave p99 71 ms against 63.
 - That hosts, which spend 0.07 cores on 80 messages a second, were short of TLB entries. Huge pages gave 0.069 against 0.071.
-- That three servers can share a machine for a rehearsal. It doubled p99, to 36 ms, at 100 hosts.
+- That three servers can share a machine for a rehearsal. At 100 hosts p99 was 36 ms, against 18.5 on three machines.
 
 ## Runs that did not happen
 
