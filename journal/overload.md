@@ -24,6 +24,13 @@ collector and has left the cache by the time it is handled.
 
 Mail toward a group that is out of reach stops counting at once. Otherwise one dead depot would stop every district's timers.
 
+## After a long backlog
+
+`servers.toml` at full rate, on 3 depots and a shared machine, fell behind and failed to settle. With the machine two-thirds
+idle it committed under 15,000 messages a second, and counted 8.8 million refusals: every sender of a full mailbox asked again
+each 50 ms. Senders now back off to 1.6 s, a burst reads at most 256 KiB from each link, and the bench gives that load 6
+depots. The next run, on a quieter machine, kept up and settled. Which of these mattered most was not separated.
+
 ## Wrong guesses
 
 - That stopping all timers at a threshold was enough. Releasing them all at once, each with a backlog to send, was the next overload.

@@ -1,0 +1,25 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, the choice, and what went wrong. Figures here
+are as they were measured at the time. [The manual](../docs/performance.md) has the current ones.
+
+| Subject | Entry |
+|---|---|
+| **The design** | [Where a host's work is saved](where-work-is-saved.md) |
+| | [Dual home and selective update](dual-home.md) |
+| | [Bounded lanes](bounded-lanes.md) |
+| | [The replicated log](replicated-log.md) |
+| | [The control plane](control-plane.md) |
+| **Trade-offs, measured on both sides** | [District size](district-size.md) |
+| | [Telling the home](telling-the-home.md) |
+| | [Two commits against three](two-commits.md) |
+| | [An anchored mailbox](anchored-mailbox.md) |
+| **Speed** | [The baseline](baseline.md) |
+| | [Overload](overload.md) |
+| | [What a message costs](cost-of-a-message.md) |
+| | [The transport](transport.md) |
+| | [Scale](scale.md) |
+| **Checking** | [The simulator](simulator.md) |
+| **The product** | [Bundles](bundles.md) |
+| | [Connectors](connectors.md) |
+| | [The gateway](gateway.md) |
