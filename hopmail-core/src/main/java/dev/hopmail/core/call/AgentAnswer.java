@@ -26,4 +26,8 @@ public sealed interface AgentAnswer extends Answer {
 
     @Tag(25)
     record Replied(@Nullable Payload reply) implements AgentAnswer {}
+
+    /** The lane was not opened, because it has this epoch and not the one expected. */
+    @Tag(26)
+    record Held(long epoch) implements AgentAnswer {}
 }

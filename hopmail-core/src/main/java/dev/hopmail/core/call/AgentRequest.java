@@ -54,9 +54,17 @@ public sealed interface AgentRequest extends Request {
         String sender();
     }
 
-    /** Opens a lane. If {@code after} is set, only while that epoch is still the current one. */
+    /**
+     * Opens a lane, if its epoch is still {@code after}. Epochs are never used again, so a late repeat can fence nobody.
+     * Otherwise it is answered with {@link AgentAnswer.Held}.
+     */
     @Tag(2)
-    record Open(String sender, long token, long after) implements LaneOp {}
+    record Open(String sender, long token, long after) implements LaneOp {
+        /** The epoch of a lane that is not open. */
+        public static final long VACANT = -1;
+        /** Matches every epoch. No client sends it, but logs of release 0.1.0 hold it. */
+        public static final long ANY = 0;
+    }
 
     @Tag(3)
     record Post(

@@ -23,12 +23,15 @@ final class Attempt {
     record Near(String agent) implements Target {}
 
     final Target target;
-    final Request request;
     final CompletableFuture<Answer> answer = new CompletableFuture<>();
 
     /** A refusal that passes by itself, so the call is repeated for up to {@link #passingNanos}. */
     @Nullable
     Problem passing;
+
+    Request request;
+    /** The request opens a lane from whoever holds it, and so is repeated with each epoch that it is told. */
+    boolean takesOver;
 
     long passingNanos = Long.MAX_VALUE;
     long timeoutNanos;

@@ -70,6 +70,13 @@ final class Calls {
         return to(new Attempt.Near(agent), new AgentRequest.ToAgent(agent, 0, op));
     }
 
+    /** Opens a lane and fences its holder. {@code after} is the caller's own epoch, or {@code VACANT} if it has none. */
+    CompletableFuture<Answer> open(String sender, String agent, long token, long after) {
+        Attempt call = toAgent(agent, new AgentRequest.Open(sender, token, after));
+        call.takesOver = after == AgentRequest.Open.VACANT;
+        return start(call);
+    }
+
     /** The future fails with a {@link HopmailException} on a refusal or a timeout. */
     CompletableFuture<Answer> start(Attempt call) {
         if (closed) {
@@ -236,7 +243,17 @@ final class Calls {
         } else if (call.target instanceof Attempt.HomeOf(String agent)) {
             hints.learn(agent, answer.depot(), answer.incarnation());
         }
-        if (!(answer.answer() instanceof ServerAnswer.Refused(Problem problem, String detail))) {
+        if (answer.answer() instanceof AgentAnswer.Held(long epoch)
+                && call.request instanceof AgentRequest.ToAgent asked
+                && asked.op() instanceof AgentRequest.Open open) {
+            if (!call.takesOver) {
+                fail(call, Problem.FENCED, "the lane of " + open.sender() + " was closed, or opened by another client");
+            } else if (epoch != open.after()) {
+                call.request = new AgentRequest.ToAgent(
+                        asked.agent(), 0, new AgentRequest.Open(open.sender(), open.token(), epoch));
+                transmit(call, now);
+            }
+        } else if (!(answer.answer() instanceof ServerAnswer.Refused(Problem problem, String detail))) {
             usualNanos += (Math.min(now - call.sentAt, MAX_PATIENCE_NANOS) - usualNanos) / 64;
             pending.remove(call.id);
             call.answer.complete(answer.answer());

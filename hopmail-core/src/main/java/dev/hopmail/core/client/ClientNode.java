@@ -197,8 +197,7 @@ public final class ClientNode implements Node, Client {
 
     @Override
     public CompletableFuture<Lane> openLane(String sender, String agent) {
-        return submit(() -> calls.start(calls.toAgent(
-                        agent, new AgentRequest.Open(sender, env.random().nextLong(), 0))))
+        return submit(() -> calls.open(sender, agent, env.random().nextLong(), AgentRequest.Open.VACANT))
                 .thenApply(AgentAnswer.Opened.class::cast)
                 .thenApply(opened -> new Lane(sender, agent, opened.epoch(), opened.last()));
     }

@@ -60,7 +60,7 @@ final class LaneWriter {
     private final ArrayDeque<Item> unsent = new ArrayDeque<>(2);
     private final ArrayDeque<Item> numbered = new ArrayDeque<>(2);
     private Phase phase = Phase.CLOSED;
-    private long epoch;
+    private long epoch = AgentRequest.Open.VACANT;
     private long last;
     private long numberedBytes;
     // Kept until an opening is answered, so that one whose answer was lost is not taken for a rival's.
@@ -108,15 +108,14 @@ final class LaneWriter {
     private void open(@Nullable HopmailException refusal) {
         phase = Phase.OPENING;
         cancelCalls();
-        var _ = calls.start(calls.toAgent(agent, new AgentRequest.Open(sender, token, epoch)))
-                .whenComplete((answer, thrown) -> {
-                    if (answer instanceof AgentAnswer.Opened opened) {
-                        opened(opened, refusal);
-                    } else {
-                        abandon(Calls.cause(thrown));
-                    }
-                    pump();
-                });
+        var _ = calls.open(sender, agent, token, epoch).whenComplete((answer, thrown) -> {
+            if (answer instanceof AgentAnswer.Opened opened) {
+                opened(opened, refusal);
+            } else {
+                abandon(Calls.cause(thrown));
+            }
+            pump();
+        });
     }
 
     private void opened(AgentAnswer.Opened opened, @Nullable HopmailException refusal) {
@@ -221,7 +220,7 @@ final class LaneWriter {
 
     private void closeNow(CompletableFuture<Void> closed) {
         closing = null;
-        if (epoch == 0) {
+        if (epoch == AgentRequest.Open.VACANT) {
             closed.complete(null);
             return;
         }

@@ -51,8 +51,9 @@ final class ClientRules {
         if (lane != null && lane.token() == open.token()) {
             return new AgentAnswer.Opened(lane.epoch(), lane.last());
         }
-        if (open.after() != 0 && (lane == null || lane.epoch() != open.after())) {
-            return fenced(open.sender());
+        long epoch = lane == null ? AgentRequest.Open.VACANT : lane.epoch();
+        if (open.after() != epoch && open.after() != AgentRequest.Open.ANY) {
+            return new AgentAnswer.Held(epoch);
         }
         if (agent.ended || (lane == null && agent.mailbox.closed())) {
             return retired(agent);

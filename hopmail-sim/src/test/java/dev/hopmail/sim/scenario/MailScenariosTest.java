@@ -9,6 +9,9 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.Request;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.roster.RosterRequest;
@@ -130,6 +133,56 @@ class MailScenariosTest {
         assertThat(rig.await(rig.client.post(lane, 1, Payload.of("m1"), null)).problem())
                 .isEqualTo(Problem.TOO_OLD);
         assertThat(rig.awaitDiary("a", count)).hasSize(count);
+    }
+
+    @Test
+    void aLateRepeatOfAnOpeningFencesNoLaterOne() {
+        rig.create("a", "host-1");
+        List<Request> openings = recordOpenings();
+        rig.await(rig.client.openLane("ops/n", "a"));
+        rig.await(rig.client.openLane("ops/n", "a"));
+        Lane lane = rig.await(rig.client.openLane("ops/n", "a"));
+
+        repeat(openings);
+
+        assertThat(rig.await(rig.client.post(lane, 1, Payload.of("trip"), null)).status())
+                .isEqualTo(Receipt.Status.SAVED);
+    }
+
+    @Test
+    void aLateRepeatOfItsFirstOpeningDoesNotFenceASenderThatHasReopened() {
+        rig.create("a", "host-1");
+        List<Request> openings = recordOpenings();
+        rig.send("a", "first");
+        Runnable mend = rig.drop(frame -> frame instanceof CallFrame.Call);
+        assertThat(rig.await(rig.sender.send("a", "lost")).status()).isEqualTo(Receipt.Status.UNKNOWN);
+        mend.run();
+        rig.send("a", "second");
+
+        repeat(openings);
+
+        rig.send("a", "third");
+        assertThat(rig.awaitDiary("a", 3)).containsExactly("first", "second", "third");
+    }
+
+    private List<Request> recordOpenings() {
+        List<Request> openings = new ArrayList<>();
+        rig.network.tap((_, _, frame, _) -> {
+            if (frame instanceof CallFrame.Call call
+                    && call.request() instanceof AgentRequest.ToAgent request
+                    && request.op() instanceof AgentRequest.Open) {
+                openings.add(request);
+            }
+            return true;
+        });
+        return openings;
+    }
+
+    private void repeat(List<Request> requests) {
+        assertThat(requests).hasSizeGreaterThan(1);
+        for (Request request : List.copyOf(requests)) {
+            rig.await(rig.client.call(rig.home(), request).handle((_, _) -> true));
+        }
     }
 
     @Test
