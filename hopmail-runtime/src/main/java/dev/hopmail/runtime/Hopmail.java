@@ -55,7 +55,7 @@ public final class Hopmail {
                         Problem.TIMEOUT, "no server could be reached. " + String.join("; ", causes.values())));
             }
         });
-        ClientNode client = start(network.loop("hopmail-client"), seeds, timeout, null);
+        ClientNode client = start(network, seeds, timeout, null);
         var _ = client.topology()
                 .handle((_, failure) ->
                         failure == null ? answered.complete(null) : answered.completeExceptionally(failure));
@@ -76,12 +76,14 @@ public final class Hopmail {
     public static ClientNode client(
             Network network, List<String> seeds, Duration timeout, @Nullable Identity onBehalfOf) {
         Addresses.checkSeeds(seeds);
-        return start(network.loop("hopmail-client"), seeds, timeout, onBehalfOf);
+        return start(network, seeds, timeout, onBehalfOf);
     }
 
     private static ClientNode start(
-            NodeLoop loop, List<String> seeds, Duration timeout, @Nullable Identity onBehalfOf) {
+            Network network, List<String> seeds, Duration timeout, @Nullable Identity onBehalfOf) {
+        NodeLoop loop = network.loop("hopmail-client");
         ClientNode client = new ClientNode(loop, seeds, timeout, onBehalfOf, loop::close);
+        client.onMap(map -> network.distrust(map.revokedServers()));
         loop.start(client);
         return client;
     }

@@ -75,7 +75,10 @@ public final class HostCommand implements Callable<Integer> {
                 devices,
                 health,
                 tuning);
-        host.onDistrict(known::learn);
+        host.onDistrict(district -> {
+            network.distrust(district.revokedServers());
+            known.learn(district);
+        });
         ShutdownDrain drain = new ShutdownDrain(network, known.addresses(), host::agents);
         drain.undoEarlier();
         if (drainTimeout.isPositive()) {

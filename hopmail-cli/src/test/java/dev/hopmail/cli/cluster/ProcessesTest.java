@@ -17,6 +17,7 @@ import dev.hopmail.runtime.cluster.Ports;
 import dev.hopmail.runtime.fault.Puppet;
 import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.operate.Operator;
+import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -106,6 +107,36 @@ class ProcessesTest {
 
                 load.awaitStopped();
                 load.check(client);
+            }
+        }
+    }
+
+    @Test
+    void hostsAndClientsRefuseARemovedServerEvenAfterTheyRestart() throws Exception {
+        ClusterMap map = plan(Layout.DEFAULT.withSpares(1));
+        try (LocalCluster cluster = launch(map).build()) {
+            cluster.start();
+            Puppet removed = cluster.process("server-0");
+            Puppet host = cluster.process("host-1");
+            removed.kill();
+            try (ClientNode client = cluster.connect()) {
+                Operator operator = new Operator(client);
+                operator.removeServer("server-0", "server-3");
+                operator.awaitRemoved("server-0", PATIENCE);
+            }
+            while (!Files.exists(cluster.folder().credentials("host-1").resolve(Credentials.REVOKED_FILE))) {
+                Thread.sleep(50);
+            }
+
+            // It never heard of its removal, and nobody is left to contradict it.
+            cluster.killAll();
+            removed.start();
+            removed.ready().join();
+            host.start();
+
+            assertThatThrownBy(cluster::connect).hasMessageContaining("server-0 has been revoked");
+            while (!Files.readString(host.log()).contains("server-0 has been revoked")) {
+                Thread.sleep(50);
             }
         }
     }

@@ -10,6 +10,7 @@ import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ final class Calls {
     private static final long MIN_PATIENCE_NANOS = 250_000_000;
     private static final long MAX_PATIENCE_NANOS = 2_000_000_000;
     private static final long REFRESH_NANOS = 1_000_000_000;
+    private static final long MAP_NANOS = 60_000_000_000L;
     private static final long HINT_NANOS = 60_000_000_000L;
 
     private record Retry(long at, Attempt call) {}
@@ -46,9 +49,10 @@ final class Calls {
     private final Map<Long, Attempt> pending = new LinkedHashMap<>();
     private final PriorityQueue<Retry> retries = new PriorityQueue<>(
             (a, b) -> a.at() != b.at() ? Long.signum(a.at() - b.at()) : Long.compare(a.call().id, b.call().id));
+    private Consumer<ClusterMap> onMap = _ -> {};
     private long ids;
     private long usualNanos;
-    private long refreshAt;
+    private long refreshedAt;
     private boolean refreshing;
     private boolean ticking;
     private boolean closed;
@@ -59,7 +63,11 @@ final class Calls {
         this.timeoutNanos = timeoutNanos;
         this.lines = new Lines(env, seeds);
         this.hints = new Hints(HINT_NANOS, env.nanos());
-        this.refreshAt = env.nanos();
+        this.refreshedAt = env.nanos() - REFRESH_NANOS;
+    }
+
+    void onMap(Consumer<ClusterMap> listener) {
+        onMap = listener;
     }
 
     Attempt to(Attempt.Target target, Request request) {
@@ -102,8 +110,7 @@ final class Calls {
                         new ServerRequest.GetMap(
                                 known == null ? -1 : known.map().version())))
                 .thenApply(answer -> {
-                    if (answer instanceof ServerAnswer.CurrentMap current) {
-                        lines.update(current.map());
+                    if (answer instanceof ServerAnswer.CurrentMap) {
                         retryWhere(call -> call.line == null, 0);
                     }
                     return Objects.requireNonNull(lines.topology());
@@ -111,9 +118,11 @@ final class Calls {
     }
 
     private void refresh(long now) {
-        if (!refreshing && now - refreshAt >= 0) {
+        if (!refreshing && now - refreshedAt >= REFRESH_NANOS) {
             refreshing = true;
-            refreshAt = now + REFRESH_NANOS;
+            refreshedAt = now;
+            // Another each time, since a server that has been removed or cut off still answers with its old map.
+            lines.nextSteward();
             var _ = topology().whenComplete((_, _) -> refreshing = false);
         }
     }
@@ -146,7 +155,9 @@ final class Calls {
         }
         long patience = Math.max(MIN_PATIENCE_NANOS, 4 * usualNanos) << Math.min(call.timeouts / 4, 3);
         retryAt(call, now + Math.min(patience, MAX_PATIENCE_NANOS));
-        if (line == null || (call.misses >= 6 && !(call.target instanceof Attempt.AnySteward))) {
+        if (line == null
+                || (call.misses >= 6 && !(call.target instanceof Attempt.AnySteward))
+                || now - refreshedAt > MAP_NANOS) {
             refresh(now);
         }
     }
@@ -256,6 +267,10 @@ final class Calls {
         } else if (!(answer.answer() instanceof ServerAnswer.Refused(Problem problem, String detail))) {
             usualNanos += (Math.min(now - call.sentAt, MAX_PATIENCE_NANOS) - usualNanos) / 64;
             pending.remove(call.id);
+            if (answer.answer() instanceof ServerAnswer.CurrentMap(ClusterMap map)) {
+                onMap.accept(map);
+                lines.update(map);
+            }
             call.answer.complete(answer.answer());
         } else if (problem == call.passing
                 && now - call.startedAt < Math.min(call.passingNanos, call.timeoutNanos - MIN_PATIENCE_NANOS)) {

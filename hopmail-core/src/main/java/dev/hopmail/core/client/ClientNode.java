@@ -35,6 +35,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,11 @@ public final class ClientNode implements Node, Client {
         this.env = env;
         this.calls = new Calls(env, seeds, onBehalfOf, timeout.toNanos());
         this.onClose = onClose;
+    }
+
+    /** Sets who hears, on the client's thread, of each map that it is given. Before it starts, or on that thread. */
+    public void onMap(Consumer<ClusterMap> listener) {
+        calls.onMap(listener);
     }
 
     @Override

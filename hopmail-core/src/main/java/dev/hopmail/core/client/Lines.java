@@ -66,6 +66,10 @@ final class Lines {
         }
     }
 
+    void nextSteward() {
+        seed = (seed + 1) % seeds.size();
+    }
+
     Line steward() {
         return line("", new Key(seeds.get(seed), Link.STEWARD));
     }

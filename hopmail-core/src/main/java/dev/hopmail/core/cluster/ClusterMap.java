@@ -76,6 +76,15 @@ public record ClusterMap(
                 .collect(Collectors.toSet());
     }
 
+    /** The names of the servers that {@link #revoked} bars. */
+    public List<String> revokedServers() {
+        String kind = revocationOf(new Identity(Identity.Role.SERVER, ""));
+        return revoked.stream()
+                .filter(entry -> entry.startsWith(kind))
+                .map(entry -> entry.substring(kind.length()))
+                .toList();
+    }
+
     /** Whether everything is on one machine, so that no placement can survive its loss. */
     public boolean trial() {
         String machine = servers.getFirst().machine();

@@ -16,6 +16,7 @@ public final class Topology {
     private final Map<Integer, List<ClusterMap.Host>> districts = new HashMap<>();
     private final List<Integer> homes;
     private final List<Integer> depots;
+    private final List<String> revokedServers;
 
     public Topology(ClusterMap map) {
         this.map = map;
@@ -27,6 +28,7 @@ public final class Topology {
         }
         homes = ids(ClusterMap.Kind.HOME);
         depots = ids(ClusterMap.Kind.DEPOT);
+        revokedServers = map.revokedServers();
     }
 
     private List<Integer> ids(ClusterMap.Kind kind) {
@@ -81,6 +83,6 @@ public final class Topology {
         List<ClusterMap.Server> members = members(found.depot()).stream()
                 .map(name -> Objects.requireNonNull(servers.get(name)))
                 .toList();
-        return new District(map.version(), found.depot(), members, map.bundle());
+        return new District(map.version(), found.depot(), members, map.bundle(), revokedServers);
     }
 }

@@ -23,7 +23,7 @@ import dev.hopmail.core.uplink.HostFrame;
 })
 public interface Frame {
     /** Exchanged when a link starts. */
-    int VERSION = 1;
+    int VERSION = 2;
 
     int MAX_BYTES = 80 << 20;
 

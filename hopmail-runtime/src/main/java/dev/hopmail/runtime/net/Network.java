@@ -32,6 +32,7 @@ public final class Network implements AutoCloseable {
     private final Credentials credentials;
     private final String cluster;
     private final Faults faults;
+    private final RevokedServers revokedServers;
     private final SslContext dialling;
     private final Set<NodeLoop> loops = ConcurrentHashMap.newKeySet();
     private final Map<Integer, NodeLoop> routes = new ConcurrentHashMap<>();
@@ -49,6 +50,7 @@ public final class Network implements AutoCloseable {
         this.credentials = credentials;
         this.cluster = credentials.cluster();
         this.faults = faults;
+        this.revokedServers = new RevokedServers(credentials);
         // A link checks the server's name in the cluster instead of its address, which may change.
         this.dialling = tls(SslContextBuilder.forClient()
                 .keyManager(credentials.keyManager())
@@ -101,8 +103,16 @@ public final class Network implements AutoCloseable {
         }
     }
 
+    /** For a host or a client: refuses those servers from now on, also after a restart, and ends their links. */
+    public void distrust(List<String> servers) {
+        if (revokedServers.addAll(servers)) {
+            loops.forEach(NodeLoop::dropRevoked);
+        }
+    }
+
     public boolean isRevoked(Identity identity) {
-        return revoked.contains(identity);
+        return revoked.contains(identity)
+                || (identity.role() == Identity.Role.SERVER && revokedServers.contains(identity.name()));
     }
 
     /** Sets who hears, on a node's thread, the address and the cause whenever a link cannot be made. */

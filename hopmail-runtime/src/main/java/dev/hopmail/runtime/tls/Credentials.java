@@ -33,6 +33,7 @@ public final class Credentials {
     public static final String CA_FILE = "ca.pem";
     public static final String CERTIFICATE_FILE = "cert.pem";
     public static final String KEY_FILE = "key.pem";
+    public static final String REVOKED_FILE = "revoked-servers";
 
     private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
     private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
