@@ -20,7 +20,7 @@ Each server's steward keeps one link to the roster's leader and beats five times
 
 **One request at a time.** The leader decides each request against the committed result of the last, and logs its decision rather than the request. Two changes that are each safe cannot add up to an unsafe one, and a new release's placement rules cannot make members disagree as they replay.
 
-**Founders.** If an empty member took the map's current members as its first configuration, replacing all three of a group at once would let three empty servers found a second, empty log. So the map keeps each group's founders for ever, and anyone else waits for a leader.
+**Founders.** If an empty member took the map's current members as its first configuration, replacing all three of a group at once would let three empty servers found a second, empty log. So the map keeps each group's founders for ever, and anyone else waits for a leader. A founder that gave its place to an added server can come back, with an empty disk, so the roster refuses a move that would bring them all back at once.
 
 **Leaving.** A replaced member runs until its group's leader has committed the new voters, and has reported that under the current version of the map. A report under an older map could be about an earlier move.
 

@@ -46,6 +46,7 @@ class SimulationTest {
                         "old disk",
                         "empty disk",
                         "damaged disk",
+                        "server added",
                         "server replaced");
     }
 

@@ -26,7 +26,7 @@ import picocli.CommandLine.Parameters;
 public final class ServersCommand {
     private ServersCommand() {}
 
-    @Command(name = "add", description = "Add a spare server.")
+    @Command(name = "add", description = "Add a server, which takes its share of the groups once it runs.")
     static final class Add extends OperatorCommand {
         @Parameters(
                 paramLabel = "NAME",
@@ -49,6 +49,9 @@ public final class ServersCommand {
                 description = "Its machine. In a trial cluster, by default this one.")
         private @Nullable String machine;
 
+        @Option(names = "--spare", description = "Give it no groups until it replaces another server.")
+        private boolean spare;
+
         @Override
         int run(Operator operator) throws IOException {
             ClusterMap map = operator.map();
@@ -60,9 +63,12 @@ public final class ServersCommand {
                     address == null ? Ports.free(1).getFirst() : address,
                     region.strip(),
                     machine == null ? map.servers().getFirst().machine() : machine);
-            operator.addServer(server);
+            operator.addServer(server, spare);
             String next = enrol(operator.map(), Identity.Role.SERVER, List.of(server.name()), server.machine());
-            output.print(server, "Added " + server.name() + " at " + server.address() + " as a spare. " + next);
+            output.print(
+                    server,
+                    "Added " + server.name() + " at " + server.address()
+                            + (spare ? " as a spare. " : ". Once it runs, it takes its share of the groups. ") + next);
             return 0;
         }
     }

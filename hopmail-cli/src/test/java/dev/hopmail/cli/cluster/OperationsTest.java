@@ -95,11 +95,17 @@ class OperationsTest {
             Run.in(folder, "hosts", "remove", "host-0").succeeded();
 
             Run.in(folder, "servers", "restart").succeeded();
+            Run.in(folder, "servers", "add", "--region", "region-1").succeeded();
+            while (client.audit().join().stream()
+                    .noneMatch(entry -> entry.action().equals("share taken"))) {
+                load.awaitMore(10);
+            }
+            awaitStatus(folder, "healthy: 4 of 4 servers");
             load.awaitMore(10);
             load.awaitStopped();
             assertThat(client.audit().join())
                     .extracting(AuditEntry::action)
-                    .contains("add district", "drain", "undo drain", "remove hosts", "restart");
+                    .contains("add district", "drain", "undo drain", "remove hosts", "restart", "move member");
         }
         stopAndCheckNothingIsLeft(up);
 

@@ -128,6 +128,7 @@ public final class Roster implements Service<RosterRecord> {
     private Supplier<Answer> decide(Decision decision, Request request) {
         switch (request) {
             case RosterRequest.AddServer add -> new ServerChanges(decision).add(add.server());
+            case RosterRequest.GiveShare share -> new Shares(decision).promise(share.server());
             case RosterRequest.RemoveServer remove ->
                 new ServerChanges(decision)
                         .remove(
@@ -274,15 +275,16 @@ public final class Roster implements Service<RosterRecord> {
         }
         ClusterMap map = state.map();
         watchers.push(map);
-        if (seat.env().nanos() - reviewedNanos < REVIEW_NANOS
-                || map.replaceAfterSeconds() == 0
-                || !watchers.complete()
-                || deciding) {
+        if (seat.env().nanos() - reviewedNanos < REVIEW_NANOS || !watchers.complete() || deciding) {
             return;
         }
         reviewedNanos = seat.env().nanos();
+        if (!state.owed.isEmpty()) {
+            decideAlone(decision -> new Shares(decision).moveOne(watchers.up()));
+        }
         for (ClusterMap.Server server : map.servers()) {
-            if (watchers.silentNanos(server.name()) > map.replaceAfterSeconds() * 1_000_000_000L) {
+            if (map.replaceAfterSeconds() > 0
+                    && watchers.silentNanos(server.name()) > map.replaceAfterSeconds() * 1_000_000_000L) {
                 decideAlone(decision -> new ServerChanges(decision).replaceWithSpare(server.name(), watchers.up()));
             }
         }

@@ -67,4 +67,8 @@ public sealed interface RosterRecord {
     /** Only in snapshots, where it comes last: the map, and what the records above do not restore. */
     @Tag(9)
     record Restored(ClusterMap map, List<String> builtInTypes, long previousBundle) implements RosterRecord {}
+
+    /** Whether that server is still to be given its share of the members. */
+    @Tag(10)
+    record Owed(String server, boolean owed) implements RosterRecord {}
 }

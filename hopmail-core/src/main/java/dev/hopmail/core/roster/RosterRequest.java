@@ -90,4 +90,8 @@ public sealed interface RosterRequest extends Request {
     /** Adds to the audit trail something that an operator did elsewhere. */
     @Tag(62)
     record Note(String action, String subject, String detail) implements RosterRequest {}
+
+    /** Has members move to a server, one at a time and whenever it is up, until it has its share. */
+    @Tag(63)
+    record GiveShare(String server) implements RosterRequest {}
 }

@@ -26,6 +26,7 @@ final class RosterState {
     final BundleShelf shelf = new BundleShelf();
     final Map<String, RosterRecord.Token> tokens = new LinkedHashMap<>();
     final Set<String> stopping = new TreeSet<>();
+    final Set<String> owed = new TreeSet<>();
     final ArrayDeque<AuditEntry> audit = new ArrayDeque<>();
     private @Nullable ClusterMap map;
     private List<String> builtInTypes = List.of();
@@ -57,6 +58,12 @@ final class RosterState {
             case RosterRecord.Edited edit -> map = edited(map(), edit);
             case RosterRecord.Stopping hosts ->
                 hosts.hosts().forEach(hosts.stopping() ? stopping::add : stopping::remove);
+            case RosterRecord.Owed share -> {
+                owed.remove(share.server());
+                if (share.owed()) {
+                    owed.add(share.server());
+                }
+            }
             case RosterRecord.Token token -> {
                 tokens.values().removeIf(old -> old.expiresMicros() < micros);
                 tokens.put(token.ticket(), token);
@@ -144,6 +151,7 @@ final class RosterState {
         List<RosterRecord> records = new ArrayList<>(shelf.asRecords());
         records.addAll(tokens.values());
         records.add(new RosterRecord.Stopping(List.copyOf(stopping), true));
+        owed.forEach(server -> records.add(new RosterRecord.Owed(server, true)));
         audit.forEach(entry -> records.add(new RosterRecord.Audited(entry)));
         if (map != null) {
             records.add(new RosterRecord.Restored(map, builtInTypes, previousBundle));

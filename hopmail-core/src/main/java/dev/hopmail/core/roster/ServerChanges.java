@@ -69,7 +69,7 @@ final class ServerChanges {
                                 "no other running server can take " + name + "'s place in " + group.label()
                                         + "; add one with: hopmail servers add"));
                 spreader.joined(heir);
-                moved.add(group.movingTo(membersWith(group, old, heir)));
+                moved.add(moved(group, old, heir));
             }
         }
         boolean idle = map.groups().stream().noneMatch(group -> group.runsOn(name));
@@ -82,12 +82,18 @@ final class ServerChanges {
     }
 
     /** The heir takes the old server's place, but leads only if that keeps the leader in the same region. */
-    private List<String> membersWith(Group group, Server old, Server heir) {
+    Group moved(Group group, Server old, Server heir) {
         String leaderRegion = server(group.members().getFirst()).region();
-        return group.members().stream()
+        Group next = group.movingTo(group.members().stream()
                 .map(member -> member.equals(old.name()) ? heir.name() : member)
                 .sorted(Comparator.comparing(member -> !server(member).region().equals(leaderRegion)))
-                .toList();
+                .toList());
+        // Founders that gave the group away come back with empty disks, and all at once they would found a second log.
+        if (next.leaving().size() > 1 && next.members().containsAll(next.founders())) {
+            throw new HopmailException(
+                    Problem.CONFLICT, group.label() + " is still moving; try again when hopmail status shows it whole");
+        }
+        return next;
     }
 
     private Server heir(String name, Server old, Set<String> up) {
@@ -161,7 +167,7 @@ final class ServerChanges {
         }
     }
 
-    private Server server(String name) {
+    Server server(String name) {
         Server server = topology.server(name);
         if (server == null) {
             throw new HopmailException(Problem.INVALID, "there is no server named " + name);

@@ -153,6 +153,77 @@ class RosterTest {
         assertThat(leader.map().retiring()).isEmpty();
     }
 
+    /** Lets each move finish, and checks that no two overlap. */
+    private void finishMoves() {
+        for (int second = 0; second < 30; second++) {
+            leader.pass(1);
+            assertThat(leader.map().groups().stream().flatMap(group -> group.leaving().stream()))
+                    .hasSizeLessThan(2);
+            leader.beat("server-1", allGroups(), leader.version());
+        }
+    }
+
+    private List<Group> groupsOn(String server) {
+        return leader.map().groups().stream()
+                .filter(group -> group.runsOn(server))
+                .toList();
+    }
+
+    @Test
+    void anAddedServerTakesItsShareFromWhereThatIsSafeAndASpareTakesNone() {
+        addSpare("spare", "east", "e");
+        addSpare("added", "north", "d");
+        addSpare("besideHosts", "north", "x");
+        leader.ask(new RosterRequest.GiveShare("added"));
+        leader.ask(new RosterRequest.GiveShare("besideHosts"));
+        Iterator<byte[]> chunks = leader.roster.snapshot();
+        leader.roster.clear();
+        chunks.forEachRemaining(leader.roster::restore);
+
+        finishMoves();
+
+        assertThat(groupsOn("server-1")).hasSize(7);
+        assertThat(groupsOn("server-2")).hasSize(7);
+        assertThat(groupsOn("spare")).isEmpty();
+        assertThat(groupsOn("besideHosts")).noneMatch(group -> group.kind() == ClusterMap.Kind.DEPOT);
+        assertThat(Stream.of("server-0", "added", "besideHosts"))
+                .allSatisfy(server -> assertThat(groupsOn(server)).hasSizeBetween(2, 3));
+        assertThat(groupsOn("added"))
+                .anyMatch(group -> group.members().getFirst().equals("added"));
+    }
+
+    @Test
+    void aShareWaitsWhileAnyMemberIsDown() {
+        addSpare("added", "north", "d");
+        leader.down("server-2");
+        leader.ask(new RosterRequest.GiveShare("added"));
+        finishMoves();
+        assertThat(groupsOn("added")).isEmpty();
+
+        leader.up("server-2");
+        finishMoves();
+        assertThat(groupsOn("added")).hasSize(3);
+    }
+
+    @Test
+    void foundersThatGaveAGroupAwayDoNotAllReturnAtOnce() {
+        Group away = new Group(1, ClusterMap.Kind.HOME, List.of("server-0", "server-1", "server-2"))
+                .movingTo(List.of("n", "e", "w"))
+                .settled();
+        addSpare("n", "north", "n");
+        addSpare("e", "east", "e");
+        addSpare("w", "west", "w");
+        leader.roster.apply(new RosterRecord.Edited(List.of(), List.of(away), List.of(), List.of(), List.of()), 0);
+
+        assertThat(leader.ask(new RosterRequest.RemoveServer("n", "server-0"))).isEqualTo(DONE);
+        assertThat(leader.ask(new RosterRequest.RemoveServer("e", "server-1"))).isEqualTo(DONE);
+        Request last = new RosterRequest.RemoveServer("w", "server-2");
+        assertThat(refusal(leader.ask(last))).contains("still moving");
+
+        leader.beat("server-1", allGroups(), leader.version());
+        assertThat(leader.ask(last)).isEqualTo(DONE);
+    }
+
     @Test
     void hostsJoinTheirRegionsSmallestDistrictOrANewOne() {
         Request add = new RosterRequest.AddHosts(

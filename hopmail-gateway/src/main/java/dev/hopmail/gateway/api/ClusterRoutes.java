@@ -98,12 +98,13 @@ final class ClusterRoutes {
     }
 
     private static void addServer(Call call) {
-        Fields body = call.body("name", "address", "region", "machine");
+        Fields body = call.body("name", "address", "region", "machine", "spare");
         String address = body.text("address").strip();
         Addresses.parse(address);
         operator(call)
                 .addServer(
-                        new ClusterMap.Server(body.text("name"), address, body.text("region"), body.text("machine")));
+                        new ClusterMap.Server(body.text("name"), address, body.text("region"), body.text("machine")),
+                        body.has("spare") && body.bool("spare"));
         call.context().status(204);
     }
 

@@ -206,7 +206,7 @@ public final class LocalCluster implements AutoCloseable {
     public void addServer(ClusterMap.Server server) throws IOException {
         try (ClientNode client = connect()) {
             Operator operator = new Operator(client);
-            operator.addServer(server);
+            operator.addServer(server, true);
             folder().refresh(operator.map());
         }
         folder().issue(new Identity(Identity.Role.SERVER, server.name()));

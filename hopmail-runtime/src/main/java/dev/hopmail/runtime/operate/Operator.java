@@ -141,8 +141,12 @@ public final class Operator {
                         + " hosts; the drain goes on");
     }
 
-    public void addServer(ClusterMap.Server server) {
+    /** Unless it is a spare, it is given its share of the groups once it runs. */
+    public void addServer(ClusterMap.Server server, boolean spare) {
         ask(new RosterRequest.AddServer(server));
+        if (!spare) {
+            ask(new RosterRequest.GiveShare(server.name()));
+        }
     }
 
     /**

@@ -5,6 +5,7 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
@@ -45,14 +46,7 @@ public final class Administrator {
     /** Adds a server, moves the old one's groups to it, and switches the old one off once it has left the map. */
     public void replace(SimServer old, Runnable finished) {
         String name = old.machine().name();
-        ClusterMap.Server heir = Shape.server(++serversEver, old.machine().region());
-        order(new RosterRequest.AddServer(heir), _ -> true);
-        order(new RosterRequest.ReadMap(), answer -> {
-            SimServer added = new SimServer(cluster, heir, ((ServerAnswer.CurrentMap) answer).map());
-            added.machine().skewClock(old.machine().skewMicros());
-            cluster.add(added);
-            return true;
-        });
+        ClusterMap.Server heir = addSpare(old.machine());
         order(new RosterRequest.RemoveServer(name, heir.name()), _ -> true);
         order(new RosterRequest.ReadMap(), answer -> {
             if (new Topology(((ServerAnswer.CurrentMap) answer).map()).server(name) != null) {
@@ -62,6 +56,33 @@ public final class Administrator {
             finished.run();
             return true;
         });
+    }
+
+    /** Adds a server in that one's region, which takes its share of the groups. */
+    public void addBeside(SimServer neighbour) {
+        String name = addSpare(neighbour.machine()).name();
+        order(new RosterRequest.GiveShare(name), _ -> {
+            // Behind the orders given meanwhile, so that those overlap with the moves.
+            order(
+                    new ServerRequest.GetAudit(),
+                    answer -> ((ServerAnswer.Audit) answer)
+                            .entries().stream()
+                                    .anyMatch(entry -> entry.action().equals("share taken")
+                                            && entry.subject().equals(name)));
+            return true;
+        });
+    }
+
+    private ClusterMap.Server addSpare(SimMachine like) {
+        ClusterMap.Server spare = Shape.server(++serversEver, like.region());
+        order(new RosterRequest.AddServer(spare), _ -> true);
+        order(new RosterRequest.ReadMap(), answer -> {
+            SimServer added = new SimServer(cluster, spare, ((ServerAnswer.CurrentMap) answer).map());
+            added.machine().skewClock(like.skewMicros());
+            cluster.add(added);
+            return true;
+        });
+        return spare;
     }
 
     private void order(Request request, Predicate<Answer> done) {

@@ -20,6 +20,7 @@ final class DiskTrouble {
     // Servers whose disk was harmed, until each of their members has been verified again or they have left.
     private final List<SimServer> suspects = new ArrayList<>();
     private int replacementsLeft = 2;
+    private int additionsLeft = 2;
     private boolean replacing;
 
     DiskTrouble(SimCluster cluster, Repairs repairs) {
@@ -96,7 +97,11 @@ final class DiskTrouble {
     }
 
     // Hosts and clients know only the founders' addresses, so one founder must remain.
-    void replaceServer() {
+    void changeServers() {
+        if (dice.chance(0.3) && additionsLeft-- > 0) {
+            cluster.administrator().addBeside(dice.pick(cluster.servers()));
+            world.reach("server added");
+        }
         if (!replacing && replacementsLeft-- > 0) {
             replacing = true;
             cluster.administrator().replace(dice.pick(cluster.servers()), () -> {

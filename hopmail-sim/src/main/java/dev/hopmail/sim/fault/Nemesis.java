@@ -84,7 +84,7 @@ public final class Nemesis {
             case DAMAGED_DISK -> disks::damage;
             case SLOW_DISK -> disks::slow;
             case FAILED_SYNC -> disks::failSyncs;
-            case MEMBERSHIP_CHANGE -> disks::replaceServer;
+            case MEMBERSHIP_CHANGE -> disks::changeServers;
             case CLOCK_JUMP -> this::jumpClock;
             case DRAIN -> this::drain;
             case SLOW_HANDLERS -> this::slowHandlers;
