@@ -158,6 +158,13 @@ final class Census {
                         "unknown-receiver",
                         agent.name,
                         "its mail waits for " + strand.receiver() + ", which does not exist"));
+            } else if (strand.backlogged() && agent.mailbox.full()) {
+                alerts.add(new DepotStatus.Alert(
+                        "jammed",
+                        agent.name,
+                        "its mailbox is full, and " + strand.size() + " of its messages wait for " + strand.receiver()
+                                + "; agents that are jammed on each other stay so until one is retired,"
+                                + " or gets code that catches OutboxFullException"));
             } else if (strand.backlogged()) {
                 alerts.add(new DepotStatus.Alert(
                         "backlog", agent.name, strand.size() + " of its messages wait for " + strand.receiver()));

@@ -3,7 +3,9 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
+import dev.hopmail.api.OutboxFullException;
 import dev.hopmail.api.Payload;
+import dev.hopmail.api.StateKey;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
@@ -107,6 +109,17 @@ class MisbehavingAgentsTest {
         }
         assertThat(rig.diary("good")).isEqualTo(Rig.numbered("m", 10));
         assertThat(rig.alerts()).anyMatch(alert -> alert.endsWith("bad") || alert.endsWith("worse"));
+
+        rig.until(() -> rig.alerts().containsAll(List.of("jammed bad", "jammed worse")));
+        assertThat(rig.inspect("bad").toString()).contains("wait for worse", "retired");
+        rig.on("flood", (turn, _) -> {
+            try {
+                turn.send(turn.self().equals("bad") ? "worse" : "bad", "ebb");
+            } catch (OutboxFullException full) {
+                turn.set(StateKey.of("dropped", Boolean.class), true);
+            }
+        });
+        rig.until(() -> rig.alerts().isEmpty());
     }
 
     /** Two agents whose queues for each other are full can do nothing more, and retiring one is the way out. */
