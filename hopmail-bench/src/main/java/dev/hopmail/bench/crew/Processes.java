@@ -129,6 +129,7 @@ final class Processes implements AutoCloseable {
             case Task.StartSpare(var server) -> {
                 cluster.addServer(server);
                 enrol(cluster.process(server.name()));
+                traps.arm(cluster.process(server.name()));
             }
         }
         return new Reply.Done();
@@ -157,6 +158,9 @@ final class Processes implements AutoCloseable {
             process.resume();
             process.start();
             stopped.remove(process.name());
+            if (!Naming.isHost(process.name())) {
+                traps.arm(process);
+            }
         }
     }
 

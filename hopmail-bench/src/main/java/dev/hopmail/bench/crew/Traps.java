@@ -1,17 +1,19 @@
 package dev.hopmail.bench.crew;
 
 import dev.hopmail.bench.wire.Futures;
-import dev.hopmail.core.node.Observer;
 import dev.hopmail.runtime.fault.Puppet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Stops one depot leader on this machine at a step of a hop, for one occurrence at a time. */
 final class Traps {
     private final Set<Integer> released = new HashSet<>();
-    private List<Puppet> armed = List.of();
+    private final Set<Puppet> armed = ConcurrentHashMap.newKeySet();
+    private Task.@Nullable Trap trap;
     private CompletableFuture<Reply> sprung = new CompletableFuture<>();
 
     synchronized CompletableFuture<Reply> set(Task.Trap trap, List<Puppet> servers) {
@@ -19,28 +21,32 @@ final class Traps {
         if (released.contains(trap.occurrence())) {
             return CompletableFuture.completedFuture(new Reply.Done());
         }
-        CompletableFuture<Reply> first = new CompletableFuture<>();
-        sprung = first;
-        armed = servers;
-        List<CompletableFuture<Observer.Hop>> hops = servers.stream()
-                .map(server -> server.arm(trap.step(), trap.agentPrefix(), trap.betweenDistricts()))
-                .toList();
-        for (int i = 0; i < servers.size(); i++) {
-            Puppet server = servers.get(i);
-            Futures.handle(hops.get(i), (hop, failure) -> {
-                if (failure == null && first.complete(new Reply.Trapped(server.name(), hop))) {
-                    servers.stream().filter(other -> !other.equals(server)).forEach(Traps::go);
-                }
-            });
+        this.trap = trap;
+        sprung = new CompletableFuture<>();
+        armed.clear();
+        servers.forEach(this::arm);
+        return sprung;
+    }
+
+    /** Also for a server that starts or wakes while a trap is set, since it may come to lead every depot. */
+    synchronized void arm(Puppet server) {
+        if (trap == null || sprung.isDone()) {
+            return;
         }
-        return first;
+        CompletableFuture<Reply> first = sprung;
+        armed.add(server);
+        Futures.handle(server.arm(trap.step(), trap.agentPrefix(), trap.betweenDistricts()), (hop, failure) -> {
+            if (failure == null && first.complete(new Reply.Trapped(server.name(), hop))) {
+                armed.stream().filter(other -> !other.equals(server)).forEach(Traps::go);
+            }
+        });
     }
 
     synchronized void release(int occurrence) {
         released.add(occurrence);
         sprung.complete(new Reply.Done());
         armed.forEach(Traps::go);
-        armed = List.of();
+        armed.clear();
     }
 
     private static void go(Puppet server) {

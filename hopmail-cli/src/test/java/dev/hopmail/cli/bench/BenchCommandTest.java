@@ -143,6 +143,48 @@ class BenchCommandTest {
         assertThat(events.at("/1/drain/count").asInt()).isPositive();
     }
 
+    @Test
+    void theOtherSelectorsLandOnGroupsOfFive() throws IOException {
+        Path json = folder.resolve("report.json");
+        Ran ran = bench("--group-size", "5", "--json", json.toString(), write("w.toml", """
+                warmup = "1s"
+                duration = "12s"
+                hosts = 3
+                regions = 3
+                agents = [{ count = 30, hop = "1s" }]
+                traffic = [{ rate = 100, relay = 0.3 }]
+                event = [
+                  { at = "0s", for = "2s", do = "fault", on = "host:1", count = 10 },
+                  { at = "0s", for = "1s", do = "pause", on = "hop:source_depot" },
+                  { at = "1s", for = "1s", do = "partition", on = "hop:dest_depot" },
+                  { at = "3s", for = "1s", do = "blackout", on = "hop:source" },
+                  { at = "5s", for = "1s", do = "pause", on = "home:majority" },
+                  { at = "7s", for = "1s", do = "partition", on = "depot:majority" },
+                  { at = "10s", for = "1s", do = "kill", on = "depot:minority", disk = "empty" },
+                ]
+                """));
+        assertThat(ran.status()).as(ran.output()).isZero();
+        assertThat(JsonMapper.shared().readTree(json).at("/results/events").values())
+                .extracting(event -> event.get("processes").size())
+                .containsExactly(1, 1, 1, 1, 3, 3, 2);
+    }
+
+    @Test
+    void anEventThatAwaitsAHopOutlastsARestartOfEveryServer() throws IOException {
+        Ran ran = bench(write("w.toml", """
+                warmup = "0s"
+                duration = "15s"
+                hosts = 2
+                agents = [{ count = 10, hop = "500ms" }]
+                traffic = [{ rate = 20 }]
+                event = [
+                  { at = "0s", for = "2s", on = "servers" },
+                  { at = "1s", for = "1s", on = "hop:dest" },
+                ]
+                """));
+        assertThat(ran.status()).as(ran.output()).isZero();
+    }
+
     private static int freePorts(int count) throws IOException {
         while (true) {
             int first = Names.portOf(Ports.free(1).getFirst());
