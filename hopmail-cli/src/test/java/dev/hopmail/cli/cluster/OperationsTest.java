@@ -78,6 +78,7 @@ class OperationsTest {
         Process up = supervise(folder, "Ready", "up", "--hosts", "3", "--port", "0");
         assertThat(Run.in(folder, "up").failed()).contains("another hopmail");
         assertThat(Run.in(folder, "up", "--hosts", "4", "--port", "0").failed()).contains("another shape");
+        assertThat(ClusterFolder.open(folder).map().seeds()).allMatch(address -> address.startsWith("127.0.0.1:"));
         Load load;
         try (ClientNode client = connect(folder)) {
             load = new Load(client, List.of("host-0", "host-1", "host-2"));

@@ -217,6 +217,20 @@ class ProcessesTest {
     }
 
     @Test
+    void aProcessThatWasNotStartedForTestingObeysNoFault() throws Exception {
+        try (LocalCluster cluster = launch(plan(Layout.DEFAULT)).build()) {
+            Puppet server = cluster.process("server-0");
+            server.start();
+            server.ready().join();
+
+            var _ = server.slowDisk(Duration.ofSeconds(1));
+
+            server.exited().join();
+            assertThat(Files.readString(server.log())).contains("started with --testing");
+        }
+    }
+
+    @Test
     void aPortInUseIsNamed() throws Exception {
         ClusterMap map = plan(Layout.DEFAULT);
         String address = map.servers().getFirst().address();

@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Node;
 import dev.hopmail.core.roster.RosterFrame;
 import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,7 +22,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
-/** Servers come and go while the cluster runs. */
+/** Who belongs to the cluster, and what each may do there. */
 class MembershipScenariosTest {
     private final Rig rig = new Rig();
 
@@ -71,5 +77,45 @@ class MembershipScenariosTest {
         rig.runSeconds(1);
 
         assertThat(told).hasSameSizeAs(clients);
+    }
+
+    @Test
+    void aHostCommitsTurnsOnlyForTheAgentsSeatedOnIt() {
+        rig.create("a", "host-1");
+        List<Frame> turns = new ArrayList<>();
+        Runnable mend = rig.drop(frame -> frame instanceof HostFrame.Turned && turns.add(frame));
+        rig.send("a", "trip");
+        rig.until(() -> !turns.isEmpty());
+        mend.run();
+
+        sendAs("host-2", turns.getFirst());
+        assertThat(rig.diary("a")).isEmpty();
+        assertThat(rig.count(Counter.TURNS_FENCED)).isEqualTo(1);
+
+        sendAs("host-1", turns.getFirst());
+        assertThat(rig.diary("a")).containsExactly("trip");
+    }
+
+    private void sendAs(String host, Frame frame) {
+        int depot = rig.depotOf(host);
+        ClusterMap.Server leader =
+                rig.cluster.founding().server(rig.leaderOf(depot).machine().name());
+        SimNode thread = rig.cluster
+                .addClientMachine()
+                .boot(rig.network, new Identity(Identity.Role.HOST, host))
+                .newNode(Link.STEWARD);
+        thread.run(new Node() {
+            @Override
+            public void start() {
+                thread.connect(leader.name(), leader.address(), depot).send(frame);
+            }
+
+            @Override
+            public void receive(Link link, Frame answer) {}
+
+            @Override
+            public void closed(Link link) {}
+        });
+        rig.runSeconds(0.02);
     }
 }
