@@ -19,7 +19,7 @@ public abstract class Codec<T> {
     private static final ClassValue<Codec<?>> BY_TYPE = new ClassValue<>() {
         @Override
         protected Codec<?> computeValue(Class<?> type) {
-            return type.isRecord() ? new RecordCodec(type) : new UnionCodec(type);
+            return type.isRecord() ? RecordCodec.of(type) : new UnionCodec(type);
         }
     };
 

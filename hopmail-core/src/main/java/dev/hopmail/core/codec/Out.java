@@ -28,12 +28,15 @@ public final class Out {
     /** Zigzag, then seven bits to a byte, lowest first. */
     public void writeLong(long value) {
         reserve(10);
+        byte[] bytes = buffer;
+        int at = size;
         long rest = (value << 1) ^ (value >> 63);
         while ((rest & ~0x7FL) != 0) {
-            buffer[size++] = (byte) (rest | 0x80);
+            bytes[at++] = (byte) (rest | 0x80);
             rest >>>= 7;
         }
-        buffer[size++] = (byte) rest;
+        bytes[at] = (byte) rest;
+        size = at + 1;
     }
 
     public void writeBytes(byte[] value) {
@@ -42,7 +45,22 @@ public final class Out {
     }
 
     public void writeString(String value) {
-        writeBytes(value.getBytes(StandardCharsets.UTF_8));
+        // Nearly every string is a short name in ASCII, which needs no array of its own.
+        int start = size;
+        int length = value.length();
+        writeInt(length);
+        reserve(length);
+        int seen = 0;
+        for (int i = 0; i < length; i++) {
+            char next = value.charAt(i);
+            seen |= next;
+            buffer[size + i] = (byte) next;
+        }
+        size += length;
+        if (seen >= 0x80) {
+            size = start;
+            writeBytes(value.getBytes(StandardCharsets.UTF_8));
+        }
     }
 
     /** Appends bytes without a length. */

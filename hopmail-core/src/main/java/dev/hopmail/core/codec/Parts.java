@@ -20,25 +20,14 @@ final class Parts {
     }
 
     static Codec<Object> of(AnnotatedType type) {
-        Codec<Object> present = present(type);
-        if (!isNullable(type)) {
-            return present;
-        }
-        return codec(
-                (out, value) -> {
-                    out.writeBoolean(value != null);
-                    if (value != null) {
-                        present.write(out, value);
-                    }
-                },
-                in -> in.readBoolean() ? present.read(in) : null);
+        return isNullable(type) ? new Maybe(present(type)) : present(type);
     }
 
     @SuppressWarnings("unchecked")
     private static Codec<Object> present(AnnotatedType annotated) {
         if (annotated instanceof AnnotatedParameterizedType generic) {
             AnnotatedType[] arguments = generic.getAnnotatedActualTypeArguments();
-            return arguments.length == 1 ? list(of(arguments[0])) : map(of(arguments[0]), of(arguments[1]));
+            return arguments.length == 1 ? new Many(of(arguments[0])) : map(of(arguments[0]), of(arguments[1]));
         }
         Class<?> type = (Class<?>) annotated.getType();
         if (type == String.class) {
@@ -64,28 +53,6 @@ final class Parts {
         });
     }
 
-    private static Codec<Object> list(Codec<Object> element) {
-        return codec(
-                (out, value) -> {
-                    List<?> list = (List<?>) value;
-                    out.writeInt(list.size());
-                    for (int i = 0; i < list.size(); i++) {
-                        element.write(out, list.get(i));
-                    }
-                },
-                in -> {
-                    int count = in.readCount();
-                    if (count <= 1) {
-                        return count == 0 ? List.of() : List.of(element.read(in));
-                    }
-                    List<Object> list = new ArrayList<>(Math.min(count, 1024));
-                    for (int i = 0; i < count; i++) {
-                        list.add(element.read(in));
-                    }
-                    return list;
-                });
-    }
-
     private static Codec<Object> map(Codec<Object> keys, Codec<Object> values) {
         return codec(
                 (out, value) -> {
@@ -103,6 +70,54 @@ final class Parts {
                     }
                     return map;
                 });
+    }
+
+    private static final class Maybe extends Codec<Object> {
+        private final Codec<Object> present;
+
+        Maybe(Codec<Object> present) {
+            this.present = present;
+        }
+
+        @Override
+        public void write(Out out, Object value) {
+            out.writeBoolean(value != null);
+            if (value != null) {
+                present.write(out, value);
+            }
+        }
+
+        @Override
+        public Object read(In in) {
+            return in.readBoolean() ? present.read(in) : null;
+        }
+    }
+
+    private static final class Many extends Codec<Object> {
+        private final Codec<Object> element;
+
+        Many(Codec<Object> element) {
+            this.element = element;
+        }
+
+        @Override
+        public void write(Out out, Object value) {
+            List<?> list = (List<?>) value;
+            out.writeInt(list.size());
+            for (int i = 0; i < list.size(); i++) {
+                element.write(out, list.get(i));
+            }
+        }
+
+        @Override
+        public Object read(In in) {
+            int count = in.readCount();
+            List<Object> list = count == 0 ? List.of() : new ArrayList<>(Math.min(count, 1024));
+            for (int i = 0; i < count; i++) {
+                list.add(element.read(in));
+            }
+            return list;
+        }
     }
 
     private static Codec<Object> codec(BiConsumer<Out, Object> writer, Function<In, Object> reader) {

@@ -1,17 +1,27 @@
 package dev.hopmail.core.codec;
 
-import static java.lang.invoke.MethodType.methodType;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
 
-import java.lang.invoke.MethodHandle;
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes a record's components in order, through one composed method handle each way, so that nothing is boxed. */
-final class RecordCodec extends Codec<Object> {
-    private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
+/**
+ * Makes a record's codec: a class with the calls that one would write by hand, a line for each component. Each call has
+ * a site of its own, so the compiler inlines it.
+ */
+final class RecordCodec {
     private static final Map<Class<?>, String> BUILT_IN = Map.of(
             int.class,
             "Int",
@@ -23,76 +33,97 @@ final class RecordCodec extends Codec<Object> {
             "String",
             byte[].class,
             "Bytes");
+    private static final ClassDesc CODEC = describe(Codec.class);
+    private static final ClassDesc OUT = describe(Out.class);
+    private static final ClassDesc IN = describe(In.class);
+    private static final MethodTypeDesc WRITE = MethodTypeDesc.of(CD_void, OUT, CD_Object);
+    private static final MethodTypeDesc READ = MethodTypeDesc.of(CD_Object, IN);
 
-    private final MethodHandle writer;
-    private final MethodHandle reader;
+    private final ClassDesc record;
+    private final ClassDesc self;
+    private final List<RecordComponent> components;
+    private final List<RecordComponent> parts;
 
-    RecordCodec(Class<?> type) {
-        RecordComponent[] components = type.getRecordComponents();
-        Class<?>[] types =
-                Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
+    private RecordCodec(Class<?> type) {
+        record = describe(type);
+        self = ClassDesc.of(Codec.class.getPackageName(), type.getSimpleName() + "Codec");
+        components = List.of(type.getRecordComponents());
+        parts = components.stream().filter(part -> builtIn(part) == null).toList();
+    }
+
+    static Codec<?> of(Class<?> type) {
+        RecordCodec maker = new RecordCodec(type);
+        Object parts = maker.parts.stream()
+                .map(part -> Parts.of(part.getAnnotatedType()))
+                .toArray(Codec<?>[]::new);
         try {
-            MethodHandle write = MethodHandles.empty(methodType(void.class, Out.class, Object.class));
-            MethodHandle read = MethodHandles.dropArguments(
-                    LOOKUP.findConstructor(type, methodType(void.class, types)), types.length, In.class);
-            // Each fold runs before those already made, so the last component is folded first.
-            for (int i = components.length - 1; i >= 0; i--) {
-                MethodHandle get =
-                        LOOKUP.unreflect(components[i].getAccessor()).asType(methodType(types[i], Object.class));
-                write = MethodHandles.foldArguments(
-                        write, MethodHandles.filterArguments(writerOf(components[i]), 1, get));
-                read = MethodHandles.foldArguments(read, i, readerOf(components[i]));
-            }
-            writer = write;
-            reader = read.asType(methodType(Object.class, In.class));
+            return (Codec<?>) MethodHandles.lookup()
+                    .defineHiddenClass(ClassFile.of().build(maker.self, maker::define), true)
+                    .lookupClass()
+                    .getConstructors()[0]
+                    .newInstance(parts);
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("cannot encode " + type, e);
         }
+    }
+
+    private static ClassDesc describe(Class<?> type) {
+        return ClassDesc.ofDescriptor(type.descriptorString());
     }
 
     private static @Nullable String builtIn(RecordComponent component) {
         return Parts.isNullable(component.getAnnotatedType()) ? null : BUILT_IN.get(component.getType());
     }
 
-    private static MethodHandle writerOf(RecordComponent component) throws ReflectiveOperationException {
-        Class<?> type = component.getType();
-        String builtIn = builtIn(component);
-        return builtIn != null
-                ? LOOKUP.findVirtual(Out.class, "write" + builtIn, methodType(void.class, type))
-                : LOOKUP.findVirtual(Codec.class, "write", methodType(void.class, Out.class, Object.class))
-                        .bindTo(Parts.of(component.getAnnotatedType()))
-                        .asType(methodType(void.class, Out.class, type));
+    private void define(ClassBuilder type) {
+        type.withSuperclass(CODEC);
+        parts.forEach(part -> type.withField(part.getName(), CODEC, ClassFile.ACC_FINAL));
+        type.withMethodBody(INIT_NAME, MethodTypeDesc.of(CD_void, CODEC.arrayType()), ClassFile.ACC_PUBLIC, this::init);
+        type.withMethodBody("write", WRITE, ClassFile.ACC_PUBLIC, this::write);
+        type.withMethodBody("read", READ, ClassFile.ACC_PUBLIC, this::read);
     }
 
-    private static MethodHandle readerOf(RecordComponent component) throws ReflectiveOperationException {
-        Class<?> type = component.getType();
-        String builtIn = builtIn(component);
-        return builtIn != null
-                ? LOOKUP.findVirtual(In.class, "read" + builtIn, methodType(type))
-                : LOOKUP.findVirtual(Codec.class, "read", methodType(Object.class, In.class))
-                        .bindTo(Parts.of(component.getAnnotatedType()))
-                        .asType(methodType(type, In.class));
-    }
-
-    @Override
-    public void write(Out out, Object value) {
-        try {
-            writer.invokeExact(out, value);
-        } catch (RuntimeException | Error e) {
-            throw e;
-        } catch (Throwable e) {
-            throw new IllegalStateException(e);
+    private void init(CodeBuilder code) {
+        code.aload(0).invokespecial(CODEC, INIT_NAME, MTD_void);
+        for (int i = 0; i < parts.size(); i++) {
+            code.aload(0).aload(1).loadConstant(i).aaload();
+            code.putfield(self, parts.get(i).getName(), CODEC);
         }
+        code.return_();
     }
 
-    @Override
-    public Object read(In in) {
-        try {
-            return (Object) reader.invokeExact(in);
-        } catch (RuntimeException | Error e) {
-            throw e;
-        } catch (Throwable e) {
-            throw new IllegalStateException(e);
+    private void write(CodeBuilder code) {
+        for (RecordComponent component : components) {
+            String builtIn = builtIn(component);
+            ClassDesc type = describe(component.getType());
+            if (builtIn == null) {
+                code.aload(0).getfield(self, component.getName(), CODEC);
+            }
+            code.aload(1).aload(2).checkcast(record);
+            code.invokevirtual(record, component.getName(), MethodTypeDesc.of(type));
+            if (builtIn == null) {
+                code.invokevirtual(CODEC, "write", WRITE);
+            } else {
+                code.invokevirtual(OUT, "write" + builtIn, MethodTypeDesc.of(CD_void, type));
+            }
         }
+        code.return_();
+    }
+
+    private void read(CodeBuilder code) {
+        code.new_(record).dup();
+        ClassDesc[] types = new ClassDesc[components.size()];
+        Arrays.setAll(types, i -> describe(components.get(i).getType()));
+        for (int i = 0; i < types.length; i++) {
+            String builtIn = builtIn(components.get(i));
+            if (builtIn == null) {
+                code.aload(0).getfield(self, components.get(i).getName(), CODEC);
+                code.aload(1).invokevirtual(CODEC, "read", READ).checkcast(types[i]);
+            } else {
+                code.aload(1).invokevirtual(IN, "read" + builtIn, MethodTypeDesc.of(types[i]));
+            }
+        }
+        code.invokespecial(record, INIT_NAME, MethodTypeDesc.of(CD_void, types));
+        code.areturn();
     }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class UnionCodec extends Codec<Object> {
     private final Class<?> type;
     private final @Nullable Class<?>[] types = new Class<?>[256];
-    // Filled on first use: a process builds method handles only for the records that it meets.
+    // Filled on first use: a process makes codecs only for the records that it meets.
     private final @Nullable Codec<?>[] codecs = new Codec<?>[256];
     private final Map<Class<?>, Integer> tags = new HashMap<>();
 
