@@ -11,8 +11,6 @@ import java.util.List;
 
 /** Resolves selectors, other than those that wait for a hop. */
 final class Chooser {
-    private static final long LEADER_WAIT_MICROS = 5_000_000;
-
     private final Stage stage;
     private final Roll roll;
 
@@ -84,13 +82,12 @@ final class Chooser {
                 "group " + group + ", " + whose + (leader == null ? ", leaderless" : ""));
     }
 
-    /** Waits a little if the group is between leaders. */
+    /** Waits while the group has no leader, which another event may keep from it for long. */
     String leaderOf(int group) throws InterruptedException {
-        long deadline = stage.board().now() + LEADER_WAIT_MICROS;
         String leader = stage.groups().leaders().of(group);
         while (leader == null) {
-            if (stage.board().now() > deadline) {
-                throw new IllegalStateException("group " + group + " has no leader");
+            if (stage.board().now() > stage.workload().duration()) {
+                throw new IllegalStateException("group " + group + " had no leader before the end of the run");
             }
             Thread.sleep(50);
             leader = stage.groups().refresh().of(group);

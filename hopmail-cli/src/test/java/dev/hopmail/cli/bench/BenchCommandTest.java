@@ -170,15 +170,16 @@ class BenchCommandTest {
     }
 
     @Test
-    void anEventThatAwaitsAHopOutlastsARestartOfEveryServer() throws IOException {
+    void eventsThatAwaitAHopOrALeaderOutlastAnOutageOfEveryServer() throws IOException {
         Ran ran = bench(write("w.toml", """
                 warmup = "0s"
-                duration = "15s"
+                duration = "20s"
                 hosts = 2
                 agents = [{ count = 10, hop = "500ms" }]
                 traffic = [{ rate = 20 }]
                 event = [
-                  { at = "0s", for = "2s", on = "servers" },
+                  { at = "0s", for = "7s", on = "servers" },
+                  { at = "1s", for = "1s", do = "slow_disk", on = "depot:leader", delay = "1ms" },
                   { at = "1s", for = "1s", on = "hop:dest" },
                 ]
                 """));
