@@ -19,7 +19,7 @@ final class Batches<R> {
     private static final int VERSION = 1;
     private static final int FULL_BYTES = 1 << 20;
     private static final int DECODED_RECORDS = 64;
-    private static final int BUSY_RECORDS = 8;
+
     private static final int MAX_UNCOMMITTED = 128;
     private static final long OVERLOAD_BYTES = 48 << 20;
 
@@ -91,8 +91,8 @@ final class Batches<R> {
     void flush(ReplicatedLog log) {
         if (urgent && uncommitted.size() < MAX_UNCOMMITTED) {
             long now = seat.env().nanos();
-            long gap = seat.tuning().batchMicros() * 1000L;
-            long wait = cutAt + (uncommitted.isEmpty() && records.size() < BUSY_RECORDS ? gap / 2 : gap) - now;
+            // Half a pace, so that a paced burst never finds itself just too early.
+            long wait = cutAt + seat.tuning().batchMicros() * 500L - now;
             if (wait <= 0) {
                 close();
                 cutAt = now;
@@ -115,8 +115,10 @@ final class Batches<R> {
         if (own != null) {
             Invariant.check(own.entry().length == entry.length, "a leader applies what it proposed");
             pendingBytes -= entry.length;
-            for (R record : own.records()) {
-                service.apply(record, own.micros());
+            for (int from = 0; from < own.records().size(); from += DECODED_RECORDS) {
+                applyAll(
+                        own.records().subList(from, Math.min(own.records().size(), from + DECODED_RECORDS)),
+                        own.micros());
             }
             own.afterwards().forEach(Runnable::run);
             return;

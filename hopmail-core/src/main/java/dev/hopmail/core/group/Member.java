@@ -10,6 +10,7 @@ import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.log.LogFrame;
+import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.log.StateMachine;
 import dev.hopmail.core.node.Env;
@@ -154,6 +155,11 @@ public final class Member<R> implements Node, Seat<R> {
     }
 
     /** Only on this member's thread. */
+    public LogStatus logStatus() {
+        return log.status();
+    }
+
+    /** For tests, on this member's thread, which it holds up for a pass over every agent. */
     public ServerAnswer.MemberStatus status() {
         return status(service.depotStatus());
     }
@@ -187,6 +193,12 @@ public final class Member<R> implements Node, Seat<R> {
             batches.flush(log);
         }
         log.flush();
+    }
+
+    /** A leader sets its group's rhythm. A follower only answers it, so any wait there would add to every commit. */
+    @Override
+    public long paceNanos() {
+        return leading ? tuning.batchMicros() * 1000L : 0;
     }
 
     @Override

@@ -68,6 +68,14 @@ final class Applier {
         }
     }
 
+    /** After this burst, whose sync and acknowledgment a commit may be waiting for. */
+    void advanceSoon() {
+        if (!busy && applied < log.commit()) {
+            busy = true;
+            env.execute(this::resume);
+        }
+    }
+
     private void applyCached() {
         long bytes = 0;
         while (applied < log.commit() && bytes < stepBytes) {
@@ -75,10 +83,7 @@ final class Applier {
             bytes += entry.bytes();
             apply(entry);
         }
-        if (applied < log.commit()) {
-            busy = true;
-            env.execute(this::resume);
-        }
+        advanceSoon();
         onApplied.run();
     }
 

@@ -82,7 +82,6 @@ final class Follower implements Role {
         if (!append.entries().isEmpty()) {
             replica.snapshots.abandonReceived();
         }
-        replica.applier.advance();
     }
 
     private void install(SnapshotPiece piece) {
@@ -114,6 +113,7 @@ final class Follower implements Role {
                     leader,
                     new Ack(term, replica.boot, replica.verified, round, attempt, match, replica.applier.applied()));
         }
+        replica.applier.advanceSoon();
     }
 
     @Override

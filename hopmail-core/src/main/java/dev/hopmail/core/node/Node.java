@@ -14,4 +14,9 @@ public interface Node {
 
     /** Follows each burst of frames, timers and tasks, just before what was sent goes out. The place to batch. */
     default void flush() {}
+
+    /** The least time that it would like between bursts while it is busy, so that more frames share each packet. */
+    default long paceNanos() {
+        return 250_000;
+    }
 }

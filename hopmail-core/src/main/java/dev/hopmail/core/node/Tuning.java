@@ -9,7 +9,7 @@ package dev.hopmail.core.node;
  * @param hostSilenceMillis the least silence after which a host has failed
  * @param handlerMillis how long a handler may run
  * @param pieceBytes the size of the pieces in which parcels and loads travel
- * @param batchMicros the least time between a busy leader's batches
+ * @param batchMicros the time between a busy leader's bursts, each of which ends with a batch
  */
 public record Tuning(
         int pointerTtlMillis,
@@ -20,5 +20,5 @@ public record Tuning(
         int handlerMillis,
         int pieceBytes,
         int batchMicros) {
-    public static final Tuning DEFAULT = new Tuning(120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 2_000);
+    public static final Tuning DEFAULT = new Tuning(120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 1_000);
 }

@@ -11,9 +11,9 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs handlers. Quick ones all run on one worker, woken once a burst. When a job sleeps, or has run for a millisecond,
- * and others are waiting, more workers take them, so a handler that blocks or spins delays no other agent. The node's loop keeps
- * watch, and only while jobs wait, so an idle pool costs nothing.
+ * Runs handlers. While all are quick they run on the host's own thread, which spares each turn two wake-ups. Otherwise
+ * one worker runs them, and when a job sleeps, or has run for a millisecond, and others are waiting, more workers take
+ * them. So a handler that blocks or spins delays other agents only if it is the first in a long while, and then briefly.
  */
 public final class HandlerPool implements Executor, AutoCloseable {
     private static final long STUCK_NANOS = 1_000_000;
@@ -22,8 +22,10 @@ public final class HandlerPool implements Executor, AutoCloseable {
     private static final long NO_JOB = Long.MIN_VALUE;
 
     private final NodeLoop loop;
+    private final Reputation reputation = new Reputation();
     // Touched on the loop's thread only.
-    private final List<Runnable> staged = new ArrayList<>();
+    private final ArrayDeque<Runnable> staged = new ArrayDeque<>();
+    private boolean inJob;
     private boolean watching;
 
     // Guarded by this pool. Each worker is draining, idle, or else stuck in one job.
@@ -50,12 +52,34 @@ public final class HandlerPool implements Executor, AutoCloseable {
     }
 
     private void release() {
+        if (inJob) {
+            // The thread that had the loop is still in that job.
+            reputation.blocked(System.nanoTime());
+            inJob = false;
+        }
+        if (!staged.isEmpty()) {
+            runHere();
+        }
         if (!staged.isEmpty()) {
             synchronized (this) {
                 queue.addAll(staged);
             }
             staged.clear();
             staff();
+        }
+    }
+
+    private void runHere() {
+        long start = System.nanoTime();
+        long now = start;
+        while (!staged.isEmpty() && now - start < STUCK_NANOS && reputation.good(now)) {
+            inJob = true;
+            loop.risk(staged.remove());
+            inJob = false;
+            var _ = Thread.interrupted();
+            long end = System.nanoTime();
+            reputation.ran(now, end);
+            now = end;
         }
     }
 
@@ -127,7 +151,11 @@ public final class HandlerPool implements Executor, AutoCloseable {
     /** The next job, or null if the worker has now joined the idle ones. */
     private synchronized @Nullable Runnable next(Worker worker) {
         Runnable job = closed ? null : queue.poll();
-        worker.jobStart = job == null ? NO_JOB : System.nanoTime();
+        long now = System.nanoTime();
+        if (worker.jobStart != NO_JOB) {
+            reputation.ran(worker.jobStart, now);
+        }
+        worker.jobStart = job == null ? NO_JOB : now;
         if (job == null) {
             worker.wanted = false;
             draining.remove(worker);

@@ -67,16 +67,12 @@ public final class Network implements AutoCloseable {
 
     /** A loop for a node that only dials: a host or a client. */
     public NodeLoop loop(String name) {
-        return add(new NodeLoop(this, name, Link.STEWARD, false, NodeLoop.PACE));
+        return add(new NodeLoop(this, name, Link.STEWARD, false));
     }
 
-    /**
-     * A loop for a server's node. Once started, it gets the incoming links that want that group.
-     *
-     * @param paceNanos the least time between its bursts while it is busy, or 0
-     */
-    public NodeLoop loop(String name, int group, long paceNanos) {
-        return add(new NodeLoop(this, name, group, true, paceNanos));
+    /** A loop for a server's node. Once started, it gets the incoming links that want that group. */
+    public NodeLoop loop(String name, int group) {
+        return add(new NodeLoop(this, name, group, true));
     }
 
     private NodeLoop add(NodeLoop loop) {

@@ -10,7 +10,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.ManualIoEventLoop;
-import io.netty.util.concurrent.FastThreadLocalThread;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * node flush, and then writes once to each link that has something to send.
  */
 public final class NodeLoop implements Env, AutoCloseable {
-    public static final long PACE = Long.getLong("hopmail.paceMicros", 1_000) * 1_000;
 
     private static final long SECOND = 1_000_000_000;
 
@@ -43,9 +41,9 @@ public final class NodeLoop implements Env, AutoCloseable {
     private final int group;
     private final boolean accepts;
     private final Clocks clocks;
-    private final Pacer pacer;
-    private final Thread thread;
+    private final Pacer pacer = new Pacer();
     private final ManualIoEventLoop io;
+    private final Helm helm;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final PriorityQueue<Timer> timers = new PriorityQueue<>();
     private final Set<SocketLink> links = new HashSet<>();
@@ -60,26 +58,26 @@ public final class NodeLoop implements Env, AutoCloseable {
     private volatile boolean hasTasks;
     private volatile boolean closing;
 
-    NodeLoop(Network network, String name, int group, boolean accepts, long paceNanos) {
+    NodeLoop(Network network, String name, int group, boolean accepts) {
         this.network = network;
         this.group = group;
         this.accepts = accepts;
         this.clocks = network.faults().clocks();
-        this.pacer = new Pacer(paceNanos);
-        thread = new FastThreadLocalThread(this::run, name);
-        thread.setDaemon(true);
-        io = new ManualIoEventLoop(thread, Sockets.poller()) {
+        io = new ManualIoEventLoop(null, Sockets.poller()) {
             @Override
             protected boolean canBlock() {
                 return !hasTasks && !closing;
             }
         };
+        helm = new Helm(name, io, this::run);
     }
 
     /** Starts the thread, which calls {@link Node#start} first. */
     public void start(Node started) {
         node = started;
-        thread.start();
+        schedule(0, started::start);
+        every(SECOND, () -> List.copyOf(links).forEach(SocketLink::everySecond));
+        helm.start();
         if (accepts) {
             network.route(group, this);
         }
@@ -91,7 +89,12 @@ public final class NodeLoop implements Env, AutoCloseable {
     }
 
     public boolean isOwnThread() {
-        return Thread.currentThread().equals(thread);
+        return io.inEventLoop();
+    }
+
+    /** As {@link Helm#risk}. Only from the task that follows each flush. */
+    public void risk(Runnable task) {
+        helm.risk(task);
     }
 
     @Override
@@ -144,29 +147,19 @@ public final class NodeLoop implements Env, AutoCloseable {
     }
 
     private void run() {
-        try {
-            if (node != null) {
-                serve(node);
+        if (node != null) {
+            for (burst(); !closing; burst()) {
+                pacer.rest(node.paceNanos(), hasOwnTasks ? 0 : untilNextTimer());
+                long wait = untilNextTimer();
+                io.run(wait > 0 ? wait : -1);
             }
-            List.copyOf(links).forEach(SocketLink::close);
-            var _ = io.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-            while (!io.isTerminated()) {
-                io.runNow();
-            }
-        } catch (Throwable bug) {
-            Halt.because(bug);
+            runTasks();
         }
-    }
-
-    private void serve(Node served) {
-        served.start();
-        every(SECOND, () -> List.copyOf(links).forEach(SocketLink::everySecond));
-        for (burst(); !closing; burst()) {
-            pacer.rest(hasOwnTasks ? 0 : untilNextTimer());
-            long wait = untilNextTimer();
-            io.run(wait > 0 ? wait : -1);
+        List.copyOf(links).forEach(SocketLink::close);
+        var _ = io.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        while (!io.isTerminated()) {
+            io.runNow();
         }
-        runTasks();
     }
 
     private void burst() {
@@ -272,17 +265,11 @@ public final class NodeLoop implements Env, AutoCloseable {
     public void close() {
         network.forget(this);
         closing = true;
-        if (thread.getState() == Thread.State.NEW) {
-            // Only the thread can free the poller.
-            thread.start();
-        }
+        // Even if it never served, since only its own thread can free the poller.
+        helm.start();
         if (!isOwnThread()) {
             io.wakeup();
-            try {
-                thread.join();
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-            }
+            helm.awaitEnd();
         }
     }
 }

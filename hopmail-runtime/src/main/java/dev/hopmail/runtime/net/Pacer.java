@@ -9,18 +9,13 @@ import java.util.concurrent.locks.LockSupport;
 final class Pacer {
     private static final int WINDOW_PACES = 64;
 
-    private final long paceNanos;
     private long windowStart = System.nanoTime();
     private long lastEnd = windowStart;
     private int bursts;
     private boolean busy;
 
-    Pacer(long paceNanos) {
-        this.paceNanos = paceNanos;
-    }
-
     /** Called as a burst ends. Sleeps for no longer than {@code limitNanos}. */
-    void rest(long limitNanos) {
+    void rest(long paceNanos, long limitNanos) {
         long now = System.nanoTime();
         bursts++;
         if (now - windowStart > WINDOW_PACES * paceNanos) {
@@ -31,7 +26,7 @@ final class Pacer {
         }
         long sleep = Math.min(limitNanos, lastEnd + paceNanos - now);
         // A sleep overshoots by the kernel's timer slack, so a very short one is not worth it.
-        if (busy && sleep > paceNanos / 5) {
+        if (busy && sleep > paceNanos / 5 && paceNanos > 0) {
             LockSupport.parkNanos(sleep);
             now = System.nanoTime();
         }

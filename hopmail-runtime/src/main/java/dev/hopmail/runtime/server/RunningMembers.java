@@ -47,7 +47,7 @@ final class RunningMembers implements Members {
     }
 
     void start(ClusterMap.Group group, Topology topology, Storage disk) {
-        NodeLoop loop = network.loop(group.label().replace(' ', '-'), group.id(), NodeLoop.PACE);
+        NodeLoop loop = network.loop(group.label().replace(' ', '-'), group.id());
         ReplicatedLog.Factory log = Raft.factory(disk, server, group.founders());
         Member<?> member = switch (group.kind()) {
             case ROSTER -> new Member<>(loop, group.id(), server, topology, log, Roster::new, observer, tuning);
@@ -81,7 +81,7 @@ final class RunningMembers implements Members {
     public void status(int group, Consumer<LogStatus> answer) {
         Running each = running.get(group);
         if (each != null) {
-            each.loop().execute(() -> answer.accept(each.member().status().log()));
+            each.loop().execute(() -> answer.accept(each.member().logStatus()));
         }
     }
 }

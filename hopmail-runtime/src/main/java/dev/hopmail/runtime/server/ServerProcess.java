@@ -53,7 +53,7 @@ public final class ServerProcess implements AutoCloseable {
         try {
             MapFile maps = new MapFile(settings.data(), settings.seed().cluster(), name);
             RunningMembers members = new RunningMembers(name, network, storage, settings.observer(), settings.tuning());
-            NodeLoop loop = network.loop("steward", Link.STEWARD, 0);
+            NodeLoop loop = network.loop("steward", Link.STEWARD);
             Steward steward = new Steward(loop, name, settings.seed(), maps, members);
             if (settings.exit() != null) {
                 steward.allowRestart(settings.exit());

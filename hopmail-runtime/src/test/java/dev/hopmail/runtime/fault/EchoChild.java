@@ -19,7 +19,7 @@ public final class EchoChild {
         Faults faults = ControlChannel.open();
         Observer observer = faults.observer(new TraceWriter(Path.of(args[2])));
         Network network = new Network(Credentials.load(Path.of(args[0])), faults);
-        NodeLoop loop = network.loop("echo", 1, 0);
+        NodeLoop loop = network.loop("echo", 1);
         loop.start(new Node() {
             @Override
             public void start() {}

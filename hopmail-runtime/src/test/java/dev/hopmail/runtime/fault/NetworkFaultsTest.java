@@ -41,7 +41,7 @@ final class NetworkFaultsTest {
     void start() throws Exception {
         networks = new Networks(folder);
         Network server = open(Identity.Role.SERVER, "server-0");
-        member = new Probe(server.loop("depot", 1, 0), true);
+        member = new Probe(server.loop("depot", 1), true);
         address = "127.0.0.1:" + server.listen("127.0.0.1:0");
         host = new Probe(open(Identity.Role.HOST, "host-0").loop("host"), false);
         link = host.dial("server-0", address, 1);

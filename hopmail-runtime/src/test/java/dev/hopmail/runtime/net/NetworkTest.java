@@ -54,7 +54,7 @@ final class NetworkTest {
     void start() {
         networks = new Networks(folder);
         server = networks.open(Role.SERVER, "server-0");
-        member = new Probe(server.loop("depot-7", 7, NodeLoop.PACE), true);
+        member = new Probe(server.loop("depot-7", 7), true);
         port = server.listen("127.0.0.1:0");
         address = "127.0.0.1:" + port;
         hostNetwork = networks.open(Role.HOST, "host-0");
@@ -102,7 +102,7 @@ final class NetworkTest {
     @Test
     void aPatientFrameKeepsItsPlaceAndLeavesAloneIfNothingFollows() throws Exception {
         BlockingQueue<Frame> received = new LinkedBlockingQueue<>();
-        server.loop("depot-8", 8, 0).start(new Node() {
+        server.loop("depot-8", 8).start(new Node() {
             @Override
             public void start() {}
 
@@ -129,7 +129,7 @@ final class NetworkTest {
 
     @Test
     void manyLinksMadeAtOnceAllReachTheirGroups() throws Exception {
-        Probe steward = new Probe(server.loop("steward", Link.STEWARD, 0), true);
+        Probe steward = new Probe(server.loop("steward", Link.STEWARD), true);
         for (int i = 0; i < 200; i++) {
             host.send(host.dial("server-0", address, i % 2 == 0 ? 7 : Link.STEWARD), i % 2, "");
         }
@@ -141,10 +141,10 @@ final class NetworkTest {
 
     @Test
     void onlyAServerSpeaksForAGroup() throws Exception {
-        Probe peer = new Probe(networks.open(Role.SERVER, "server-1").loop("home-3", 3, 0), false);
+        Probe peer = new Probe(networks.open(Role.SERVER, "server-1").loop("home-3", 3), false);
         peer.send(peer.dial("server-0", address, 7), 1, "");
         assertThat(member.next().link().peerGroup()).isEqualTo(3);
-        Probe claimant = new Probe(hostNetwork.loop("claimant", 3, 0), false);
+        Probe claimant = new Probe(hostNetwork.loop("claimant", 3), false);
         claimant.send(claimant.dial("server-0", address, 7), 1, "");
         assertThat(member.next().link().peerGroup()).isEqualTo(Link.STEWARD);
     }

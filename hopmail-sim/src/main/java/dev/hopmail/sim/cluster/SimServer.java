@@ -153,7 +153,7 @@ public final class SimServer {
         public void status(int group, Consumer<LogStatus> answer) {
             Running found = running.get(group);
             if (found != null) {
-                found.thread.execute(() -> answer.accept(found.member.status().log()));
+                found.thread.execute(() -> answer.accept(found.member.logStatus()));
             }
         }
     }

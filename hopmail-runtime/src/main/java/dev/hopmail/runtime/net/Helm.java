@@ -1,0 +1,104 @@
+package dev.hopmail.runtime.net;
+
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.lang.reflect.Field;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+
+/** Which thread runs a loop. It stays the same, unless it is caught in a task that blocks, and another takes over. */
+final class Helm {
+    /** A blocked task holds up its loop for one to two of these. Each look costs an idle process a wake-up. */
+    private static final long LOOK_NANOS = 20_000_000;
+
+    private static final long NO_TASK = 0;
+
+    /** Unwinds a thread whose loop has gone on without it. */
+    private static final class Relieved extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private final String name;
+    private final ManualIoEventLoop io;
+    private final Runnable loop;
+    private final AtomicBoolean started = new AtomicBoolean();
+    private final CountDownLatch ended = new CountDownLatch(1);
+    // Whoever clears a task's number has the loop, and sees all that was done before the number was set.
+    private final AtomicLong risked = new AtomicLong(NO_TASK);
+    private long risks;
+
+    /** Each thread that takes over calls {@code loop} afresh. */
+    Helm(String name, ManualIoEventLoop io, Runnable loop) {
+        this.name = name;
+        this.io = io;
+        this.loop = loop;
+    }
+
+    /** Does nothing the second time. */
+    void start() {
+        if (started.compareAndSet(false, true)) {
+            handTo(new FastThreadLocalThread(this::steer, name));
+        }
+    }
+
+    @SuppressWarnings("unchecked")
+    private void handTo(Thread thread) {
+        try {
+            // Netty's own setter works only once.
+            Field owner = ManualIoEventLoop.class.getDeclaredField("owningThread");
+            owner.setAccessible(true);
+            ((AtomicReference<Thread>) owner.get(io)).set(thread);
+            thread.setDaemon(true);
+            thread.start();
+        } catch (ReflectiveOperationException | OutOfMemoryError e) {
+            Halt.because(e);
+        }
+    }
+
+    private void steer() {
+        try {
+            loop.run();
+            ended.countDown();
+        } catch (Relieved _) {
+            // Its task is done, and nothing else is this thread's any more.
+        } catch (Throwable bug) {
+            Halt.because(bug);
+        }
+    }
+
+    /**
+     * Runs a task that touches nothing of the loop's, and is expected to be quick. If it is not, the loop moves to
+     * another thread and this call never returns, so the caller must leave everything in order beforehand.
+     */
+    void risk(Runnable task) {
+        long number = ++risks;
+        if (number == 1) {
+            Thread.ofPlatform().daemon().name(name + "-lookout").start(this::watch);
+        }
+        risked.set(number);
+        task.run();
+        if (!risked.compareAndSet(number, NO_TASK)) {
+            throw new Relieved();
+        }
+    }
+
+    private void watch() {
+        for (long seen = NO_TASK; ended.getCount() > 0; seen = risked.get()) {
+            LockSupport.parkNanos(LOOK_NANOS);
+            if (seen != NO_TASK && risked.compareAndSet(seen, NO_TASK)) {
+                handTo(new FastThreadLocalThread(this::steer, name));
+            }
+        }
+    }
+
+    void awaitEnd() {
+        try {
+            ended.await();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}
