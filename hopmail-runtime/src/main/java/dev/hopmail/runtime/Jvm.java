@@ -5,14 +5,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** How the JVMs of servers and hosts are started. */
 public final class Jvm {
@@ -62,22 +60,13 @@ public final class Jvm {
         if (extraFlags.stream().anyMatch(Jvm::namesCollector)) {
             command.removeIf(Jvm::namesCollector);
         }
-        Path archive = classArchive();
-        if (profile == Profile.HOST && archive != null && Files.exists(archive)) {
-            command.add("-XX:SharedArchiveFile=" + archive);
-        }
+        command.addAll(StartCache.of(profile).flags());
         command.addAll(extraFlags);
         StringBuilder classPath = new StringBuilder(System.getProperty("java.class.path"));
         extraClassPath.forEach(entry -> classPath.append(File.pathSeparator).append(entry));
         command.addAll(List.of("-cp", classPath.toString(), mainClass));
         command.addAll(arguments);
         return command;
-    }
-
-    /** Where {@code hopmail prepare} saves a host's classes, or null if the launcher did not start this process. */
-    public static @Nullable Path classArchive() {
-        String path = System.getProperty("hopmail.classArchive");
-        return path == null ? null : Path.of(path);
     }
 
     private static boolean namesCollector(String flag) {

@@ -35,6 +35,7 @@ final class Processes implements AutoCloseable {
     private final Workspace workspace;
     private final Noticeboard board;
     private final @Nullable Path logs;
+    private final boolean orderly;
     private final LocalCluster cluster;
     private final Map<String, Puppet> started = new ConcurrentHashMap<>();
     private final Set<String> stopped = ConcurrentHashMap.newKeySet();
@@ -54,6 +55,7 @@ final class Processes implements AutoCloseable {
         this.workspace = workspace;
         this.board = board;
         logs = seating.logs();
+        orderly = seating.orderly();
         Choices choices = deployment.choices();
         List<String> tuning = choices.tuning().stream()
                 .flatMap(setting -> Stream.of("--tuning", setting))
@@ -64,6 +66,7 @@ final class Processes implements AutoCloseable {
                 .testing()
                 .serverArguments("--trace", workspace.trace().toString(), "--http", "off")
                 .serverArguments(server -> join(tuning, seating.listenOnAll() ? listenOnAll(server) : List.of()))
+                .hostArguments("--drain-timeout", "0s")
                 .hostArguments(host -> join(tuning, BreakerConnector.hostArguments(host, breaker)))
                 .serverJvm(join(deployment.serverHeap(), choices.serverJvm()).toArray(String[]::new))
                 .hostJvm(choices.hostJvm().toArray(String[]::new))
@@ -210,6 +213,9 @@ final class Processes implements AutoCloseable {
 
     void halt() {
         stopped.addAll(started.keySet());
+        if (orderly) {
+            cluster.stop(START);
+        }
         cluster.close();
     }
 

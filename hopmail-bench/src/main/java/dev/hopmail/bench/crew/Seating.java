@@ -12,16 +12,18 @@ import org.jspecify.annotations.Nullable;
  * @param work where its temporary folder goes, with the servers' data
  * @param logs where to keep its processes' logs, or null to delete them
  * @param listenOnAll whether to listen on all interfaces, rather than on the machine's listed address
+ * @param orderly whether its processes are asked to end, rather than killed
  */
 public record Seating(
         int index,
         @Nullable Path prepared,
         Path work,
         @Nullable Path logs,
-        boolean listenOnAll) {
+        boolean listenOnAll,
+        boolean orderly) {
     /** The only participant of a run on one machine. */
     public static Seating alone(Path work) {
-        return new Seating(0, null, work, null, false);
+        return new Seating(0, null, work, null, false, false);
     }
 
     public InetSocketAddress listenAddress(Site site, int port) {

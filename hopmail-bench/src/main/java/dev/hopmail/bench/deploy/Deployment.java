@@ -33,7 +33,7 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
     public static final Identity PARTICIPANT = new Identity(Identity.Role.SERVER, "bench-participant");
 
     /** About what a depot's one leader thread can take. */
-    private static final double DEPOT_RATE = 25_000;
+    private static final double DEPOT_RATE = 60_000;
 
     private static final double AGENT_OVERHEAD_BYTES = 3_000;
     private static final double BUSY_HOST_RATE = 1_000;
@@ -43,9 +43,9 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
 
     /** Everything on this machine, on free loopback ports. */
     public static Deployment local(Workload workload, Choices choices) throws IOException {
-        // Half-loaded leaders can catch up after a fault, as long as there are cores for more of them.
+        // Leaders at a third of their capacity can catch up after a fault, as long as there are cores for more of them.
         int roomy = (int) Math.min(
-                Math.ceil(2 * workload.peakRate() / DEPOT_RATE),
+                Math.ceil(3 * workload.peakRate() / DEPOT_RATE),
                 Runtime.getRuntime().availableProcessors() / 3.0);
         Layout layout = layout(workload, choices, roomy);
         int servers = choices.servers() != 0
@@ -101,7 +101,7 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
         int depots = Math.max(leastDepots, (int) Math.ceil(workload.peakRate() / DEPOT_RATE));
         int size = depots <= Math.max(3, workload.regions().size())
                 ? 0
-                : Math.clamp(workload.hosts() / depots, 1, Layout.DISTRICT_HOSTS);
+                : Math.clamp(Math.round((double) workload.hosts() / depots), 1, Layout.DISTRICT_HOSTS);
         return new Layout(
                 choices.districtSize() != 0 ? choices.districtSize() : size,
                 choices.groupSize(),
@@ -120,7 +120,7 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
                 .sum();
     }
 
-    /** A starting heap for a busy server on a shared machine, as an operator would set. A growing one maps memory in its pauses. */
+    /** A starting heap for a busy server on a shared machine, as an operator would set.  Each growth moves the young generation into untouched memory. */
     public List<String> serverHeap() {
         if (sites.size() > 1 || hostProfile() == Jvm.Profile.HOST) {
             return List.of();
@@ -128,10 +128,7 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
         double share = Math.min(1, (double) choices.groupSize() / (map.servers().size() - choices.homeServers()));
         long mebibytes =
                 2048 + (long) (3 * share * (stateBytes() + AGENT_OVERHEAD_BYTES * workload.agents())) / (1 << 20);
-        // Touching it all would slow a restart, and is no part of what recovery should measure.
-        boolean restarts =
-                workload.events().stream().anyMatch(event -> event.action().stops());
-        return List.of("-Xms" + mebibytes + "m", "-XX:" + (restarts ? "-" : "+") + "AlwaysPreTouch");
+        return List.of("-Xms" + mebibytes + "m");
     }
 
     public Jvm.Profile hostProfile() {

@@ -1,6 +1,7 @@
 package dev.hopmail.cli.bench;
 
 import dev.hopmail.bench.Bench;
+import dev.hopmail.bench.Rehearsal;
 import dev.hopmail.bench.crew.Seating;
 import dev.hopmail.bench.deploy.Choices;
 import dev.hopmail.bench.deploy.Deployment;
@@ -138,7 +139,8 @@ public final class BenchCommand implements Callable<Integer> {
                                 + ". Copy it to every machine, and run there with --cluster and --index in place of --prepare.");
                 return 0;
             }
-            Seating seating = new Seating(Objects.requireNonNullElse(index, 0), cluster, work, logs, listenAll);
+            Rehearsal.ifNeeded(work, this::progress);
+            Seating seating = new Seating(Objects.requireNonNullElse(index, 0), cluster, work, logs, listenAll, false);
             return seating.index() == deployment.coordinator()
                     ? lead(deployment, seating)
                     : Bench.follow(deployment, seating);
