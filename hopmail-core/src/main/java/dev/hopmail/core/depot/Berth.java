@@ -20,12 +20,18 @@ final class Berth {
     boolean ready;
     /** Declared failed, until its next session. */
     boolean down;
+    /** Not heard since this member started. It may only be booting, so its agents wait, but no more are sent. */
+    boolean missing;
 
     long turnsReceived;
     long turnsPulsed;
 
     Berth(String host) {
         this.host = host;
+    }
+
+    boolean shunned() {
+        return down || missing;
     }
 
     boolean inSession() {

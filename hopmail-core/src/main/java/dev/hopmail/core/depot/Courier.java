@@ -19,6 +19,8 @@ final class Courier {
     // overload, which hasty repeats would turn into a collapse.
     private static final long MIN_PATIENCE_NANOS = 1_000_000_000;
     private static final long MAX_PATIENCE_NANOS = 4_000_000_000L;
+    // A depot or a home on the way may hear of a new leader this much later, and lose the first repeat too.
+    private static final long NEWS_NANOS = 200_000_000;
     private static final long FULL_WAIT_NANOS = 50_000_000;
     private static final int MOST_FULL_DOUBLINGS = 5;
     private static final int CHECKS_PER_TICK = 4_096;
@@ -35,6 +37,8 @@ final class Courier {
 
         int round;
         int timeouts;
+        /** Repeats still owed to a change of leader, which are no timeouts. */
+        int earlyRepeats;
         /** The waits that a full mailbox has asked for since it last took anything. */
         int refusals;
 
@@ -58,6 +62,7 @@ final class Courier {
     private final Router router;
     private final ArrayDeque<Progress> watched = new ArrayDeque<>();
     private int rounds;
+    private long unsettledTicks = NEWS_NANOS / Seat.TICK_NANOS;
     // Strands whose first transmission awaits its answer. Those that wait on a dead or full receiver soon stop
     // counting.
     private int fresh;
@@ -80,6 +85,7 @@ final class Courier {
         if (progress == null) {
             progress = new Progress(sender, strand);
             progress.round = ++rounds;
+            progress.earlyRepeats = unsettledTicks > 0 ? 1 : 0;
             strand.progress = progress;
             watched.add(progress);
             fresh++;
@@ -160,7 +166,9 @@ final class Courier {
     }
 
     private static long patience(Progress progress) {
-        return Math.min(MIN_PATIENCE_NANOS << Math.clamp(progress.timeouts, 0, 4), MAX_PATIENCE_NANOS);
+        return progress.earlyRepeats > 0
+                ? NEWS_NANOS
+                : Math.min(MIN_PATIENCE_NANOS << Math.min(progress.timeouts, 4), MAX_PATIENCE_NANOS);
     }
 
     private void rewind(Progress progress) {
@@ -218,6 +226,7 @@ final class Courier {
         long now = seat.env().nanos();
 
         progress.timeouts = 0;
+        progress.earlyRepeats = 0;
         progress.refusals = 0;
 
         if (!progress.held) {
@@ -240,10 +249,11 @@ final class Courier {
 
     /** Whatever went to another group's last leader may be lost, and any envelope may have passed through it. */
     void leaderChanged() {
+        unsettledTicks = NEWS_NANOS / Seat.TICK_NANOS;
         long now = seat.env().nanos();
         for (Progress progress : watched) {
             if (!progress.receiverUnknown) {
-                progress.timeouts = -1;
+                progress.earlyRepeats = 2;
                 progress.deadline = now;
             }
         }
@@ -251,6 +261,7 @@ final class Courier {
 
     void tick() {
         long now = seat.env().nanos();
+        unsettledTicks--;
         int resends = 0;
         for (int checks = Math.min(watched.size(), CHECKS_PER_TICK);
                 checks > 0 && resends < RESENDS_PER_TICK;
@@ -262,7 +273,9 @@ final class Courier {
             }
             watched.add(progress);
             if (now - progress.deadline >= 0) {
-                progress.timeouts = progress.held && !progress.receiverUnknown ? 0 : progress.timeouts + 1;
+                boolean blameless = progress.earlyRepeats > 0 || (progress.held && !progress.receiverUnknown);
+                progress.timeouts = blameless ? 0 : progress.timeouts + 1;
+                progress.earlyRepeats = Math.max(0, progress.earlyRepeats - 1);
                 resends++;
                 if (progress.timeouts > 2) {
                     age(progress);

@@ -7,12 +7,16 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.Seat;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.parcel.Shipper;
+import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.Input;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Decides each hop that was asked for: go now, wait for credit or for the home, or fail. */
+/** Decides each hop that was asked for: go now, wait for arrears, credit or the home, or fail. */
 final class Departures {
     private final Seat<DepotRecord> seat;
     private final Seating seating;
@@ -34,11 +38,23 @@ final class Departures {
         }
     }
 
-    /**
-     * Proposes the departure or the failure, unless the hop has to wait. Called just behind the turn that asks, it
-     * puts both in one commit.
-     */
-    boolean decide(Resident agent, String hostName) {
+    /** Deciding just behind the turn that asks puts both in one commit. */
+    void turnProposed(Resident agent, HostFrame.Turned turn) {
+        List<Action> actions = turn.actions();
+        if (actions.isEmpty() || !(actions.getLast() instanceof Action.Hop hop)) {
+            return;
+        }
+        if (turn.input().kind() == Input.Kind.ARRIVAL) {
+            agent.duty().arrears.askedOnArrival();
+        }
+        if (!agent.duty().leaving
+                && actions.stream().noneMatch(action -> action instanceof Action.Act act && act.atMostOnce())) {
+            decide(agent, hop.host());
+        }
+    }
+
+    /** Proposes the departure or the failure, unless the hop has to wait. */
+    private boolean decide(Resident agent, String hostName) {
         ClusterMap.Host host = seat.topology().host(hostName);
         String obstacle = host == null ? "no host has that name" : obstacle(host);
         if (host == null || obstacle != null) {
@@ -48,7 +64,9 @@ final class Departures {
             seat.propose(new DepotRecord.FailHop(agent.name, agent.incarnation, failure));
             return true;
         }
-        if (agent.effects.awaitsItsHost() || !hasCredit(agent, host)) {
+        if (agent.effects.awaitsItsHost()
+                || agent.duty().arrears.holdBack(agent, seat.env().nanos())
+                || !hasCredit(agent, host)) {
             return false;
         }
         // The brake that ends a chase: the chain grows no longer until the home has caught up.
@@ -68,7 +86,7 @@ final class Departures {
         if (host.draining()) {
             return "it is draining";
         } else if (host.depot() == seat.group()
-                ? seating.berth(host.name()).down
+                ? seating.berth(host.name()).shunned()
                 : seat.reportedDown(host.depot(), host.name())) {
             return "it is down";
         }

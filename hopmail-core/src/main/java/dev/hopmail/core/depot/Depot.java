@@ -76,7 +76,8 @@ public final class Depot implements Service<DepotRecord> {
     public void follow() {
         Objects.requireNonNull(leader).stop();
         leader = null;
-        flush();
+        burst.clear();
+        sources.clear();
         machine.rules.events = DepotEvents.NONE;
     }
 
@@ -91,7 +92,7 @@ public final class Depot implements Service<DepotRecord> {
             if (leader != null && frame instanceof Envelope) {
                 gather(frame, null);
             } else if (leader != null) {
-                flush();
+                drain();
                 leader.fromGroup(link.peerGroup(), frame);
             }
         } else if (frame instanceof HostFrame hostFrame) {
@@ -99,7 +100,7 @@ public final class Depot implements Service<DepotRecord> {
             if (uplink != null && leader != null && frame instanceof HostFrame.Turned) {
                 gather(frame, uplink);
             } else if (uplink != null && leader != null) {
-                flush();
+                drain();
                 leader.fromHost(uplink, hostFrame);
             } else if (uplink != null && frame instanceof HostFrame.Beat) {
                 link.send(new DepotFrame.Pulse(0, false));
@@ -111,33 +112,36 @@ public final class Depot implements Service<DepotRecord> {
         burst.add(frame);
         sources.add(source);
         if (burst.size() == Lookahead.WIDTH) {
-            flush();
+            drain();
         }
     }
 
-    @Override
-    public void flush() {
-        if (leader != null && !burst.isEmpty()) {
-            machine.lookahead.read(burst);
-            for (int i = 0; i < burst.size(); i++) {
-                Uplinks.Uplink source = sources.get(i);
-                if (source != null) {
-                    leader.fromHost(source, (HostFrame) burst.get(i));
-                } else {
-                    leader.route((Envelope) burst.get(i));
-                }
+    private void drain() {
+        if (leader == null || burst.isEmpty()) {
+            return;
+        }
+        machine.lookahead.read(burst);
+        for (int i = 0; i < burst.size(); i++) {
+            Uplinks.Uplink source = sources.get(i);
+            if (source != null) {
+                leader.fromHost(source, (HostFrame) burst.get(i));
+            } else {
+                leader.route((Envelope) burst.get(i));
             }
         }
         burst.clear();
         sources.clear();
-        if (leader != null) {
-            leader.flush();
-        }
+    }
+
+    @Override
+    public void flush() {
+        drain();
+        Objects.requireNonNull(leader).reviewLoad();
     }
 
     @Override
     public void closed(Link link) {
-        flush();
+        drain();
         uplinks.closed(link);
         if (leader != null) {
             leader.closed(link);

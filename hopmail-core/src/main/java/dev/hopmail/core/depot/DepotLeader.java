@@ -29,11 +29,9 @@ import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.route.Ticket;
 import dev.hopmail.core.store.Slab;
-import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,8 +58,7 @@ final class DepotLeader implements DepotEvents {
     private final Releases releases;
     private final Inquiries inquiries;
     private final Sweeper sweeper;
-    private final Slab<ArrayDeque<Entry>> entries = new Slab<>();
-    private final Slab<ArrayDeque<Express.Handed>> handovers = new Slab<>();
+    private final Slab slab = new Slab();
     private final Rounds rounds;
     private long ticks;
 
@@ -210,13 +207,7 @@ final class DepotLeader implements DepotEvents {
             turnFenced();
         } else {
             seat.propose(express.recordFor(agent, turn));
-            if (!turn.actions().isEmpty()
-                    && turn.actions().getLast() instanceof Action.Hop hop
-                    && !agent.duty().leaving
-                    && turn.actions().stream()
-                            .noneMatch(action -> action instanceof Action.Act act && act.atMostOnce())) {
-                departures.decide(agent, hop.host());
-            }
+            departures.turnProposed(agent, turn);
         }
         if (berth.ready) {
             seating.turnReceived(berth, turn.weight());
@@ -227,7 +218,8 @@ final class DepotLeader implements DepotEvents {
         desk.closed(link);
     }
 
-    void flush() {
+    /** Holds the district's timers back while it is overloaded. */
+    void reviewLoad() {
         seating.hold(seat.overloaded() || courier.overloaded(seating.holding()));
     }
 
@@ -271,7 +263,7 @@ final class DepotLeader implements DepotEvents {
 
     @Override
     public void landed(Resident agent) {
-        agent.duty = new Duty(agent.incarnation, seat.env().nanos(), entries, handovers);
+        agent.duty = new Duty(agent.incarnation, seat.env().nanos(), slab);
     }
 
     @Override

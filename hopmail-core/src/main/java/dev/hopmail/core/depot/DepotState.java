@@ -2,8 +2,6 @@ package dev.hopmail.core.depot;
 
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.group.Chunks;
-import dev.hopmail.core.mail.Entry;
-import dev.hopmail.core.mail.Strand;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.parcel.Inbound;
 import dev.hopmail.core.parcel.Outbound;
@@ -32,8 +30,7 @@ final class DepotState {
 
     private final NameIndex<Resident> agents = new NameIndex<>(agent -> agent.name);
     private final Long2ObjectHashMap<Resident> attached = new Long2ObjectHashMap<>();
-    private final Slab<ArrayDeque<Entry>> mailboxes = new Slab<>();
-    private final Slab<Map<String, Strand>> outboxes = new Slab<>();
+    private final Slab slab = new Slab();
     private long attachments;
     private int snapshots;
     private @Nullable Chunks<DepotItem> snapshot;
@@ -77,7 +74,7 @@ final class DepotState {
     }
 
     Resident add(AgentImage image) {
-        Resident agent = new Resident(image, mailboxes, outboxes);
+        Resident agent = new Resident(image, slab);
         agent.snapshot = snapshots;
         Invariant.check(agents.add(agent), "an agent lands only where it is not");
         pointers.remove(agent.name);

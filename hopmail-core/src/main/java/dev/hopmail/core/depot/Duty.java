@@ -3,7 +3,6 @@ package dev.hopmail.core.depot;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.store.SlabQueue;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +22,8 @@ final class Duty {
     /** The effects that its host has been told of, or that have a record on the way. */
     final Set<Long> performing = new HashSet<>();
 
+    final Arrears arrears = new Arrears();
+
     @Nullable
     Berth berth;
     /** Whether its host has its current attachment, in the current session. */
@@ -38,9 +39,9 @@ final class Duty {
     /** No lane is forgotten before this time, so that a vouching can land. */
     long doubtUntil;
 
-    Duty(long firstIncarnation, long now, Slab<ArrayDeque<Entry>> entries, Slab<ArrayDeque<Express.Handed>> handovers) {
-        this.undelivered = new SlabQueue<>(entries);
-        this.handed = new SlabQueue<>(handovers);
+    Duty(long firstIncarnation, long now, Slab slab) {
+        this.undelivered = new SlabQueue<>(slab);
+        this.handed = new SlabQueue<>(slab);
         this.firstIncarnation = firstIncarnation;
         this.doubtUntil = now;
     }

@@ -55,11 +55,7 @@ final class Lookahead {
         for (int i = 0; i < count; i++) {
             Resident agent = agents[i];
             if (agent != null) {
-                sum += agent.memory.bytes()
-                        + agent.mailbox.size()
-                        + agent.lanes.size()
-                        + agent.outbox.issued()
-                        + agent.name.charAt(0);
+                sum += agent.memory.bytes() + agent.mailbox.size() + agent.lanes.size() + agent.outbox.issued();
                 sum += agent.duty == null
                         ? 0
                         : agent.duty.handed.size() + agent.duty.undelivered.size() + agent.effects.size();
@@ -76,10 +72,18 @@ final class Lookahead {
                 sum += turn.input().kind() == Input.Kind.ENTRY
                         ? agent.lanes.peek(turn.input().key())
                         : agent.memory.peekTimer();
-            } else if (agent != null
-                    && items[i] instanceof Envelope envelope
-                    && envelope.body() instanceof Body.Mail mail) {
-                sum += agent.lanes.peek(mail.letter().sender());
+            } else if (agent != null && items[i] instanceof Envelope envelope) {
+                sum += envelope.body() instanceof Body.Mail mail
+                        ? agent.lanes.peek(mail.letter().sender())
+                        : agent.outbox.peek();
+            }
+        }
+        for (int i = 0; i < count; i++) {
+            Resident agent = agents[i];
+            if (agent != null && (agent.duty != null || items[i] instanceof Envelope)) {
+                Express.Handed handed = agent.duty == null ? null : agent.duty.handed.peek();
+                sum += agent.name.length()
+                        + (handed == null ? 0 : handed.mail.letter().sender().length());
             }
         }
         for (int i = 0; i < count; i++) {

@@ -15,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class Rescue {
     private static final int MOVES_PER_TICK = 128;
     private static final int CLOSED_TICKS = 3;
-    // A new leader's hosts get time to find it, and after a cold start time to boot.
+    // A new leader's hosts get time to find it.
     private static final int RECONNECT_TICKS = 50;
+    // Since this member started. After a power cut its hosts need time to boot.
     private static final int UNHEARD_TICKS = 1_000;
+    private static final int MISSING_TICKS = 150;
     private static final int HOST_DRAWS = 16;
 
     private final Seat<DepotRecord> seat;
@@ -56,11 +58,13 @@ final class Rescue {
                 declareDown(berth);
             }
             ClusterMap.Host host = seat.topology().host(berth.host);
-            if (berth.down && host != null) {
+            berth.missing = uplinks.of(berth.host) == null && uplinks.ticks() > MISSING_TICKS;
+            if (berth.shunned() && host != null) {
                 down.add(berth.host);
             }
-            if (berth.down || host == null || host.draining()) {
-                moves -= evacuate(berth, moves, live, 2 * live.size() >= district.size());
+            boolean everyone = berth.down || host == null || host.draining();
+            if (everyone || berth.missing) {
+                moves -= evacuate(berth, everyone, moves, live, 2 * live.size() >= district.size());
             }
         }
         hostsDown = down;
@@ -68,7 +72,7 @@ final class Rescue {
 
     private boolean hasFailed(Uplinks.@Nullable Uplink uplink, boolean mostSilent) {
         if (uplink == null) {
-            return ticks > UNHEARD_TICKS;
+            return uplinks.ticks() > UNHEARD_TICKS && ticks > RECONNECT_TICKS;
         }
         if (!uplink.open) {
             return uplink.silentTicks > CLOSED_TICKS && ticks > RECONNECT_TICKS;
@@ -88,13 +92,16 @@ final class Rescue {
         }
     }
 
-    private int evacuate(Berth berth, int limit, List<ClusterMap.Host> live, boolean roomHere) {
+    /** Moves {@code everyone}, or else only those that have hopped here and never run. */
+    private int evacuate(Berth berth, boolean everyone, int limit, List<ClusterMap.Host> live, boolean roomHere) {
         int tried = 0;
         for (Resident agent : berth.agents) {
             if (tried == limit) {
                 break;
             }
-            if (agent.duty().leaving || (!berth.down && agent.effects.awaitsItsHost())) {
+            if (agent.duty().leaving
+                    || (!berth.down && agent.effects.awaitsItsHost())
+                    || !(everyone || justHopped(agent))) {
                 continue;
             }
             tried++;
@@ -111,8 +118,12 @@ final class Rescue {
         return tried;
     }
 
+    private static boolean justHopped(Resident agent) {
+        return agent.arrival != null && agent.arrival.cause() == Arrival.Cause.HOPPED;
+    }
+
     private static Arrival.Cause cause(Resident agent, Berth berth) {
-        if (agent.arrival != null && agent.arrival.cause() == Arrival.Cause.HOPPED) {
+        if (justHopped(agent)) {
             return Arrival.Cause.DIVERTED;
         }
         return berth.down ? Arrival.Cause.RECOVERED : Arrival.Cause.DRAINED;

@@ -8,12 +8,10 @@ import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Mailbox;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
-import dev.hopmail.core.mail.Strand;
 import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.Memory;
 import dev.hopmail.core.uplink.WorkingCopy;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,16 +64,16 @@ final class Resident {
     @Nullable
     Duty duty;
 
-    Resident(AgentImage image, Slab<ArrayDeque<Entry>> mailboxes, Slab<Map<String, Strand>> outboxes) {
+    Resident(AgentImage image, Slab slab) {
         name = image.name();
         type = image.type();
         incarnation = image.incarnation();
         host = image.host();
         turns = image.turns();
         memory = new Memory(image.memory());
-        mailbox = new Mailbox(image.mailbox(), mailboxes);
+        mailbox = new Mailbox(image.mailbox(), slab);
         lanes = new Lanes(image.lanes());
-        outbox = new Outbox(image.outbox(), outboxes);
+        outbox = new Outbox(image.outbox(), slab);
         image.outside().forEach((sender, lane) -> outside.put(sender, new OutsideLane(lane)));
         epochs = image.epochs();
         effects = new Effects(image.effects());

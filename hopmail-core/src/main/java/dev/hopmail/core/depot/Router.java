@@ -47,7 +47,7 @@ final class Router {
         if (distrustHint && homeReachable(agent)) {
             sendHome(Envelope.of(agent, 0, body));
         } else {
-            seat.send(hint.depot(), new Envelope(agent, hint.incarnation(), Envelope.Via.HINT, 1, 0, false, body));
+            seat.send(hint.depot(), Envelope.hinted(agent, hint, body));
         }
         return seat.reachable(hint.depot());
     }
@@ -57,7 +57,7 @@ final class Router {
         if (place.depot() == seat.group()) {
             route(Envelope.of(agent, place.incarnation(), body));
         } else {
-            seat.send(place.depot(), new Envelope(agent, place.incarnation(), Envelope.Via.HINT, 1, 0, false, body));
+            seat.send(place.depot(), Envelope.hinted(agent, place, body));
         }
     }
 

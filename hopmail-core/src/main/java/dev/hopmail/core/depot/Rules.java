@@ -35,7 +35,7 @@ final class Rules {
         if (agent.mailbox.closed()
                 && !agent.ended
                 && agent.mailbox.size() == 0
-                && agent.outbox.strands().isEmpty()
+                && agent.outbox.isEmpty()
                 && agent.effects.size() == 0) {
             detach(agent);
             events.unseating(agent);

@@ -84,6 +84,7 @@ final class Seating {
         boolean lost = berth.down;
         berth.ready = true;
         berth.down = false;
+        berth.missing = false;
         List<Resident> kept = new ArrayList<>();
         for (Resident agent : berth.agents) {
             agent.duty().loaded = false;
@@ -165,6 +166,7 @@ final class Seating {
     private void loaded(Resident agent) {
         Duty duty = agent.duty();
         duty.loaded = true;
+        duty.arrears.count(agent, seat.env().nanos());
         duty.delivered = 0;
         duty.undelivered.clear();
         duty.undelivered.addAll(agent.mailbox.entries());

@@ -84,7 +84,7 @@ final class TurnRules {
      * replaces a rejected one is told of the backlog, and its handler waits for room.
      */
     private static boolean overflows(Resident agent, HostFrame.Turned turn) {
-        if (agent.outbox.strands().isEmpty()) {
+        if (agent.outbox.isEmpty()) {
             return false;
         }
         Map<String, Integer> sends = null;

@@ -39,6 +39,7 @@ final class Uplinks {
 
     private final Seat<DepotRecord> seat;
     private final Map<String, Uplink> byHost = new LinkedHashMap<>();
+    private long ticks;
 
     Uplinks(Seat<DepotRecord> seat) {
         this.seat = seat;
@@ -91,7 +92,12 @@ final class Uplinks {
         }
     }
 
+    long ticks() {
+        return ticks;
+    }
+
     void tick() {
+        ticks++;
         for (Uplink uplink : byHost.values()) {
             uplink.silentTicks = Math.min(uplink.silentTicks + 1, 1 << 20);
         }

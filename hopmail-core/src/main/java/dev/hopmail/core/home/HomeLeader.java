@@ -178,7 +178,7 @@ final class HomeLeader {
     }
 
     private void reply(String agent, Place place, Body body) {
-        seat.send(place.depot(), Envelope.of(agent, 0, body).byHint(place.incarnation()));
+        seat.send(place.depot(), Envelope.hinted(agent, place, body));
     }
 
     void created(Parcel parcel) {

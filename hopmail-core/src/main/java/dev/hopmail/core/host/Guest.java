@@ -9,7 +9,6 @@ import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.Memory;
 import dev.hopmail.core.uplink.WorkingCopy;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +60,7 @@ final class Guest {
     TimerState timer = TimerState.ARMED;
     long alarmMicros = Long.MAX_VALUE;
 
-    Guest(long attachment, WorkingCopy copy, Slab<ArrayDeque<Entry>> inboxes) {
+    Guest(long attachment, WorkingCopy copy, Slab inboxes) {
         this.inbox = new SlabQueue<>(inboxes);
         this.attachment = attachment;
         name = copy.name();

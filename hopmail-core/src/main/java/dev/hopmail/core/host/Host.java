@@ -15,7 +15,6 @@ import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.WorkingCopy;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,7 +39,7 @@ public final class Host implements Node {
     private final Performer performer;
     private final Long2ObjectHashMap<Guest> guests = new Long2ObjectHashMap<>();
     private final Map<Long, List<byte[]>> loading = new HashMap<>();
-    private final Slab<ArrayDeque<Entry>> inboxes = new Slab<>();
+    private final Slab inboxes = new Slab();
     private @Nullable Link uplink;
     private long term;
     private long turnsSent;

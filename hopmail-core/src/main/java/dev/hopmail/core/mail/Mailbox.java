@@ -3,7 +3,6 @@ package dev.hopmail.core.mail;
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.store.SlabQueue;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -22,7 +21,7 @@ public final class Mailbox {
     private long bytes;
     private long taken;
 
-    public Mailbox(Image image, Slab<ArrayDeque<Entry>> slab) {
+    public Mailbox(Image image, Slab slab) {
         entries = new SlabQueue<>(slab);
         image.entries().forEach(this::add);
         numbered = image.numbered();

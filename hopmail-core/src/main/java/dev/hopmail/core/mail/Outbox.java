@@ -15,12 +15,13 @@ public final class Outbox {
     /** An outbox as it travels. */
     public record Image(Map<String, List<Outgoing>> queues, long issued) {}
 
-    private final Slab<Map<String, Strand>> slab;
+    private final Slab slab;
+    // Holds the one strand itself, or a map once there have been several.
     private int slot = Slab.NONE;
     // Survives hops, so that no number is ever used twice whatever the clocks do.
     private long issued;
 
-    public Outbox(Image image, Slab<Map<String, Strand>> slab) {
+    public Outbox(Image image, Slab slab) {
         this.slab = slab;
         image.queues().forEach((receiver, queue) -> queue.forEach(outgoing -> add(receiver, outgoing)));
         issued = image.issued();
@@ -42,16 +43,50 @@ public final class Outbox {
     }
 
     public Strand add(String receiver, Outgoing outgoing) {
-        if (slot == Slab.NONE) {
-            slot = slab.put(new LinkedHashMap<>(2));
+        Strand strand = strand(receiver);
+        if (strand == null) {
+            strand = new Strand(receiver);
+            keep(strand);
         }
-        Strand strand = slab.get(slot).computeIfAbsent(receiver, Strand::new);
         strand.add(outgoing);
         return strand;
     }
 
+    private void keep(Strand strand) {
+        if (slot == Slab.NONE) {
+            slot = slab.put(strand);
+            return;
+        }
+        if (slab.get(slot) instanceof Strand lone) {
+            slab.set(slot, new LinkedHashMap<>(Map.of(lone.receiver(), lone)));
+        }
+        several().put(strand.receiver(), strand);
+    }
+
+    @SuppressWarnings("unchecked")
+    private Map<String, Strand> several() {
+        return (Map<String, Strand>) slab.get(slot);
+    }
+
     public @Nullable Strand strand(String receiver) {
-        return slot == Slab.NONE ? null : slab.get(slot).get(receiver);
+        if (slot == Slab.NONE) {
+            return null;
+        }
+        if (slab.get(slot) instanceof Strand lone) {
+            return lone.receiver().equals(receiver) ? lone : null;
+        }
+        return several().get(receiver);
+    }
+
+    /** Brings what an acknowledgment will probably read into the cache. The result means nothing. */
+    public long peek() {
+        return slot != Slab.NONE && slab.get(slot) instanceof Strand lone
+                ? lone.receiver().length() + lone.size()
+                : 0;
+    }
+
+    public boolean isEmpty() {
+        return slot == Slab.NONE;
     }
 
     /** Removes what the receiver has saved: everything up to {@code seq}. */
@@ -68,12 +103,13 @@ public final class Outbox {
     }
 
     private void dropIfEmpty(Strand strand) {
-        if (strand.size() == 0) {
-            Map<String, Strand> strands = slab.get(slot);
-            strands.remove(strand.receiver());
-            if (strands.isEmpty()) {
-                discard();
-            }
+        if (strand.size() > 0) {
+            return;
+        }
+        if (slab.get(slot) instanceof Strand || several().size() == 1) {
+            discard();
+        } else {
+            several().remove(strand.receiver());
         }
     }
 
@@ -89,7 +125,10 @@ public final class Outbox {
     }
 
     public Collection<Strand> strands() {
-        return slot == Slab.NONE ? List.of() : slab.get(slot).values();
+        if (slot == Slab.NONE) {
+            return List.of();
+        }
+        return slab.get(slot) instanceof Strand lone ? List.of(lone) : several().values();
     }
 
     public int size() {

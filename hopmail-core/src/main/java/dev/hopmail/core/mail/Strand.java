@@ -13,6 +13,8 @@ public final class Strand {
     private final List<Outbox.Outgoing> queue = new ArrayList<>(1);
     private long bytes;
     private long settled;
+    // Spares the usual acknowledgment, which is for all of it, a walk through the letters.
+    private long highestSeq;
 
     /** The leader's record of what it has transmitted. Not replicated. */
     public @Nullable Object progress;
@@ -23,19 +25,22 @@ public final class Strand {
 
     void add(Outbox.Outgoing outgoing) {
         queue.add(outgoing);
+        highestSeq = outgoing.letter().seq();
         bytes += outgoing.letter().bytes();
     }
 
     void removeThrough(long seq) {
+        if (seq >= highestSeq) {
+            settled += queue.size();
+            queue.clear();
+            bytes = 0;
+            return;
+        }
         int count = 0;
         while (count < queue.size() && seq(count) <= seq) {
             bytes -= queue.get(count++).letter().bytes();
         }
-        if (count == queue.size()) {
-            queue.clear();
-        } else {
-            queue.subList(0, count).clear();
-        }
+        queue.subList(0, count).clear();
         settled += count;
     }
 

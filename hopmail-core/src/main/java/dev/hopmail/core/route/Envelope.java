@@ -27,6 +27,11 @@ public record Envelope(String to, long seek, Via via, int legs, int forwards, bo
         return new Envelope(to, seek, Via.HINT, 0, 0, false, body);
     }
 
+    /** One on its first leg, to the hint's depot. */
+    public static Envelope hinted(String to, Place hint, Body body) {
+        return new Envelope(to, hint.incarnation(), Via.HINT, 1, 0, false, body);
+    }
+
     @Override
     public boolean patient() {
         return switch (body) {
@@ -34,10 +39,6 @@ public record Envelope(String to, long seek, Via via, int legs, int forwards, bo
             case Body.AskMark _, Body.Mark _ -> true;
             case Body.Mail _, Body.Query _ -> false;
         };
-    }
-
-    public Envelope byHint(long incarnation) {
-        return new Envelope(to, incarnation, Via.HINT, legs + 1, forwards, missed, body);
     }
 
     public Envelope byPointer(long incarnation) {

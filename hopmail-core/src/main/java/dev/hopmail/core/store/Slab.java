@@ -7,14 +7,14 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Short-lived objects that long-lived ones refer to by number. The numbers are reused, so the live slots stay dense. */
-public final class Slab<T> {
+public final class Slab {
     public static final int NONE = -1;
 
-    private final List<@Nullable T> items = new ArrayList<>();
+    private final List<@Nullable Object> items = new ArrayList<>();
     private int[] free = new int[16];
     private int freeCount;
 
-    public int put(T item) {
+    public int put(Object item) {
         if (freeCount == 0) {
             items.add(item);
             return items.size() - 1;
@@ -24,8 +24,12 @@ public final class Slab<T> {
         return slot;
     }
 
-    public T get(int slot) {
+    public Object get(int slot) {
         return Objects.requireNonNull(items.get(slot));
+    }
+
+    public void set(int slot, Object item) {
+        items.set(slot, item);
     }
 
     /** Frees a slot, if it is one. Returns {@link #NONE}, for its holder to keep. */

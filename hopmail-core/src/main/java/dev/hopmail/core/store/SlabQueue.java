@@ -4,44 +4,70 @@ import java.util.AbstractQueue;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A queue that is usually empty, and then holds nothing. Its owner must clear it before letting go of it. */
+/**
+ * A queue that is usually empty, and then holds nothing. A lone item sits in the slab itself. Its owner must clear it
+ * before letting go of it.
+ */
+@SuppressWarnings("unchecked")
 public final class SlabQueue<T> extends AbstractQueue<T> {
-    private final Slab<ArrayDeque<T>> slab;
+    private final Slab slab;
     private int slot = Slab.NONE;
     private int size;
 
-    public SlabQueue(Slab<ArrayDeque<T>> slab) {
+    public SlabQueue(Slab slab) {
         this.slab = slab;
     }
 
+    private T lone() {
+        return (T) slab.get(slot);
+    }
+
+    private ArrayDeque<T> several() {
+        return (ArrayDeque<T>) slab.get(slot);
+    }
+
     private ArrayDeque<T> grow() {
-        if (size++ == 0) {
-            slot = slab.put(new ArrayDeque<>(3));
+        if (size++ == 1) {
+            ArrayDeque<T> both = new ArrayDeque<>(7);
+            both.add(lone());
+            slab.set(slot, both);
         }
-        return slab.get(slot);
+        return several();
     }
 
     private void shrink() {
         if (--size == 0) {
             slot = slab.release(slot);
+        } else if (size == 1) {
+            slab.set(slot, several().getFirst());
         }
     }
 
     @Override
     public boolean offer(T item) {
-        return grow().add(item);
+        if (size > 0) {
+            return grow().add(item);
+        }
+        slot = slab.put(item);
+        size = 1;
+        return true;
     }
 
     public void addFirst(T item) {
-        grow().addFirst(item);
+        if (size == 0) {
+            add(item);
+        } else {
+            grow().addFirst(item);
+        }
     }
 
     @Override
     public @Nullable T peek() {
-        return size == 0 ? null : slab.get(slot).getFirst();
+        return size == 0 ? null : size == 1 ? lone() : several().getFirst();
     }
 
     @Override
@@ -49,14 +75,15 @@ public final class SlabQueue<T> extends AbstractQueue<T> {
         if (size == 0) {
             return null;
         }
-        T item = slab.get(slot).removeFirst();
+        T item = size == 1 ? lone() : several().removeFirst();
         shrink();
         return item;
     }
 
     @Override
     public boolean remove(@Nullable Object item) {
-        boolean removed = size > 0 && slab.get(slot).removeFirstOccurrence(item);
+        boolean removed =
+                size == 1 ? lone().equals(item) : size > 1 && several().removeFirstOccurrence(item);
         if (removed) {
             shrink();
         }
@@ -65,11 +92,12 @@ public final class SlabQueue<T> extends AbstractQueue<T> {
 
     /** The first item that matches, or null. */
     public @Nullable T find(Predicate<T> test) {
-        if (size > 0) {
-            for (T item : slab.get(slot)) {
-                if (test.test(item)) {
-                    return item;
-                }
+        if (size <= 1) {
+            return size == 1 && test.test(lone()) ? lone() : null;
+        }
+        for (T item : several()) {
+            if (test.test(item)) {
+                return item;
             }
         }
         return null;
@@ -84,9 +112,12 @@ public final class SlabQueue<T> extends AbstractQueue<T> {
     /** Cannot remove. */
     @Override
     public Iterator<T> iterator() {
-        return size == 0
-                ? Collections.emptyIterator()
-                : Collections.unmodifiableCollection(slab.get(slot)).iterator();
+        if (size == 0) {
+            return Collections.emptyIterator();
+        }
+        return size == 1
+                ? List.of(lone()).iterator()
+                : Collections.unmodifiableCollection(several()).iterator();
     }
 
     @Override

@@ -68,7 +68,7 @@ class ContainersTest {
     @Test
     void queuesThatShareASlabKeepTheirOwnItems() {
         Random random = new Random(3);
-        Slab<ArrayDeque<Integer>> slab = new Slab<>();
+        Slab slab = new Slab();
         Map<Integer, SlabQueue<Integer>> queues = new HashMap<>();
         Map<Integer, ArrayDeque<Integer>> models = new HashMap<>();
         for (int step = 1; step <= STEPS; step++) {

@@ -16,6 +16,7 @@ import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
@@ -55,6 +56,45 @@ class HopScenariosTest {
         assertThat(rig.breakerActions)
                 .map(done -> done.payload().as(String.class))
                 .containsExactly(host);
+    }
+
+    @Test
+    void anAgentThatHopsOnEveryArrivalStillGetsItsMailItsTimersAndItsOutcomes() {
+        rig.create("s", "host-5");
+        rig.breakerDelay = 50 * World.MILLI;
+        rig.on("go", (turn, _) -> Rig.numbered("mail ", 20).forEach(text -> turn.send("restless", text)));
+        rig.on("mail 19", (turn, _) -> {
+            turn.setTimer("later", Duration.ofMillis(100));
+            turn.effect(Effect.of("breaker", "feeder", "trip"));
+        });
+        rig.on("arrival", (turn, _) -> turn.hop(turn.host().equals("host-1") ? "host-3" : "host-1"));
+        rig.create("restless", "host-1");
+        rig.send("s", "go");
+
+        assertThat(rig.awaitDiary("restless", 21))
+                .startsWith(Rig.numbered("mail ", 20).toArray(String[]::new))
+                .endsWith("timer later")
+                .hasSize(21);
+        assertThat(rig.inspect("restless").unfinishedEffects()).isZero();
+        assertThat(rig.breakerActions).hasSize(1);
+        assertThat(rig.inspect("restless").location().incarnation()).isGreaterThan(50);
+    }
+
+    @Test
+    void afterAPowerCutNoAgentWaitsForAHostThatNeverCameBack() {
+        rig.create("a", "host-1");
+        rig.on("go", (turn, _) -> turn.hop("host-4"));
+        rig.machine("host-4").kill();
+        for (SimServer server : rig.cluster.servers()) {
+            server.machine().kill();
+        }
+        rig.cluster.servers().forEach(server -> rig.cluster.restart(server.machine()));
+        rig.send("a", "go");
+        rig.send("a", "next");
+        rig.runSeconds(3);
+
+        assertThat(rig.diary("a")).contains("go", "next");
+        assertThat(rig.inspect("a").phase()).isEqualTo(AgentInfo.Phase.RUNNING);
     }
 
     @Test

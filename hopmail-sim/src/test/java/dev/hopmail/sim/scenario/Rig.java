@@ -67,6 +67,7 @@ final class Rig {
     final ClientNode client;
     final Sender sender;
     final List<Connector.Command> breakerActions = new ArrayList<>();
+    long breakerDelay;
 
     private final Map<String, Reaction> reactions = new HashMap<>();
     private final Set<String> lackingTheType = new HashSet<>();
@@ -298,7 +299,9 @@ final class Rig {
             if (breakerActions.stream().noneMatch(done -> done.id().equals(command.id()))) {
                 breakerActions.add(command);
             }
-            return CompletableFuture.completedFuture(new Result(true, ""));
+            CompletableFuture<Result> answer = new CompletableFuture<>();
+            world.after(breakerDelay, () -> answer.complete(new Result(true, "")));
+            return answer;
         }
     }
 }
