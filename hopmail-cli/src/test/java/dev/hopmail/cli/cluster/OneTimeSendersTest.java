@@ -82,7 +82,7 @@ class OneTimeSendersTest {
                 while (lanes(client) > 0 || residents(client) > 1) {
                     Thread.sleep(1_000);
                 }
-                // Until the depots' hints and the hosts' idle threads have expired.
+                // Until the depots' hints have expired.
                 Thread.sleep(Duration.ofSeconds(130));
                 printRow(cluster, client, senders, mostLanes);
 
