@@ -30,6 +30,7 @@ class SimulationTest {
                         "MESSAGES_DOUBTED",
                         "MESSAGES_EXPRESS",
                         "MESSAGES_EXPRESS_LOGGED",
+                        "MESSAGES_PREVIEWED",
                         "MESSAGES_DUPLICATE",
                         "LANES_FORGOTTEN",
                         "POINTERS_FOLLOWED",

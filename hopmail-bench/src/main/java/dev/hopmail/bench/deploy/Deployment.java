@@ -128,7 +128,10 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
         double share = Math.min(1, (double) choices.groupSize() / (map.servers().size() - choices.homeServers()));
         long mebibytes =
                 2048 + (long) (3 * share * (stateBytes() + AGENT_OVERHEAD_BYTES * workload.agents())) / (1 << 20);
-        return List.of("-Xms" + mebibytes + "m");
+        // Touching it all would slow a restart, and is no part of what recovery should measure.
+        boolean restarts =
+                workload.events().stream().anyMatch(event -> event.action().stops());
+        return List.of("-Xms" + mebibytes + "m", "-XX:" + (restarts ? "-" : "+") + "AlwaysPreTouch");
     }
 
     public Jvm.Profile hostProfile() {

@@ -8,6 +8,7 @@ public enum Counter {
     MESSAGES_APPLIED("Messages whose turn committed"),
     MESSAGES_EXPRESS("Messages saved by the commit of their own turn"),
     MESSAGES_EXPRESS_LOGGED("Messages handed to a host that had to be saved by themselves after all"),
+    MESSAGES_PREVIEWED("Outside messages sent to their host while they were being saved"),
     MESSAGES_RESENT("Transmissions of mail after the first"),
     MESSAGES_DUPLICATE("Repeats of mail that was already saved"),
     MESSAGES_REFUSED("Transmissions refused by a full mailbox"),

@@ -41,6 +41,6 @@ final class Arrears {
         }
         Action.SetTimer next = agent.memory.nextTimer();
         return (agent.mailbox.size() > 0 && agent.mailbox.taken() < mailThrough)
-                || (next != null && next.dueMicros() <= agent.trail.getLast().micros());
+                || (next != null && next.dueMicros() <= agent.trail().getLast().micros());
     }
 }

@@ -73,7 +73,7 @@ final class Census {
                 agent.memory.timerCount(),
                 agent.effects.size(),
                 agent.memory.bytes(),
-                inFull ? agent.trail : List.of(),
+                inFull ? agent.trail() : List.of(),
                 waiting,
                 effects);
     }

@@ -2,6 +2,7 @@ package dev.hopmail.core.depot;
 
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.HopFailure;
+import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.Seat;
@@ -125,10 +126,10 @@ final class Departures {
 
     /** Tells the observer of a step at the target, if the agent is here by a hop that was asked for. */
     static void observe(Seat<DepotRecord> seat, Observer.HopStep step, Resident agent) {
-        int size = agent.trail.size();
-        if (size > 1 && agent.trail.getLast().cause() == Arrival.Cause.HOPPED) {
-            ClusterMap.Host from =
-                    seat.topology().host(agent.trail.get(size - 2).host());
+        List<AgentInfo.Hop> trail = agent.trail();
+        int size = trail.size();
+        if (size > 1 && trail.getLast().cause() == Arrival.Cause.HOPPED) {
+            ClusterMap.Host from = seat.topology().host(trail.get(size - 2).host());
             if (from != null) {
                 seat.observer()
                         .hopReached(

@@ -167,7 +167,12 @@ final class DepotLeader implements DepotEvents {
             case Body.Response response -> courier.respond(agent, envelope, response);
             case Body.AskMark ask -> mailroom.askMark(agent, ask);
             case Body.Mark mark -> mailroom.mark(agent, envelope, mark);
-            case Body.Query query -> inquiries.take(agent, envelope, query);
+            case Body.Query query -> {
+                if (query.op() instanceof AgentRequest.Post post) {
+                    Previews.offer(seat, agent, post);
+                }
+                inquiries.take(agent, envelope, query);
+            }
         }
     }
 

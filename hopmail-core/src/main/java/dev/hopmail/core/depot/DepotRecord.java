@@ -62,4 +62,8 @@ public sealed interface DepotRecord {
     /** A turn on mail that may not have been saved yet, with what its lane check needs. */
     @Tag(14)
     record SaveAndCommit(HostFrame.Turned turn, long prev, long vouched) implements DepotRecord {}
+
+    /** A turn on an outside sender's message that its host was sent early, with what identifies that message. */
+    @Tag(15)
+    record CommitPreviewed(HostFrame.Turned turn, long epoch, long digest) implements DepotRecord {}
 }

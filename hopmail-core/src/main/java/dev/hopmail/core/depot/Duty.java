@@ -17,6 +17,9 @@ final class Duty {
     final SlabQueue<Entry> undelivered;
     /** Unsaved mail that its host has been handed, oldest first. */
     final SlabQueue<Express.Handed> handed;
+    /** Outside mail that its host has been sent early, oldest first. */
+    final SlabQueue<Previews.Preview> previews;
+
     /** Clients that wait for one of its turns, or for its move. */
     final List<Inquiries.Waiter> waiters = new ArrayList<>();
     /** The effects that its host has been told of, or that have a record on the way. */
@@ -42,6 +45,7 @@ final class Duty {
     Duty(long firstIncarnation, long now, Slab slab) {
         this.undelivered = new SlabQueue<>(slab);
         this.handed = new SlabQueue<>(slab);
+        this.previews = new SlabQueue<>(slab);
         this.firstIncarnation = firstIncarnation;
         this.doubtUntil = now;
     }

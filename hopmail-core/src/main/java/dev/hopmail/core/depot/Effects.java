@@ -34,9 +34,10 @@ public final class Effects {
         }
     }
 
-    private final Map<Device, ArrayDeque<Pending>> queues = new LinkedHashMap<>();
+    // Most agents have no effect under way, and then share these empty maps.
+    private Map<Device, ArrayDeque<Pending>> queues = Map.of();
     /** The same queues, by the number of each one's oldest effect. */
-    private final Map<Long, ArrayDeque<Pending>> byHead = new HashMap<>();
+    private Map<Long, ArrayDeque<Pending>> byHead = Map.of();
 
     private long recorded;
     private int size;
@@ -58,6 +59,10 @@ public final class Effects {
     }
 
     private void enqueue(Pending pending) {
+        if (size == 0) {
+            queues = new LinkedHashMap<>();
+            byHead = new HashMap<>();
+        }
         ArrayDeque<Pending> queue = queues.computeIfAbsent(Device.of(pending), _ -> new ArrayDeque<>(2));
         queue.add(pending);
         byHead.put(queue.getFirst().number(), queue);

@@ -64,7 +64,7 @@ final class Express {
         boolean next = ahead == Lanes.NONE
                 ? agent.lanes.judge(letter.sender(), letter.seq(), mail.prev(), mail.vouched()) == Lanes.Verdict.NEXT
                 : letter.seq() > ahead && mail.prev() <= ahead;
-        if (!next || envelope.missed() || letter.bytes() > WINDOW_BYTES || !receptive(agent, duty)) {
+        if (!next || envelope.missed() || !receptive(agent, letter.bytes())) {
             // In their order, or this one would be judged early.
             duty.handed.forEach(this::save);
             return false;
@@ -76,13 +76,16 @@ final class Express {
         return true;
     }
 
-    private static boolean receptive(Resident agent, Duty duty) {
-        return duty.loaded
+    /** Whether its host may be sent a message of that size ahead of its saving. */
+    static boolean receptive(Resident agent, int bytes) {
+        Duty duty = agent.duty();
+        return bytes <= WINDOW_BYTES
+                && duty.loaded
                 && !duty.leaving
                 && duty.berth != null
                 && duty.berth.inSession()
                 && duty.undelivered.isEmpty()
-                && duty.delivered + duty.handed.size() < WINDOW
+                && duty.delivered + duty.handed.size() + duty.previews.size() < WINDOW
                 && agent.wantedHost.isEmpty()
                 && !agent.mailbox.closed()
                 && !agent.health.careful();
@@ -92,7 +95,8 @@ final class Express {
     DepotRecord recordFor(Resident agent, HostFrame.Turned turn) {
         Handed handed = find(agent, turn.input());
         if (handed == null) {
-            return new DepotRecord.Commit(turn);
+            DepotRecord previewed = Previews.recordFor(agent, turn);
+            return previewed != null ? previewed : new DepotRecord.Commit(turn);
         }
         handed.proposed = true;
         return new DepotRecord.SaveAndCommit(turn, handed.mail.prev(), handed.mail.vouched());
@@ -122,6 +126,7 @@ final class Express {
             save(handed);
         }
         agent.duty().handed.clear();
+        agent.duty().previews.clear();
     }
 
     private void save(Handed handed) {

@@ -25,6 +25,11 @@ public record Health(
     private static final int SUSPECT_LOSSES = 2;
     private static final int MAX_STRIKES = 2;
 
+    @SuppressWarnings("ReferenceEquality") // Nearly every agent has the constant, which then need not be read.
+    boolean fine() {
+        return this == FINE || equals(FINE);
+    }
+
     boolean isPaused() {
         return !paused.isEmpty();
     }

@@ -61,7 +61,7 @@ final class HopRules {
             agent.wantedHost = "";
         }
         agent.incarnation++;
-        agent.host = depart.host();
+        agent.host = depart.host().intern();
         agent.noteHop(new AgentInfo.Hop(rules.micros, agent.host, agent.incarnation, depart.cause()));
     }
 

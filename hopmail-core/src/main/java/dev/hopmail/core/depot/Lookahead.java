@@ -17,6 +17,7 @@ final class Lookahead {
 
     private final DepotState state;
     private final @Nullable Resident[] agents = new Resident[WIDTH];
+    private final @Nullable Resident[] receivers = new Resident[WIDTH];
     private final @Nullable Object[] items = new Object[WIDTH];
     // Stored, so that the compiler keeps the reads.
     long sink;
@@ -32,7 +33,7 @@ final class Lookahead {
             for (int i = 0; i < count; i++) {
                 items[i] = unwrap(batch.get(from + i));
             }
-            sink += readAgents(count) + readDetails(count);
+            sink += readAhead(count);
         }
     }
 
@@ -45,54 +46,73 @@ final class Lookahead {
         return item instanceof DepotRecord.Commit commit ? commit.turn() : item;
     }
 
-    private long readAgents(int count) {
+    /** Each stage reads what the one before has found the address of. */
+    private long readAhead(int count) {
+        long sum = 0;
         for (int i = 0; i < count; i++) {
             agents[i] = items[i] instanceof HostFrame.Turned turn
                     ? state.attached(turn.attachment())
                     : items[i] instanceof Envelope envelope ? state.guess(envelope.to()) : null;
+            receivers[i] = items[i] instanceof HostFrame.Turned turn ? receiverOf(turn) : null;
         }
-        long sum = 0;
         for (int i = 0; i < count; i++) {
             Resident agent = agents[i];
-            if (agent != null) {
-                sum += agent.memory.bytes() + agent.mailbox.size() + agent.lanes.size() + agent.outbox.issued();
-                sum += agent.duty == null
-                        ? 0
-                        : agent.duty.handed.size() + agent.duty.undelivered.size() + agent.effects.size();
-            }
+            Resident receiver = receivers[i];
+            sum += (agent == null ? 0 : agent.turns + agent.snapshot) + (receiver == null ? 0 : receiver.snapshot);
+        }
+        for (int i = 0; i < count; i++) {
+            sum += readParts(agents[i], items[i]) + readInbox(receivers[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            sum += readDetails(agents[i], items[i]);
         }
         return sum;
     }
 
-    private long readDetails(int count) {
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            Resident agent = agents[i];
-            if (agent != null && items[i] instanceof HostFrame.Turned turn) {
-                sum += turn.input().kind() == Input.Kind.ENTRY
-                        ? agent.lanes.peek(turn.input().key())
-                        : agent.memory.peekTimer();
-            } else if (agent != null && items[i] instanceof Envelope envelope) {
-                sum += envelope.body() instanceof Body.Mail mail
-                        ? agent.lanes.peek(mail.letter().sender())
-                        : agent.outbox.peek();
+    private @Nullable Resident receiverOf(HostFrame.Turned turn) {
+        for (int i = 0; i < turn.actions().size(); i++) {
+            if (turn.actions().get(i) instanceof Action.Send send) {
+                return state.guess(send.receiver());
             }
         }
-        for (int i = 0; i < count; i++) {
-            Resident agent = agents[i];
-            if (agent != null && (agent.duty != null || items[i] instanceof Envelope)) {
-                Express.Handed handed = agent.duty == null ? null : agent.duty.handed.peek();
-                sum += agent.name.length()
-                        + (handed == null ? 0 : handed.mail.letter().sender().length());
-            }
+        return null;
+    }
+
+    private static long readParts(@Nullable Resident agent, @Nullable Object item) {
+        if (agent == null) {
+            return 0;
         }
-        for (int i = 0; i < count; i++) {
-            Resident agent = agents[i];
-            if (agent != null && items[i] instanceof HostFrame.Turned turn) {
-                for (int a = 0; a < turn.actions().size(); a++) {
-                    sum += turn.actions().get(a) instanceof Action.Patch patch ? agent.memory.peek(patch) : 0;
-                }
-            }
+        long sum = agent.mailbox.size() + agent.outbox.issued();
+        if (item instanceof HostFrame.Turned) {
+            sum += agent.memory.bytes() + agent.lanes.size();
+        }
+        Duty duty = agent.duty;
+        if (duty != null) {
+            sum += duty.handed.size() + agent.effects.size() + agent.lanes.size();
+        }
+        return duty != null || item instanceof Envelope ? sum + agent.name.length() : sum;
+    }
+
+    private static long readInbox(@Nullable Resident receiver) {
+        return receiver == null ? 0 : receiver.mailbox.size() + receiver.name.length();
+    }
+
+    private static long readDetails(@Nullable Resident agent, @Nullable Object item) {
+        if (agent != null && item instanceof Envelope envelope) {
+            return envelope.body() instanceof Body.Mail mail
+                    ? agent.lanes.peek(mail.letter().sender())
+                    : agent.outbox.peek();
+        }
+        if (agent == null || !(item instanceof HostFrame.Turned turn)) {
+            return 0;
+        }
+        long sum = turn.input().kind() == Input.Kind.ENTRY
+                ? agent.lanes.peek(turn.input().key())
+                : agent.memory.peekTimer();
+        Express.Handed handed = agent.duty == null ? null : agent.duty.handed.peek();
+        sum += handed == null ? 0 : handed.mail.letter().sender().length();
+        for (int i = 0; i < turn.actions().size(); i++) {
+            sum += turn.actions().get(i) instanceof Action.Patch patch ? agent.memory.peek(patch) : 0;
         }
         return sum;
     }

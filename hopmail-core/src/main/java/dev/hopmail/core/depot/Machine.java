@@ -23,6 +23,7 @@ final class Machine {
         switch (record) {
             case DepotRecord.Commit commit -> turns.commit(commit.turn(), null);
             case DepotRecord.SaveAndCommit both -> turns.commit(both.turn(), both);
+            case DepotRecord.CommitPreviewed early -> turns.commitPreviewed(early);
             case DepotRecord.Accept accept -> mail.accept(accept.envelope());
             case DepotRecord.Fail fail -> turns.fail(fail.failure());
             case DepotRecord.Start start -> turns.start(start.starting());

@@ -40,7 +40,7 @@ final class Reports {
     void seated(Resident agent) {
         if (agent.incarnation == 1) {
             agent.duty().homeKnows = true;
-        } else if (atChainLimit(agent) || agent.trail.getLast().cause() == Arrival.Cause.RECOVERED) {
+        } else if (atChainLimit(agent) || agent.trail().getLast().cause() == Arrival.Cause.RECOVERED) {
             report(agent);
         } else {
             rest(agent);

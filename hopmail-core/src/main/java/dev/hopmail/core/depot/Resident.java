@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An agent that lives in this depot. Change one only through {@link DepotState#edit}. */
 final class Resident {
-    private static final int TRAIL = 8;
+
     private static final int ORDERS = 32;
 
     final String name;
@@ -52,7 +52,7 @@ final class Resident {
     /** Depots passed since the home was last known to have heard of it. */
     int chain;
 
-    List<AgentInfo.Hop> trail;
+    private byte[] trail;
     /** The tokens of operators' latest orders. */
     List<Long> orders;
     /** Retired and drained. It has no host, and stays only until its lanes are swept. */
@@ -66,9 +66,10 @@ final class Resident {
 
     Resident(AgentImage image, Slab slab) {
         name = image.name();
-        type = image.type();
+        // What many agents have in common is shared, so that it stays in the cache and the collector need not copy it.
+        type = image.type().intern();
         incarnation = image.incarnation();
-        host = image.host();
+        host = image.host().intern();
         turns = image.turns();
         memory = new Memory(image.memory());
         mailbox = new Mailbox(image.mailbox(), slab);
@@ -77,11 +78,11 @@ final class Resident {
         image.outside().forEach((sender, lane) -> outside.put(sender, new OutsideLane(lane)));
         epochs = image.epochs();
         effects = new Effects(image.effects());
-        health = image.health();
+        health = image.health().fine() ? Health.FINE : image.health();
         arrival = image.arrival();
         wantedHost = image.wantedHost();
         chain = image.chain();
-        trail = image.trail();
+        trail = Trail.pack(image.trail());
         orders = image.orders();
         ended = image.ended();
     }
@@ -107,7 +108,7 @@ final class Resident {
                 arrival,
                 wantedHost,
                 chain,
-                trail,
+                trail(),
                 orders,
                 ended,
                 weight());
@@ -135,18 +136,19 @@ final class Resident {
         return Objects.requireNonNull(duty);
     }
 
+    List<AgentInfo.Hop> trail() {
+        return Trail.unpack(trail);
+    }
+
     void noteHop(AgentInfo.Hop hop) {
-        trail = appended(trail, hop, TRAIL);
+        List<AgentInfo.Hop> hops = trail();
+        hops.add(hop);
+        trail = Trail.pack(hops);
     }
 
     void noteOrder(long token) {
-        orders = appended(orders, token, ORDERS);
-    }
-
-    private static <T> List<T> appended(List<T> list, T item, int limit) {
-        List<T> longer = new ArrayList<>(list.subList(Math.max(0, list.size() + 1 - limit), list.size()));
-        longer.add(item);
-        return longer;
+        orders = new ArrayList<>(orders.subList(Math.max(0, orders.size() + 1 - ORDERS), orders.size()));
+        orders.add(token);
     }
 
     /** Whether a turn could consume this now. */

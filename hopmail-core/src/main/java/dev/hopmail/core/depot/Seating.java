@@ -185,7 +185,8 @@ final class Seating {
 
     void saved(Resident agent, Entry entry) {
         Duty duty = agent.duty();
-        if (!duty.handed.isEmpty() && express.settle(agent, Input.of(entry)) != null) {
+        if ((!duty.handed.isEmpty() && express.settle(agent, Input.of(entry)) != null)
+                || Previews.shown(agent, entry)) {
             duty.delivered++;
         } else if (duty.loaded) {
             duty.undelivered.add(entry);

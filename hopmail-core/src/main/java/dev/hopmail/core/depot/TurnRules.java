@@ -6,6 +6,7 @@ import dev.hopmail.core.group.Seat;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Outbox;
+import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.Strand;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.HostFrame;
@@ -66,7 +67,7 @@ final class TurnRules {
             }
         }
         agent.handled(consumed, reply);
-        if (!Health.FINE.equals(agent.health)) {
+        if (!agent.health.fine()) {
             boolean idle = agent.mailbox.size() == 0
                     && (turn.input().kind() == Input.Kind.TIMER || agent.memory.timerCount() == 0);
             agent.health = agent.health.afterTurn(turn.input(), input.kind() == Input.Kind.ENTRY || idle);
@@ -77,6 +78,22 @@ final class TurnRules {
         }
         rules.events.turned(agent, input, consumed);
         rules.endIfDrained(agent);
+    }
+
+    /** Renames its input to the mailbox's number. Left as it is, the input matches nothing, and the turn is fenced. */
+    void commitPreviewed(DepotRecord.CommitPreviewed early) {
+        HostFrame.Turned turn = early.turn();
+        Resident agent = state.attached(turn.attachment());
+        String sender = turn.input().key();
+        OutsideLane lane = agent == null ? null : agent.outside.get(sender.substring(1));
+        OutsideLane.Slot slot = lane == null || lane.epoch() != early.epoch()
+                ? null
+                : lane.slot(-turn.input().seq());
+        if (slot != null && slot.digest() == early.digest()) {
+            Input saved = new Input(Input.Kind.ENTRY, sender, slot.entry());
+            turn = new HostFrame.Turned(turn.attachment(), turn.turn(), saved, turn.actions());
+        }
+        commit(turn, null);
     }
 
     /**

@@ -20,6 +20,9 @@ public final class Chunks<T> implements Iterator<byte[]> {
     // them.
     private static final int CHUNK_BYTES = 1_800 << 10;
 
+    // Its member does nothing else while items are pulled, and each may be in cold memory.
+    private static final int PULLED_BYTES = 64 << 10;
+
     private final Codec<T> codec;
     private final Iterator<? extends T> items;
     private final ArrayDeque<byte[]> ready = new ArrayDeque<>();
@@ -49,7 +52,7 @@ public final class Chunks<T> implements Iterator<byte[]> {
 
     @Override
     public boolean hasNext() {
-        while (ready.isEmpty() && items.hasNext()) {
+        while (ready.isEmpty() && open.size() < PULLED_BYTES && items.hasNext()) {
             add(items.next());
         }
         if (ready.isEmpty() && open.size() > 0) {

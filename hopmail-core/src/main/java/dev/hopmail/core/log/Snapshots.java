@@ -40,7 +40,7 @@ final class Snapshots {
         this.storage = setup.storage();
         this.machine = setup.machine();
         // Mail waits while the machine produces chunks, so these steps are shorter than a replay's.
-        this.stepBytes = Math.max(1, setup.tuning().frameBytes() / 4);
+        this.stepBytes = Math.max(1, setup.tuning().frameBytes() / 8);
     }
 
     void takeIfWanted() {
