@@ -107,7 +107,9 @@ class MembershipScenariosTest {
         thread.run(new Node() {
             @Override
             public void start() {
-                thread.connect(leader.name(), leader.address(), depot).send(frame);
+                Link link = thread.connect(leader.name(), leader.address(), depot);
+                link.send(new HostFrame.Beat(thread.micros(), 1));
+                link.send(frame);
             }
 
             @Override
