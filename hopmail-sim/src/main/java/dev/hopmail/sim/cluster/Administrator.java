@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Changes the cluster through the roster, as the command line does: one order at a time, each until it is done. */
 public final class Administrator {
     private static final long RETRY_NANOS = 200 * World.MILLI;
+    private static final List<String> SHARE_ENDINGS = List.of("share taken", "remove server");
 
     private record Order(Request request, Predicate<Answer> done) {}
 
@@ -67,7 +68,7 @@ public final class Administrator {
                     new ServerRequest.GetAudit(),
                     answer -> ((ServerAnswer.Audit) answer)
                             .entries().stream()
-                                    .anyMatch(entry -> entry.action().equals("share taken")
+                                    .anyMatch(entry -> SHARE_ENDINGS.contains(entry.action())
                                             && entry.subject().equals(name)));
             return true;
         });
