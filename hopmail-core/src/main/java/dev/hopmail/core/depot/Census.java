@@ -158,11 +158,12 @@ final class Census {
                         "unknown-receiver",
                         agent.name,
                         "its mail waits for " + strand.receiver() + ", which does not exist"));
-            } else if (strand.backlogged() && agent.mailbox.full()) {
+            } else if (strand.backlogged() && agent.mailbox.halfFull()) {
                 alerts.add(new DepotStatus.Alert(
                         "jammed",
                         agent.name,
-                        "its mailbox is full, and " + strand.size() + " of its messages wait for " + strand.receiver()
+                        "its mailbox is refusing mail, and " + strand.size() + " of its messages wait for "
+                                + strand.receiver()
                                 + "; agents that are jammed on each other stay so until one is retired,"
                                 + " or gets code that catches OutboxFullException"));
             } else if (strand.backlogged()) {

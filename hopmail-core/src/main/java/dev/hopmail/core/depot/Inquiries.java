@@ -58,11 +58,11 @@ final class Inquiries {
     }
 
     private @Nullable Answer refusal(Resident agent, AgentRequest.Op op) {
-        if (op instanceof AgentRequest.Post post && (agent.mailbox.full() || seat.overloaded())) {
+        if (op instanceof AgentRequest.Post post && (agent.fullFor("@" + post.sender()) || seat.overloaded())) {
             OutsideLane lane = agent.outside.get(post.sender());
             if (lane != null && post.number() > lane.last()) {
                 seat.count(Counter.MESSAGES_REFUSED);
-                return agent.mailbox.full()
+                return agent.fullFor("@" + post.sender())
                         ? ClientRules.full(agent)
                         : new ServerAnswer.Refused(Problem.OVERLOADED, "its depot is overloaded");
             }

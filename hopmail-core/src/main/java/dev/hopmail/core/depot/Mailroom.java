@@ -27,7 +27,7 @@ final class Mailroom {
         if (mail.letter().seq() <= agent.lanes.last(mail.letter().sender())) {
             seat.count(Counter.MESSAGES_DUPLICATE);
             respond(agent, mail, Body.Verdict.SAVED);
-        } else if ((agent.mailbox.full() && !agent.mailbox.closed()) || seat.overloaded()) {
+        } else if ((agent.fullFor(mail.letter().sender()) && !agent.mailbox.closed()) || seat.overloaded()) {
             // A closed mailbox returns mail even when full, or retiring could not end two agents' deadlock.
             seat.count(Counter.MESSAGES_REFUSED);
             respond(agent, mail, Body.Verdict.FULL);

@@ -8,6 +8,7 @@ import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Mailbox;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
+import dev.hopmail.core.mail.Strand;
 import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.Memory;
@@ -149,6 +150,18 @@ final class Resident {
     void noteOrder(long token) {
         orders = new ArrayList<>(orders.subList(Math.max(0, orders.size() + 1 - ORDERS), orders.size()));
         orders.add(token);
+    }
+
+    /**
+     * Whether its mailbox has no room for that sender. While its own mail is backed up, half is kept for the agents that
+     * this mail waits for. Otherwise others could fill every queue between two agents, and neither could move again.
+     */
+    boolean fullFor(String sender) {
+        if (mailbox.full() || !mailbox.halfFull()) {
+            return mailbox.full();
+        }
+        Strand back = outbox.strand(sender);
+        return (back == null || !back.backlogged()) && outbox.strands().stream().anyMatch(Strand::backlogged);
     }
 
     /** Whether a turn could consume this now. */

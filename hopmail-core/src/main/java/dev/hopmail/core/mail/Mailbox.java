@@ -70,6 +70,10 @@ public final class Mailbox {
         return size >= Limits.MAILBOX_MESSAGES || bytes >= Limits.QUEUE_BYTES;
     }
 
+    public boolean halfFull() {
+        return size >= Limits.MAILBOX_MESSAGES / 2 || bytes >= Limits.QUEUE_BYTES / 2;
+    }
+
     /** Frees its share of the slab, when its agent leaves. */
     public void discard() {
         entries.clear();

@@ -13,6 +13,7 @@ import dev.hopmail.client.Receipt;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.World;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -120,6 +121,33 @@ class MisbehavingAgentsTest {
             }
         });
         rig.until(() -> rig.alerts().isEmpty());
+    }
+
+    /** Each message is passed on a few times and then ends, so the work is finite. */
+    @Test
+    void twoAgentsThatPassMailToEachOtherFinishHoweverMuchOthersSendThem() {
+        rig.create("worse", "host-3");
+        rig.create("better", "host-5");
+        rig.on("load", (turn, _) -> turn.send(turn.self().equals("good") ? "worse" : "bad", padded("pass 3")));
+        for (int left = 1; left <= 3; left++) {
+            Payload next = padded("pass " + (left - 1));
+            rig.on("pass " + left, (turn, _) -> turn.send(turn.self().equals("bad") ? "worse" : "bad", next));
+        }
+        List<String> pair = List.of("bad", "worse");
+        pair.forEach(agent -> rig.await(rig.client.pause(agent)));
+        for (int i = 0; i < 150; i++) {
+            rig.send("good", "load");
+            rig.send("better", "load");
+        }
+        pair.stream().map(rig.client::resume).toList().forEach(rig::await);
+
+        pair.forEach(agent -> assertThat(rig.awaitDiary(agent, 600)).hasSize(600));
+    }
+
+    /** A mebibyte that reads as that text. */
+    private static Payload padded(String text) {
+        String json = ('"' + text + '"') + " ".repeat((1 << 20) - text.length() - 2);
+        return new Payload(Payload.of(text).kind(), json.getBytes(StandardCharsets.UTF_8));
     }
 
     /** Two agents whose queues for each other are full can do nothing more, and retiring one is the way out. */
