@@ -55,9 +55,10 @@ final class Sweeper {
         }
     }
 
-    /** An agent that never stays for a round would otherwise never be swept. */
+    /** An agent that never stays for a round would otherwise never be swept. One with many lanes cannot wait long. */
     void landed(Resident agent) {
-        if (agent.incarnation % 16 == 0) {
+        boolean crowded = agent.lanes.size() > QUESTIONS_PER_TICK && questions.size() < QUESTIONS_PER_TICK;
+        if (crowded || agent.incarnation % 16 == 0) {
             visit(agent);
         }
     }
