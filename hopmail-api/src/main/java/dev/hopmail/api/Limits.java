@@ -3,7 +3,7 @@ package dev.hopmail.api;
 /** Every limit that a user can meet, and the checks that name them. */
 public final class Limits {
     public static final int NAME_CHARS = 200;
-    public static final int MESSAGE_BYTES = 1 << 20;
+    public static final int MESSAGE_BYTES = 4 << 20;
     public static final int STATE_BYTES = 64 << 20;
     /** What one turn may write, send and record. */
     public static final int TURN_BYTES = 24 << 20;

@@ -49,6 +49,16 @@ class WorkloadFileTest {
     }
 
     @Test
+    void aPayloadOfAMebibyteHasRoomForItsHeader() {
+        assertThat(parse("[[traffic]]\npayload = \"1MiB\"")
+                        .traffic()
+                        .getFirst()
+                        .payload()
+                        .largest())
+                .isEqualTo(1 << 20);
+    }
+
+    @Test
     void theOrderOfAMixDoesNotMatter() {
         assertThat(parse("[[agents]]\nstate = { 1MiB = 1, 4KiB = 3 }"))
                 .isEqualTo(parse("[[agents]]\nstate = { 4KiB = 75, 1024KiB = 25 }"));

@@ -66,7 +66,7 @@ class ApiTest {
         refusals.add(admin.call("PUT", lane + "/2", "{'kind':").expect(400, "invalid"));
         refusals.add(admin.call("PUT", lane + "/0", NOTE).expect(400, "invalid"));
         refusals.add(admin.call("PUT", "/v1/lanes/nonsense/messages/1", NOTE).expect(400, "invalid"));
-        refusals.add(admin.call("PUT", lane + "/2", "{'kind':'A','value':'" + "x".repeat(1 << 20) + "'}")
+        refusals.add(admin.call("PUT", lane + "/2", "{'kind':'A','value':'" + "x".repeat(4 << 20) + "'}")
                 .expect(413));
         refusals.add(admin.call("PUT", lane + "/5", NOTE).expect(409, "out-of-order"));
         assertThat(refusals)
