@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class Calls {
     private static final long TICK_NANOS = 10_000_000;
     private static final long PAUSE_NANOS = 20_000_000;
-    private static final long MIN_PATIENCE_NANOS = 250_000_000;
+    private static final long MIN_PATIENCE_NANOS = 125_000_000;
     private static final long MAX_PATIENCE_NANOS = 2_000_000_000;
     private static final long REFRESH_NANOS = 1_000_000_000;
     private static final long MAP_NANOS = 60_000_000_000L;
@@ -273,7 +273,7 @@ final class Calls {
             }
             call.answer.complete(answer.answer());
         } else if (problem == call.passing
-                && now - call.startedAt < Math.min(call.passingNanos, call.timeoutNanos - MIN_PATIENCE_NANOS)) {
+                && now - call.startedAt < Math.min(call.passingNanos, call.timeoutNanos - 2 * MIN_PATIENCE_NANOS)) {
             call.line = null;
             retryAt(call, now + PAUSE_NANOS);
         } else {

@@ -97,7 +97,7 @@ final class ClientRules {
             return new ServerAnswer.Refused(
                     Problem.OUT_OF_ORDER, "number " + (lane.last() + 1) + " must be saved first");
         }
-        if (agent.fullFor("@" + post.sender())) {
+        if (rules.fullFor(agent, "@" + post.sender())) {
             return full(agent);
         }
         long entry = agent.mailbox.nextNumber();

@@ -46,6 +46,11 @@ public final class Depot implements Service<DepotRecord> {
     }
 
     @Override
+    public void useRulesOf(int format) {
+        machine.rules.format = format;
+    }
+
+    @Override
     public void expect(List<DepotRecord> records) {
         machine.lookahead.read(records);
     }

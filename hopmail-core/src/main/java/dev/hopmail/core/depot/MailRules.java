@@ -49,7 +49,7 @@ final class MailRules {
                     yield Body.Verdict.RETIRED;
                 }
                 // The leader looked before it proposed, but could not see the mail that was ahead in the log.
-                if (agent.fullFor(letter.sender())) {
+                if (rules.fullFor(agent, letter.sender())) {
                     yield Body.Verdict.FULL;
                 }
                 agent.lanes.advance(letter.sender(), letter.seq());

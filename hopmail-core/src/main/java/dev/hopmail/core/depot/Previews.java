@@ -38,7 +38,7 @@ final class Previews {
         if (lane == null
                 || lane.epoch() != post.epoch()
                 || seat.overloaded()
-                || agent.mailbox.full()
+                || agent.mailbox.halfFull()
                 // A failure must name a saved message, for an operator to skip.
                 || !agent.health.fine()
                 || !Express.receptive(agent, post.payload().bytes().length)) {

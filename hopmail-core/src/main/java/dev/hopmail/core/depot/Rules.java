@@ -9,6 +9,14 @@ final class Rules {
     /** The proposing leader's clock, for the record being applied. */
     long micros;
 
+    /** That of the record's log entry. */
+    int format;
+
+    /** Format 1 kept no part of a mailbox in reserve. */
+    boolean fullFor(Resident agent, String sender) {
+        return format == 1 ? agent.mailbox.full() : agent.fullFor(sender);
+    }
+
     void save(Resident agent, Entry entry) {
         agent.mailbox.add(entry);
         events.saved(agent, entry);

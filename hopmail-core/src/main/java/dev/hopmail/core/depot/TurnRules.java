@@ -140,7 +140,7 @@ final class TurnRules {
         Resident receiver = send.spawn() == null ? state.agent(send.receiver()) : null;
         if (receiver != null
                 && !receiver.mailbox.closed()
-                && !receiver.fullFor(sender.name)
+                && !rules.fullFor(receiver, sender.name)
                 && sender.outbox.strand(send.receiver()) == null) {
             // Never transmitted, so it can have no repeats and needs no lane.
             state.edit(receiver);

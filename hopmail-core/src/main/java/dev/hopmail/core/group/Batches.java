@@ -16,7 +16,7 @@ import java.util.List;
  * <pre>entry = format version (1 byte), the leader's clock (varint), records</pre>
  */
 final class Batches<R> {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final int FULL_BYTES = 1 << 20;
     private static final int DECODED_RECORDS = 64;
 
@@ -115,6 +115,7 @@ final class Batches<R> {
         if (own != null) {
             Invariant.check(own.entry().length == entry.length, "a leader applies what it proposed");
             pendingBytes -= entry.length;
+            service.useRulesOf(VERSION);
             for (int from = 0; from < own.records().size(); from += DECODED_RECORDS) {
                 applyAll(
                         own.records().subList(from, Math.min(own.records().size(), from + DECODED_RECORDS)),
@@ -125,9 +126,11 @@ final class Batches<R> {
         }
         In in = new In(entry);
         int version = in.readByte();
-        if (version != VERSION) {
-            throw new MalformedException("a log entry has format " + version + ", and this release reads " + VERSION);
+        if (version < 1 || version > VERSION) {
+            throw new MalformedException(
+                    "a log entry has format " + version + ", and this release reads 1 to " + VERSION);
         }
+        service.useRulesOf(version);
         long stamp = in.readLong();
         List<R> some = new ArrayList<>(DECODED_RECORDS);
         while (in.hasMore()) {

@@ -22,6 +22,9 @@ public interface Service<R> {
     /** Applies a committed record. {@code micros} is the proposing leader's clock. */
     void apply(R record, long micros);
 
+    /** Gives the format of the entry whose records follow. An old entry must do just what it did when it committed. */
+    default void useRulesOf(int format) {}
+
     /** Shows the records that are about to be applied. It must change nothing. */
     default void expect(List<R> records) {}
 
