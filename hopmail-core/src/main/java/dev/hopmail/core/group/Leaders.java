@@ -9,10 +9,12 @@ import java.util.Set;
 
 /**
  * Who leads the other groups. Each leader announces itself to the others' leaders, and to all of a group's members
- * while it cannot find theirs.
+ * while it cannot find theirs. An announcement leaves early if it can share another frame's packet, so only an idle
+ * link pays for it.
  */
 final class Leaders {
     private static final long ANNOUNCE_NANOS = 1_000_000_000;
+    private static final long EARLY_NANOS = 600_000_000;
     private static final long STALE_NANOS = 2_500_000_000L;
     private static final long SEARCH_NANOS = 150_000_000;
     // Past this, frames are dropped. Their senders repeat them, more slowly.
@@ -38,6 +40,7 @@ final class Leaders {
     private final Map<Integer, Leader> leaders = new LinkedHashMap<>();
     private List<String> ownHostsDown = List.of();
     private long ledSince;
+    private long tickedAt;
 
     Leaders(Seat<?> seat, Peers peers) {
         this.seat = seat;
@@ -45,8 +48,13 @@ final class Leaders {
     }
 
     void topologyChanged() {
-        for (ClusterMap.Group group : seat.topology().map().groups()) {
-            if (group.id() != seat.group() && group.kind() != ClusterMap.Kind.ROSTER) {
+        List<ClusterMap.Group> groups = seat.topology().map().groups();
+        // Homes have nothing to say to each other.
+        boolean home =
+                groups.stream().anyMatch(group -> group.id() == seat.group() && group.kind() == ClusterMap.Kind.HOME);
+        for (ClusterMap.Group group : groups) {
+            if (group.id() != seat.group()
+                    && (group.kind() == ClusterMap.Kind.DEPOT || (group.kind() == ClusterMap.Kind.HOME && !home))) {
                 leaders.computeIfAbsent(
                         group.id(),
                         id -> new Leader(
@@ -69,6 +77,10 @@ final class Leaders {
         Leader leader = leaders.get(group);
         if (leader != null && peers.backlogBytes(leader.peer) < BACKLOG_BYTES) {
             peers.send(leader.peer, frame);
+            if (leader.confirmed && leader.announceAt - tickedAt < EARLY_NANOS && seat.leading()) {
+                peers.send(leader.peer, announcement());
+                leader.announceAt = tickedAt + ANNOUNCE_NANOS;
+            }
         }
     }
 
@@ -114,6 +126,7 @@ final class Leaders {
     /** Only while leading. */
     void tick(List<String> hostsDown) {
         long now = seat.env().nanos();
+        tickedAt = now;
         boolean changed = !hostsDown.equals(ownHostsDown);
         ownHostsDown = hostsDown;
         for (Leader leader : leaders.values()) {
