@@ -30,6 +30,7 @@ class SimulationTest {
                         "MESSAGES_DOUBTED",
                         "MESSAGES_EXPRESS",
                         "MESSAGES_EXPRESS_LOGGED",
+                        "MESSAGES_PREVIEWED",
                         "MESSAGES_DUPLICATE",
                         "LANES_FORGOTTEN",
                         "POINTERS_FOLLOWED",
@@ -46,6 +47,7 @@ class SimulationTest {
                         "old disk",
                         "empty disk",
                         "damaged disk",
+                        "server added",
                         "server replaced");
     }
 

@@ -78,6 +78,7 @@ class OperationsTest {
         Process up = supervise(folder, "Ready", "up", "--hosts", "3", "--port", "0");
         assertThat(Run.in(folder, "up").failed()).contains("another hopmail");
         assertThat(Run.in(folder, "up", "--hosts", "4", "--port", "0").failed()).contains("another shape");
+        assertThat(ClusterFolder.open(folder).map().seeds()).allMatch(address -> address.startsWith("127.0.0.1:"));
         Load load;
         try (ClientNode client = connect(folder)) {
             load = new Load(client, List.of("host-0", "host-1", "host-2"));
@@ -95,11 +96,17 @@ class OperationsTest {
             Run.in(folder, "hosts", "remove", "host-0").succeeded();
 
             Run.in(folder, "servers", "restart").succeeded();
+            Run.in(folder, "servers", "add", "--region", "region-1").succeeded();
+            while (client.audit().join().stream()
+                    .noneMatch(entry -> entry.action().equals("share taken"))) {
+                load.awaitMore(10);
+            }
+            awaitStatus(folder, "healthy: 4 of 4 servers");
             load.awaitMore(10);
             load.awaitStopped();
             assertThat(client.audit().join())
                     .extracting(AuditEntry::action)
-                    .contains("add district", "drain", "undo drain", "remove hosts", "restart");
+                    .contains("add district", "drain", "undo drain", "remove hosts", "restart", "move member");
         }
         stopAndCheckNothingIsLeft(up);
 

@@ -17,6 +17,7 @@ import dev.hopmail.runtime.cluster.Ports;
 import dev.hopmail.runtime.fault.Puppet;
 import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.operate.Operator;
+import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -111,6 +112,36 @@ class ProcessesTest {
     }
 
     @Test
+    void hostsAndClientsRefuseARemovedServerEvenAfterTheyRestart() throws Exception {
+        ClusterMap map = plan(Layout.DEFAULT.withSpares(1));
+        try (LocalCluster cluster = launch(map).build()) {
+            cluster.start();
+            Puppet removed = cluster.process("server-0");
+            Puppet host = cluster.process("host-1");
+            removed.kill();
+            try (ClientNode client = cluster.connect()) {
+                Operator operator = new Operator(client);
+                operator.removeServer("server-0", "server-3");
+                operator.awaitRemoved("server-0", PATIENCE);
+            }
+            while (!Files.exists(cluster.folder().credentials("host-1").resolve(Credentials.REVOKED_FILE))) {
+                Thread.sleep(50);
+            }
+
+            // It never heard of its removal, and nobody is left to contradict it.
+            cluster.killAll();
+            removed.start();
+            removed.ready().join();
+            host.start();
+
+            assertThatThrownBy(cluster::connect).hasMessageContaining("server-0 has been revoked");
+            while (!Files.readString(host.log()).contains("server-0 has been revoked")) {
+                Thread.sleep(50);
+            }
+        }
+    }
+
+    @Test
     void aSpareTakesOverByItself() throws Exception {
         try (LocalCluster cluster =
                 launch(plan(Layout.DEFAULT.withSpares(1)).replacingAfter(10)).build()) {
@@ -182,6 +213,20 @@ class ProcessesTest {
                     Thread.sleep(50);
                 }
             }
+        }
+    }
+
+    @Test
+    void aProcessThatWasNotStartedForTestingObeysNoFault() throws Exception {
+        try (LocalCluster cluster = launch(plan(Layout.DEFAULT)).build()) {
+            Puppet server = cluster.process("server-0");
+            server.start();
+            server.ready().join();
+
+            var _ = server.slowDisk(Duration.ofSeconds(1));
+
+            server.exited().join();
+            assertThat(Files.readString(server.log())).contains("started with --testing");
         }
     }
 
