@@ -26,6 +26,7 @@ final class Rescue {
     private final Uplinks uplinks;
     private final Seating seating;
     private final Departures departures;
+    private final Outage outage = new Outage();
     private List<String> hostsDown = List.of();
     private long ticks;
 
@@ -51,6 +52,13 @@ final class Rescue {
                 live.add(host);
             }
         }
+        boolean roomHere = 2 * live.size() >= district.size();
+        if (roomHere && !outage.unsettled()) {
+            outage.over();
+        } else {
+            List<ClusterMap.Host> fleet = seat.topology().map().hosts();
+            outage.observe((int) fleet.stream().filter(this::isDown).count(), fleet.size());
+        }
         List<String> down = new ArrayList<>();
         int moves = MOVES_PER_TICK;
         for (Berth berth : List.copyOf(seating.berths())) {
@@ -62,12 +70,18 @@ final class Rescue {
             if (berth.shunned() && host != null) {
                 down.add(berth.host);
             }
-            boolean everyone = berth.down || host == null || host.draining();
+            boolean everyone = (berth.down && !outage.unsettled()) || host == null || host.draining();
             if (everyone || berth.missing) {
-                moves -= evacuate(berth, everyone, moves, live, 2 * live.size() >= district.size());
+                moves -= evacuate(berth, everyone, moves, live, roomHere);
             }
         }
         hostsDown = down;
+    }
+
+    private boolean isDown(ClusterMap.Host host) {
+        return host.depot() == seat.group()
+                ? seating.berth(host.name()).shunned()
+                : seat.reportedDown(host.depot(), host.name());
     }
 
     private boolean hasFailed(Uplinks.@Nullable Uplink uplink, boolean mostSilent) {
