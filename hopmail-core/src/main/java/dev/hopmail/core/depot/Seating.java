@@ -22,8 +22,9 @@ final class Seating {
     private static final int PULSE_TURNS = 128;
     private static final int RELOADS_PER_TICK = 256;
     private static final int RELOAD_BACKLOG_BYTES = 2 << 20;
-    // About 250 Mbit/s. Faster, the pieces queue below the socket, where every other link of the server waits too.
-    private static final long PIECE_NANOS = 4_000_000;
+    // About 350 Mbit/s. Faster, the pieces queue below the socket, where every other link of the server waits too.
+    private static final long PIECE_NANOS = 3_000_000;
+    private static final int PIECES_AT_ONCE = 4;
     private static final long RETRY_NANOS = 200_000_000;
 
     private final Seat<DepotRecord> seat;
@@ -133,33 +134,50 @@ final class Seating {
                     agent.workingCopy(),
                     agent.memory.bytes(),
                     seat.tuning().pieceBytes());
-            sendPiece(agent, agent.attachment, berth, berth.uplink, pieces, 0);
+            new Loading(agent, berth, berth.uplink, pieces).proceed();
         }
     }
 
-    /** One piece at a time and only onto an idle link, so that a large agent delays nobody's mail. */
-    private void sendPiece(
-            Resident agent, long attachment, Berth berth, Uplinks.Uplink uplink, Pieces pieces, int index) {
-        Duty duty = agent.duty;
-        if (duty == null
-                || duty.berth != berth
-                || agent.attachment != attachment
-                || berth.uplink != uplink
-                || !uplink.open) {
-            return;
+    /** A working copy on its way: at a steady rate and only onto an idle link, so that it delays nobody's mail. */
+    private final class Loading {
+        private final Resident agent;
+        private final long attachment;
+        private final Berth berth;
+        private final Uplinks.Uplink uplink;
+        private final Pieces pieces;
+        private final long startNanos = seat.env().nanos();
+        private int sent;
+
+        Loading(Resident agent, Berth berth, Uplinks.Uplink uplink, Pieces pieces) {
+            this.agent = agent;
+            this.attachment = agent.attachment;
+            this.berth = berth;
+            this.uplink = uplink;
+            this.pieces = pieces;
         }
-        boolean last = index == pieces.count() - 1;
-        boolean room = index == 0 || uplink.link.backlogBytes() < seat.tuning().pieceBytes();
-        if (room) {
-            berth.send(new DepotFrame.Load(attachment, last, pieces.get(index)));
-        }
-        if (room && last) {
-            loaded(agent);
-        } else {
-            seat.env()
-                    .schedule(
-                            PIECE_NANOS,
-                            () -> sendPiece(agent, attachment, berth, uplink, pieces, room ? index + 1 : index));
+
+        void proceed() {
+            Duty duty = agent.duty;
+            if (duty == null
+                    || duty.berth != berth
+                    || agent.attachment != attachment
+                    || berth.uplink != uplink
+                    || !uplink.open) {
+                return;
+            }
+            if (sent == 0 || uplink.link.backlogBytes() < seat.tuning().pieceBytes()) {
+                // A busy leader comes by late, and makes up for it.
+                long due = 1 + (seat.env().nanos() - startNanos) / PIECE_NANOS;
+                long upTo = Math.min(pieces.count(), Math.clamp(due, sent + 1L, (long) sent + PIECES_AT_ONCE));
+                for (; sent < upTo; sent++) {
+                    berth.send(new DepotFrame.Load(attachment, sent == pieces.count() - 1, pieces.get(sent)));
+                }
+            }
+            if (sent == pieces.count()) {
+                loaded(agent);
+            } else {
+                seat.env().schedule(PIECE_NANOS, this::proceed);
+            }
         }
     }
 

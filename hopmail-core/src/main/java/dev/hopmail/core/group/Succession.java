@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 /** Chooses when a leader hands over: to a member that hears clearly more hosts, or else back to the preferred one. */
 final class Succession {
     static final long INTERVAL_NANOS = 200_000_000;
-    // In intervals. Returning can wait, but a deaf leader is about to evict healthy hosts.
+    // In intervals. A restarted member needs a while to warm up, but a deaf leader is about to evict healthy hosts.
     private static final int DEAF_PATIENCE = 2;
-    private static final int RETURN_PATIENCE = 15;
+    private static final int RETURN_PATIENCE = 50;
 
     private record Report(int hosts, long at) {}
 

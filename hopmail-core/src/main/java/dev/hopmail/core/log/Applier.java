@@ -18,6 +18,8 @@ final class Applier {
     // A read or a later step is pending, and will carry on.
     private boolean busy;
 
+    // What it must apply next is not to be had until a newer snapshot is in place.
+    private boolean starved;
     // The machine holds part of a snapshot.
     private boolean restoring;
 
@@ -53,6 +55,7 @@ final class Applier {
         if (busy || stopped || applied >= log.commit()) {
             return;
         }
+        starved = false;
         if (applied < log.snapshot().index()) {
             busy = true;
             restoring = true;
@@ -70,7 +73,7 @@ final class Applier {
 
     /** After this burst, whose sync and acknowledgment a commit may be waiting for. */
     void advanceSoon() {
-        if (!busy && applied < log.commit()) {
+        if (!busy && !starved && applied < log.commit()) {
             busy = true;
             env.execute(this::resume);
         }
@@ -91,6 +94,7 @@ final class Applier {
         if (entries.isEmpty()) {
             // A snapshot that is being installed covers them. Its arrival starts the next step.
             busy = false;
+            starved = true;
             return;
         }
         for (int i = 0; i < entries.size() && applied < Math.min(commit, log.commit()); i++) {
@@ -111,6 +115,7 @@ final class Applier {
         storage.readSnapshot(snapshot.index(), position, stepBytes, piece -> {
             if (piece.next() == Storage.Piece.GONE) {
                 busy = false;
+                starved = true;
                 return;
             }
             if (piece.next() != Storage.Piece.END) {

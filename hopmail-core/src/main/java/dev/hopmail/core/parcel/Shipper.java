@@ -13,7 +13,7 @@ public final class Shipper {
     // The credit that every target gives every source in advance. It paces a drain.
     private static final int CREDIT_PARCELS = 512;
     private static final int CREDIT_BULKY = 3;
-    private static final int WINDOW_PIECES = 3;
+    private static final int WINDOW_PIECES = 8;
     private static final long RETRY_NANOS = 300_000_000;
     private static final long MAX_RETRY_NANOS = 2_400_000_000L;
 
