@@ -150,11 +150,9 @@ final class Calls {
         }
         call.line = line;
         call.sentAt = now;
-        if (line != null) {
-            lines.send(line, new CallFrame.Call(call.id, request, onBehalfOf), now);
-        }
+        long crossedAt = line == null ? now : lines.send(line, new CallFrame.Call(call.id, request, onBehalfOf), now);
         long patience = Math.max(MIN_PATIENCE_NANOS, 4 * usualNanos) << Math.min(call.timeouts / 4, 3);
-        retryAt(call, now + Math.min(patience, MAX_PATIENCE_NANOS));
+        retryAt(call, crossedAt + Math.min(patience, MAX_PATIENCE_NANOS));
         if (line == null
                 || (call.misses >= 6 && !(call.target instanceof Attempt.AnySteward))
                 || now - refreshedAt > MAP_NANOS) {

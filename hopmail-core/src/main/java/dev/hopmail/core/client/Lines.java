@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** A client's links to servers, and its guess at each group's leader. */
 final class Lines {
     private static final long DEAD_NANOS = 3_000_000_000L;
+    // About 8 Mbit/s, in whole steps, so that a small frame is allowed nothing.
+    private static final int STEP_BYTES = 64 << 10;
+    private static final long STEP_NANOS = 64_000_000;
 
     /** A link to one node. */
     static final class Line {
@@ -105,12 +108,16 @@ final class Lines {
         return line;
     }
 
-    void send(Line line, Frame frame, long now) {
+    /** Returns when the frame will have crossed even a slow link. A repeat before then would only compete with it. */
+    long send(Line line, Frame frame, long now) {
+        long before = line.link.backlogBytes();
         line.link.send(frame);
+        long crossedAt = now + Math.max(0, line.link.backlogBytes() - before) / STEP_BYTES * STEP_NANOS;
         if (!line.awaiting) {
             line.awaiting = true;
-            line.awaitingSince = now;
+            line.awaitingSince = crossedAt;
         }
+        return crossedAt;
     }
 
     void heard(Link link, long now) {

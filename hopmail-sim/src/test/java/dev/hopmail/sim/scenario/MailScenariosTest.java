@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -133,6 +134,26 @@ class MailScenariosTest {
         assertThat(rig.await(rig.client.post(lane, 1, Payload.of("m1"), null)).problem())
                 .isEqualTo(Problem.TOO_OLD);
         assertThat(rig.awaitDiary("a", count)).hasSize(count);
+    }
+
+    @Test
+    void aLargeMessageIsNotRepeatedWhileItCouldStillBeCrossingASlowLink() {
+        rig.create("a", "host-1");
+        rig.await(rig.client.pause("a"));
+        Lane lane = rig.await(rig.client.openLane("ops/n", "a"));
+        AtomicInteger copies = new AtomicInteger();
+        // Losing them stands in for a link that takes its time.
+        Runnable mend = rig.drop(frame -> frame instanceof CallFrame.Call call
+                && call.request() instanceof AgentRequest.ToAgent request
+                && request.op() instanceof AgentRequest.Post
+                && copies.incrementAndGet() > 0);
+
+        var receipt = rig.client.post(lane, 1, Payload.of(new byte[Limits.MESSAGE_BYTES]), null);
+        rig.runSeconds(4);
+
+        assertThat(copies).hasValue(1);
+        mend.run();
+        assertThat(rig.await(receipt).status()).isEqualTo(Receipt.Status.SAVED);
     }
 
     @Test
