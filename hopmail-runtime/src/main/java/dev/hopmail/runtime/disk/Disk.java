@@ -2,6 +2,8 @@ package dev.hopmail.runtime.disk;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
@@ -23,6 +25,7 @@ final class Disk {
     static final int BLOCK_BYTES = 4096;
 
     private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
+    private static final int READ_STEP_BYTES = 8 << 20;
     private static final byte[] ZEROS = new byte[BLOCK_BYTES];
 
     private final DiskFaults faults;
@@ -143,5 +146,25 @@ final class Disk {
             }
         }
         return blocks.slice(skipped, bytes);
+    }
+
+    /**
+     * Reads all of a file that way. A mapping would show what the cache holds, and would turn an unreadable sector into a
+     * signal that can end the JVM.
+     */
+    MemorySegment readUncached(Path file, Arena arena) throws IOException {
+        try (FileChannel channel = open(file, StandardOpenOption.READ)) {
+            long size = channel.size();
+            MemorySegment blocks = arena.allocate(wholeBlocks(size), BLOCK_BYTES);
+            for (long at = 0; at < size; ) {
+                long step = Math.min(READ_STEP_BYTES, blocks.byteSize() - at);
+                int count = channel.read(blocks.asSlice(at, step).asByteBuffer(), at);
+                if (count < 0) {
+                    throw new EOFException("the file ends early");
+                }
+                at += count;
+            }
+            return blocks.asSlice(0, size);
+        }
     }
 }

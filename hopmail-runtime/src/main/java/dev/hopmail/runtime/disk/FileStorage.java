@@ -46,7 +46,7 @@ public final class FileStorage implements Closeable {
         Disk disk = new Disk(folder.formatFile(), faults);
         snapshots = new SnapshotFiles(folder.snapshots(), disk);
         long startNanos = System.nanoTime();
-        Recovery recovery = new Recovery(folder.wal(), snapshots);
+        Recovery recovery = new Recovery(folder.wal(), disk, snapshots);
         if (!recovery.used().isEmpty()) {
             long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
             LOG.info("Read {} log files in {} ms", recovery.used().size(), millis);

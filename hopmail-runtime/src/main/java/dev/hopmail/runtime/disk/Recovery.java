@@ -64,12 +64,12 @@ final class Recovery {
     private long end;
     private String damage = "";
 
-    Recovery(Path walFolder, SnapshotFiles snapshots) throws IOException {
+    Recovery(Path walFolder, Disk disk, SnapshotFiles snapshots) throws IOException {
         withSnapshots = snapshots.groups();
         for (int group : withSnapshots) {
             snapshots.describe(group, holding(group));
         }
-        for (SegmentScan scan : scan(walFolder)) {
+        for (SegmentScan scan : scan(walFolder, disk)) {
             if (scan.records().isEmpty()) {
                 unused.add(scan.segment());
             } else {
@@ -81,23 +81,23 @@ final class Recovery {
         }
     }
 
-    private static List<SegmentScan> scan(Path walFolder) throws IOException {
+    private static List<SegmentScan> scan(Path walFolder, Disk disk) throws IOException {
         try {
             return Disk.list(walFolder).stream()
                     .map(Segment::of)
                     .filter(Objects::nonNull)
-                    .gather(Gatherers.mapConcurrent(SCANS_AT_ONCE, Recovery::scan))
+                    .gather(Gatherers.mapConcurrent(SCANS_AT_ONCE, segment -> scan(segment, disk)))
                     .toList();
         } catch (UncheckedIOException e) {
             throw new IOException("cannot read the log in " + walFolder + ": " + e.getMessage(), e);
         }
     }
 
-    private static SegmentScan scan(Segment segment) {
+    private static SegmentScan scan(Segment segment, Disk disk) {
         try {
-            return SegmentScan.of(segment);
+            return SegmentScan.of(segment, disk);
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw new UncheckedIOException(segment.file().getFileName() + ": " + e.getMessage(), e);
         }
     }
 

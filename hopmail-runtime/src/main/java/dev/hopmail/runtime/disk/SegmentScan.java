@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,10 +18,10 @@ import java.util.List;
 record SegmentScan(Segment segment, List<Found> records, long end, boolean holed) {
     record Found(WalRecord record, Place place) {}
 
-    static SegmentScan of(Segment segment) throws IOException {
-        try (FileChannel channel = FileChannel.open(segment.file());
-                Arena arena = Arena.ofConfined()) {
-            return scan(segment, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
+    /** Past the page cache, which outlives a killed process: older bytes there would pass for a torn tail. */
+    static SegmentScan of(Segment segment, Disk disk) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            return scan(segment, disk.readUncached(segment.file(), arena));
         }
     }
 

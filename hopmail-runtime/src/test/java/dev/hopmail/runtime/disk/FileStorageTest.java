@@ -202,7 +202,7 @@ class FileStorageTest {
     @Test
     void aTornTailIsCutAndIsNotDamage() throws IOException {
         Path segment = writeThreeBatches();
-        Place last = SegmentScan.of(Segment.of(segment)).records().getLast().place();
+        Place last = scan(segment).records().getLast().place();
         Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), (int) last.offset() + last.bytes() - 1));
         for (int expected : new int[] {2, 3}) {
             try (FileStorage files = open()) {
@@ -242,8 +242,12 @@ class FileStorageTest {
         }
     }
 
+    private static SegmentScan scan(Path segment) throws IOException {
+        return SegmentScan.of(Segment.of(segment), new Disk(segment, new DiskFaults()));
+    }
+
     private static long secondEntry(Path segment) throws IOException {
-        return SegmentScan.of(Segment.of(segment)).records().stream()
+        return scan(segment).records().stream()
                 .filter(found -> found.record().index() == 2)
                 .findFirst()
                 .orElseThrow()
