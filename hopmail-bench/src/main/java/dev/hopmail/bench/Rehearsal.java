@@ -49,7 +49,7 @@ public final class Rehearsal {
     private Rehearsal() {}
 
     /** Does what an operator would have done on installing, if it is undone and can be done. */
-    public static void ifNeeded(Path work, Consumer<String> progress) throws IOException, InterruptedException {
+    public static void ifNeeded(Path work, Consumer<String> progress) throws InterruptedException {
         Path folder = StartCache.writableFolder();
         if (folder == null) {
             return;
@@ -61,6 +61,8 @@ public final class Rehearsal {
                 progress.accept("running hopmail prepare, once for this build");
                 run(work);
             }
+        } catch (IOException e) {
+            progress.accept("going on without start caches, so processes will warm up more slowly: " + e.getMessage());
         }
     }
 
