@@ -26,8 +26,9 @@ public final class NameIndex<T> extends AbstractCollection<T> {
         return new ArrayList<>(Collections.<@Nullable T>nCopies(count, null));
     }
 
+    /** Never {@link #FREE}. */
     private static int hash(String name) {
-        return (int) ((name.hashCode() * 0x9E3779B97F4A7C15L) >>> 32) | Integer.MIN_VALUE;
+        return Probing.hash(name) | Integer.MIN_VALUE;
     }
 
     /** The name's slot, or the free one where it would go. */
@@ -81,10 +82,9 @@ public final class NameIndex<T> extends AbstractCollection<T> {
         if (hashes[hole] == FREE) {
             return;
         }
-        // Later entries of the run move back, unless that would put them before their own start.
         int mask = hashes.length - 1;
         for (int slot = (hole + 1) & mask; hashes[slot] != FREE; slot = (slot + 1) & mask) {
-            if (((slot - hashes[slot]) & mask) >= ((slot - hole) & mask)) {
+            if (Probing.fillsHole(hashes[slot], slot, hole, mask)) {
                 hashes[hole] = hashes[slot];
                 items.set(hole, items.get(slot));
                 hole = slot;

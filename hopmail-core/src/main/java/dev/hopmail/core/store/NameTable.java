@@ -26,10 +26,6 @@ public final class NameTable {
         return Math.max(MIN_SLOTS, Integer.highestOneBit(names + names / 2) * 2);
     }
 
-    private static int hash(String name) {
-        return (int) ((name.hashCode() * 0x9E3779B97F4A7C15L) >>> 32);
-    }
-
     private int start(int hash) {
         return (hash << 1) & (slots.length - 1);
     }
@@ -40,7 +36,7 @@ public final class NameTable {
 
     /** The name's slot, or the empty one where it would go. */
     private int find(String name) {
-        int hash = hash(name);
+        int hash = Probing.hash(name);
         int slot = start(hash);
         while (slots[slot + 1] != ABSENT && !((int) (slots[slot] >> 32) == hash && matches((int) slots[slot], name))) {
             slot = after(slot);
@@ -66,7 +62,7 @@ public final class NameTable {
 
     /** Brings what a lookup of that name will read into the cache. The result means nothing. */
     public long peek(String name) {
-        return text[(int) slots[start(hash(name))]];
+        return text[(int) slots[start(Probing.hash(name))]];
     }
 
     public void put(String name, long value) {
@@ -77,7 +73,7 @@ public final class NameTable {
                 rebuild(name.length() + 1);
                 slot = find(name);
             }
-            slots[slot] = (long) hash(name) << 32 | textEnd;
+            slots[slot] = (long) Probing.hash(name) << 32 | textEnd;
             text[textEnd] = (char) name.length();
             name.getChars(0, name.length(), text, textEnd + 1);
             textEnd += name.length() + 1;
@@ -91,10 +87,9 @@ public final class NameTable {
         if (slots[hole + 1] == ABSENT) {
             return;
         }
-        // Later entries of the run move back, unless that would put them before their own start.
         int mask = slots.length - 1;
         for (int slot = after(hole); slots[slot + 1] != ABSENT; slot = after(slot)) {
-            if (((slot - start((int) (slots[slot] >> 32))) & mask) >= ((slot - hole) & mask)) {
+            if (Probing.fillsHole(start((int) (slots[slot] >> 32)), slot, hole, mask)) {
                 slots[hole] = slots[slot];
                 slots[hole + 1] = slots[slot + 1];
                 hole = slot;
