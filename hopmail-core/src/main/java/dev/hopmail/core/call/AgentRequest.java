@@ -55,8 +55,8 @@ public sealed interface AgentRequest extends Request {
     }
 
     /**
-     * Opens a lane, if its epoch is still {@code after}. Epochs are never used again, so a late repeat can fence nobody.
-     * Otherwise it is answered with {@link AgentAnswer.Held}.
+     * Opens a lane if its epoch is still {@code after}, and is otherwise answered with {@link AgentAnswer.Held}. Epochs
+     * are never used again, so a late repeat can fence nobody.
      */
     @Tag(2)
     record Open(String sender, long token, long after) implements LaneOp {

@@ -252,25 +252,37 @@ final class Calls {
         } else if (call.target instanceof Attempt.HomeOf(String agent)) {
             hints.learn(agent, answer.depot(), answer.incarnation());
         }
-        if (answer.answer() instanceof AgentAnswer.Held(long epoch)
-                && call.request instanceof AgentRequest.ToAgent asked
-                && asked.op() instanceof AgentRequest.Open open) {
+        switch (answer.answer()) {
+            case AgentAnswer.Held(long epoch) -> laneHeld(call, epoch, now);
+            case ServerAnswer.Refused(Problem problem, String detail) -> refused(call, problem, detail, now);
+            case Answer result -> succeed(call, result, now);
+        }
+    }
+
+    private void succeed(Attempt call, Answer answer, long now) {
+        usualNanos += (Math.min(now - call.sentAt, MAX_PATIENCE_NANOS) - usualNanos) / 64;
+        pending.remove(call.id);
+        if (answer instanceof ServerAnswer.CurrentMap(ClusterMap map)) {
+            onMap.accept(map);
+            lines.update(map);
+        }
+        call.answer.complete(answer);
+    }
+
+    private void laneHeld(Attempt call, long epoch, long now) {
+        if (call.request instanceof AgentRequest.ToAgent(String agent, long _, AgentRequest.Open open)) {
             if (!call.takesOver) {
                 fail(call, Problem.FENCED, "the lane of " + open.sender() + " was closed, or opened by another client");
             } else if (epoch != open.after()) {
-                call.request = new AgentRequest.ToAgent(
-                        asked.agent(), 0, new AgentRequest.Open(open.sender(), open.token(), epoch));
+                call.request =
+                        new AgentRequest.ToAgent(agent, 0, new AgentRequest.Open(open.sender(), open.token(), epoch));
                 transmit(call, now);
             }
-        } else if (!(answer.answer() instanceof ServerAnswer.Refused(Problem problem, String detail))) {
-            usualNanos += (Math.min(now - call.sentAt, MAX_PATIENCE_NANOS) - usualNanos) / 64;
-            pending.remove(call.id);
-            if (answer.answer() instanceof ServerAnswer.CurrentMap(ClusterMap map)) {
-                onMap.accept(map);
-                lines.update(map);
-            }
-            call.answer.complete(answer.answer());
-        } else if (problem == call.passing
+        }
+    }
+
+    private void refused(Attempt call, Problem problem, String detail, long now) {
+        if (problem == call.passing
                 && now - call.startedAt < Math.min(call.passingNanos, call.timeoutNanos - 2 * MIN_PATIENCE_NANOS)) {
             call.line = null;
             retryAt(call, now + PAUSE_NANOS);
