@@ -2,8 +2,6 @@ package dev.hopmail.runtime.bundle;
 
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
-import dev.hopmail.core.call.Answer;
-import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
@@ -12,6 +10,7 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.Bundle;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.runtime.operate.Operator;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -19,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 
 /** What an operator does with bundles. Each call blocks, and a refusal is a {@link HopmailException}. */
@@ -27,9 +25,11 @@ public final class Bundles {
     private static final Duration SPREADING = Duration.ofSeconds(3);
 
     private final ClientNode client;
+    private final Operator operator;
 
     public Bundles(ClientNode client) {
         this.client = client;
+        this.operator = new Operator(client);
     }
 
     /**
@@ -46,7 +46,7 @@ public final class Bundles {
         int bytes = (int) Files.size(jar);
         try (InputStream in = Files.newInputStream(jar)) {
             for (int index = 0; index < Math.ceilDiv(bytes, Bundle.PIECE_BYTES); index++) {
-                call(new RosterRequest.PutPiece(sha256, index, in.readNBytes(Bundle.PIECE_BYTES)));
+                operator.ask(new RosterRequest.PutPiece(sha256, index, in.readNBytes(Bundle.PIECE_BYTES)));
             }
         }
         return change(new RosterRequest.Deploy(sha256, bytes, name, types));
@@ -66,7 +66,7 @@ public final class Bundles {
     }
 
     public RosterAnswer.Bundles list() {
-        return (RosterAnswer.Bundles) call(new RosterRequest.ListBundles());
+        return (RosterAnswer.Bundles) operator.ask(new RosterRequest.ListBundles());
     }
 
     // A cluster has one bundle, so a second team's jar would otherwise stop the first team's agents.
@@ -87,8 +87,8 @@ public final class Bundles {
 
     /** Also gives the servers a moment to hear of it, or a creation right after a deploy would find no such type. */
     private RosterAnswer.Bundles change(RosterRequest request) {
-        RosterAnswer.Bundles stored = (RosterAnswer.Bundles) call(request);
-        ClusterMap map = ((ServerAnswer.CurrentMap) call(new RosterRequest.ReadMap())).map();
+        RosterAnswer.Bundles stored = (RosterAnswer.Bundles) operator.ask(request);
+        ClusterMap map = operator.map();
         long deadlineNanos = System.nanoTime() + SPREADING.toNanos();
         CompletableFuture.allOf(map.servers().stream()
                         .map(server -> heard(server.name(), map.version(), deadlineNanos))
@@ -106,13 +106,5 @@ public final class Bundles {
                                 ? CompletableFuture.completedFuture(true)
                                 : heard(server, version, deadlineNanos),
                         CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS));
-    }
-
-    private Answer call(Request request) {
-        try {
-            return client.call(ClusterMap.ROSTER, request).join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof HopmailException refusal ? refusal : e;
-        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.disk;
 
+import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -69,7 +70,7 @@ final class DataFolder implements AutoCloseable {
     private void checkFormat() throws IOException {
         if (!Files.exists(formatFile())) {
             Path draft = Files.writeString(root.resolve("format.draft"), FORMAT + "\n");
-            sync(draft);
+            PrivateFiles.sync(draft);
             Files.move(draft, formatFile(), StandardCopyOption.ATOMIC_MOVE);
         }
         String found = new String(Files.readAllBytes(formatFile()), StandardCharsets.UTF_8).strip();
@@ -79,15 +80,9 @@ final class DataFolder implements AutoCloseable {
         }
         Files.createDirectories(wal());
         // A killed process may have renamed a snapshot without syncing its name.
-        sync(Files.createDirectories(snapshots()));
+        PrivateFiles.sync(Files.createDirectories(snapshots()));
         for (Path folder = root; folder != null && Files.isWritable(folder); folder = folder.getParent()) {
-            sync(folder);
-        }
-    }
-
-    private static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
+            PrivateFiles.sync(folder);
         }
     }
 

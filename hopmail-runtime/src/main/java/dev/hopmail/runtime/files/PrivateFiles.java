@@ -51,9 +51,10 @@ public final class PrivateFiles {
         return Objects.requireNonNull(path.toAbsolutePath().getParent());
     }
 
-    private static void sync(Path folder) throws IOException {
-        try (FileChannel directory = FileChannel.open(folder)) {
-            directory.force(true);
+    /** Syncs a file, or a folder's names. */
+    public static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
         }
     }
 }

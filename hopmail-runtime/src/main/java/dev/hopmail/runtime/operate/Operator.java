@@ -266,7 +266,8 @@ public final class Operator {
         }
     }
 
-    Answer ask(Request request) {
+    /** Calls the roster. */
+    public Answer ask(Request request) {
         return await(client.call(ClusterMap.ROSTER, request));
     }
 
