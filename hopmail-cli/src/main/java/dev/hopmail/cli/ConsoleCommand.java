@@ -18,7 +18,7 @@ final class ConsoleCommand implements Callable<Integer> {
     @Mixin
     private final Output output = new Output();
 
-    @Option(names = "--port", description = "The port on 127.0.0.1. Default: any free one.")
+    @Option(names = "--port", paramLabel = "N", description = "The port on 127.0.0.1. Default: any free one.")
     private int port;
 
     @Override

@@ -3,7 +3,6 @@ package dev.hopmail.cli.agent;
 import dev.hopmail.cli.Table;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.client.ClientNode;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,7 +29,6 @@ public final class AuditCommand extends ClientCommand {
     protected void run(ClientNode client) {
         List<AuditEntry> all = client.audit().join().stream()
                 .filter(entry -> subject == null || entry.subject().equals(subject))
-                .sorted(Comparator.comparingLong(AuditEntry::micros))
                 .toList();
         List<AuditEntry> latest = all.subList(Math.max(0, all.size() - limit), all.size());
         Table table = new Table("TIME", "OPERATOR", "ACTION", "SUBJECT", "DETAIL");

@@ -35,6 +35,8 @@ public final class StatusCommand extends OperatorCommand {
         long stalled = status.groups().stream()
                 .filter(group -> !group.waitingFor().isEmpty())
                 .count();
+        long agents =
+                status.hosts().stream().mapToLong(ClusterStatus.Host::agents).sum();
         String health = status.healthy()
                 ? "healthy"
                 : stalled > 0
@@ -45,7 +47,7 @@ public final class StatusCommand extends OperatorCommand {
                 + status.servers().size() + " servers and "
                 + status.hosts().stream().filter(ClusterStatus.Host::up).count() + " of "
                 + status.hosts().size() + " hosts up, "
-                + status.hosts().stream().mapToLong(ClusterStatus.Host::agents).sum() + " agents"
+                + agents + (agents == 1 ? " agent" : " agents")
                 + (status.bundle() == 0 ? "." : ", code version " + status.bundle() + "."));
         if (status.trial()) {
             output.line("It is a trial, all on one machine.");
