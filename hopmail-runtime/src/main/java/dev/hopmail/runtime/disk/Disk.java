@@ -2,8 +2,8 @@ package dev.hopmail.runtime.disk;
 
 import java.io.EOFException;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SegmentAllocator;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
@@ -152,10 +152,10 @@ final class Disk {
      * Reads all of a file that way. A mapping would show what the cache holds, and would turn an unreadable sector into a
      * signal that can end the JVM.
      */
-    MemorySegment readUncached(Path file, Arena arena) throws IOException {
+    MemorySegment readUncached(Path file, SegmentAllocator memory) throws IOException {
         try (FileChannel channel = open(file, StandardOpenOption.READ)) {
             long size = channel.size();
-            MemorySegment blocks = arena.allocate(wholeBlocks(size), BLOCK_BYTES);
+            MemorySegment blocks = memory.allocate(wholeBlocks(size), BLOCK_BYTES);
             for (long at = 0; at < size; ) {
                 long step = Math.min(READ_STEP_BYTES, blocks.byteSize() - at);
                 int count = channel.read(blocks.asSlice(at, step).asByteBuffer(), at);

@@ -5,15 +5,12 @@ import dev.hopmail.core.log.Snapshot;
 import dev.hopmail.core.log.Storage;
 import dev.hopmail.runtime.disk.SegmentScan.Found;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Gatherers;
 
 /**
  * Works out from a data folder what each member holds. Whatever is damaged is skipped. An entry counts only if it
@@ -54,9 +51,6 @@ final class Recovery {
         }
     }
 
-    // More would only lengthen the queue for anything else that syncs on this disk.
-    private static final int SCANS_AT_ONCE = 3;
-
     private final Map<Integer, Holding> holdings = new TreeMap<>();
     private final List<Segment> used = new ArrayList<>();
     private final List<Segment> unused = new ArrayList<>();
@@ -69,7 +63,7 @@ final class Recovery {
         for (int group : withSnapshots) {
             snapshots.describe(group, holding(group));
         }
-        for (SegmentScan scan : scan(walFolder, disk)) {
+        for (SegmentScan scan : WalScanner.scan(walFolder, disk)) {
             if (scan.records().isEmpty()) {
                 unused.add(scan.segment());
             } else {
@@ -78,26 +72,6 @@ final class Recovery {
         }
         if (!damage.isEmpty()) {
             holdings.values().forEach(holding -> holding.damage = damage);
-        }
-    }
-
-    private static List<SegmentScan> scan(Path walFolder, Disk disk) throws IOException {
-        try {
-            return Disk.list(walFolder).stream()
-                    .map(Segment::of)
-                    .filter(Objects::nonNull)
-                    .gather(Gatherers.mapConcurrent(SCANS_AT_ONCE, segment -> scan(segment, disk)))
-                    .toList();
-        } catch (UncheckedIOException e) {
-            throw new IOException("cannot read the log in " + walFolder + ": " + e.getMessage(), e);
-        }
-    }
-
-    private static SegmentScan scan(Segment segment, Disk disk) {
-        try {
-            return SegmentScan.of(segment, disk);
-        } catch (IOException e) {
-            throw new UncheckedIOException(segment.file().getFileName() + ": " + e.getMessage(), e);
         }
     }
 

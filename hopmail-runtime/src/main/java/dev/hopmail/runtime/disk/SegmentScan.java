@@ -1,7 +1,5 @@
 package dev.hopmail.runtime.disk;
 
-import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -18,14 +16,7 @@ import java.util.List;
 record SegmentScan(Segment segment, List<Found> records, long end, boolean holed) {
     record Found(WalRecord record, Place place) {}
 
-    /** Past the page cache, which outlives a killed process: older bytes there would pass for a torn tail. */
-    static SegmentScan of(Segment segment, Disk disk) throws IOException {
-        try (Arena arena = Arena.ofConfined()) {
-            return scan(segment, disk.readUncached(segment.file(), arena));
-        }
-    }
-
-    private static SegmentScan scan(Segment segment, MemorySegment file) {
+    static SegmentScan of(Segment segment, MemorySegment file) {
         List<Found> records = new ArrayList<>();
         long end = 0;
         boolean holed = false;

@@ -7,6 +7,7 @@ import dev.hopmail.core.log.Ballot;
 import dev.hopmail.core.log.Entry;
 import dev.hopmail.core.log.Snapshot;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -243,7 +244,7 @@ class FileStorageTest {
     }
 
     private static SegmentScan scan(Path segment) throws IOException {
-        return SegmentScan.of(Segment.of(segment), new Disk(segment, new DiskFaults()));
+        return SegmentScan.of(Segment.of(segment), MemorySegment.ofArray(Files.readAllBytes(segment)));
     }
 
     private static long secondEntry(Path segment) throws IOException {
