@@ -125,7 +125,8 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
         if (sites.size() > 1 || hostProfile() == Jvm.Profile.HOST) {
             return List.of();
         }
-        double share = Math.min(1, (double) choices.groupSize() / (map.servers().size() - choices.homeServers()));
+        int replicas = map.groups().getFirst().members().size();
+        double share = Math.min(1, (double) replicas / (map.servers().size() - choices.homeServers()));
         long mebibytes =
                 2048 + (long) (3 * share * (stateBytes() + AGENT_OVERHEAD_BYTES * workload.agents())) / (1 << 20);
         // Touching it all would slow a restart, and is no part of what recovery should measure.
