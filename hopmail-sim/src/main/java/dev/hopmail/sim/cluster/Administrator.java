@@ -74,12 +74,14 @@ public final class Administrator {
         });
     }
 
-    private ClusterMap.Server addSpare(SimMachine like) {
+    /** Adds a server in that machine's region, which holds nothing yet. */
+    public ClusterMap.Server addSpare(SimMachine like) {
         ClusterMap.Server spare = Shape.server(++serversEver, like.region());
         order(new RosterRequest.AddServer(spare), _ -> true);
         order(new RosterRequest.ReadMap(), answer -> {
             SimServer added = new SimServer(cluster, spare, ((ServerAnswer.CurrentMap) answer).map());
-            added.machine().skewClock(like.skewMicros());
+            // Not the clock of the machine that it is like, which may have left before clocks were healed.
+            added.machine().skewClock(cluster.servers().getFirst().machine().skewMicros());
             cluster.add(added);
             return true;
         });
