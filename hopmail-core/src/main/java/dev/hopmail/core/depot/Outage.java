@@ -25,7 +25,7 @@ final class Outage {
             fewest = down;
             failingTicks = down >= MANY_HOSTS ? FAILING_TICKS : 0;
         } else if (down < fewest) {
-            if (returningTicks > 0 || 2 * fewest > fleet) {
+            if (2 * fewest > fleet || (returningTicks > 0 && 10 * down > fleet)) {
                 returningTicks = RETURNING_TICKS;
             } else {
                 most = down;

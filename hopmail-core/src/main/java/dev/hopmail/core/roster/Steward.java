@@ -13,6 +13,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -27,6 +28,8 @@ import org.slf4j.LoggerFactory;
 public final class Steward implements Node {
     private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
 
+    private static final long GOSSIP_NANOS = 3_000_000_000L;
+
     private final Env env;
     private final String server;
     private final MapStore store;
@@ -38,6 +41,7 @@ public final class Steward implements Node {
     private final long boot;
     private Topology topology;
     private Set<String> revoked;
+    private @Nullable Link gossip;
     private boolean tidied;
     private @Nullable Runnable exit;
 
@@ -76,6 +80,22 @@ public final class Steward implements Node {
         adopt(topology);
         beat();
         env.every(RosterLink.BEAT_NANOS, this::beat);
+        env.every(GOSSIP_NANOS, this::gossip);
+    }
+
+    /** Compares maps with any server. One that is back with an old disk may know of no server that is still there. */
+    private void gossip() {
+        if (gossip != null) {
+            gossip.close();
+        }
+        List<ClusterMap.Server> servers = topology.map().servers();
+        ClusterMap.Server other = servers.get(env.random().nextInt(servers.size()));
+        gossip = env.connect(other.name(), other.address(), Link.STEWARD);
+        askForMap(gossip);
+    }
+
+    private void askForMap(Link link) {
+        link.send(new RosterFrame.Watch(topology.map().version(), List.of()));
     }
 
     private void beat() {
@@ -113,6 +133,9 @@ public final class Steward implements Node {
             link.close();
         } else if (frame instanceof RosterFrame.Watch watch) {
             ClusterMap map = topology.map();
+            if (watch.have() > map.version()) {
+                askForMap(link);
+            }
             link.send(new RosterFrame.Pulse(false, map.version(), map.version() > watch.have() ? map : null));
         } else if (frame instanceof RosterFrame.Pulse pulse) {
             ClusterMap map = pulse.map();

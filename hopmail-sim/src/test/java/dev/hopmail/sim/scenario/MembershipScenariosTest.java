@@ -12,6 +12,7 @@ import dev.hopmail.core.node.Node;
 import dev.hopmail.core.roster.RosterFrame;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.World;
@@ -53,6 +54,28 @@ class MembershipScenariosTest {
         agents.forEach(agent -> assertThat(rig.diary(agent)).isEqualTo(mail));
         assertThat(rig.count(Counter.HOSTS_FAILED)).isZero();
         assertThat(longest.get()).as("the longest wait for a reply").isLessThan(World.SECOND);
+    }
+
+    @Test
+    void aServerBackWithAnEmptyDiskFindsAClusterThatHasLeftEveryServerItKnows() {
+        List<SimServer> founders = List.copyOf(rig.cluster.servers());
+        rig.cluster.administrator().addSpare(founders.getFirst().machine());
+        rig.until(rig.cluster.administrator()::idle);
+        SimServer last = rig.cluster.servers().getLast();
+        founders.forEach(old -> rig.cluster.administrator().replace(old, () -> {}));
+        rig.until(rig.cluster.administrator()::idle);
+        assertThat(last.members()).doesNotContainKey(ClusterMap.ROSTER);
+        rig.runSeconds(1);
+        long version = last.map().version();
+
+        last.machine().kill();
+        last.swapFolder(last.folder().empty());
+        rig.cluster.restart(last.machine());
+
+        rig.until(() -> last.map().version() >= version);
+        assertThat(last.map().servers())
+                .map(ClusterMap.Server::name)
+                .containsExactly("server-4", "server-5", "server-6", "server-7");
     }
 
     @Test
