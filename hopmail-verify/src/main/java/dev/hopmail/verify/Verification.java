@@ -8,7 +8,6 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.LocalCluster;
 import dev.hopmail.runtime.cluster.Ports;
-import dev.hopmail.runtime.operate.Operator;
 import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.verify.evidence.Evidence;
 import dev.hopmail.verify.evidence.Recorder;
@@ -57,7 +56,7 @@ public record Verification(long seed, Duration duration, int rate, Consumer<Stri
                 cluster.start();
                 try (ClientNode client = cluster.connect();
                         Load load = new Load(target, devices, recorder, seed)) {
-                    Nemesis nemesis = new Nemesis(cluster, new Operator(client), recorder, seed);
+                    Nemesis nemesis = new Nemesis(cluster, client, recorder, seed);
                     return load.run(rate, () -> nemesis.run(faults, duration));
                 }
             }

@@ -74,7 +74,18 @@ final class SampleRun {
 
     Step take(String agent, Cause cause, String subject, String detail, Act... acts) {
         List<Step> steps = histories.get(agent);
-        steps.add(new Step(steps.size(), (int) ++time, incarnation, host, cause, subject, detail, List.of(acts), null));
+        steps.add(new Step(
+                steps.size(),
+                (int) ++time,
+                incarnation,
+                host,
+                false,
+                false,
+                cause,
+                subject,
+                detail,
+                List.of(acts),
+                null));
         return steps.getLast();
     }
 

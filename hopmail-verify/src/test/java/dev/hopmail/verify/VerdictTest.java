@@ -94,6 +94,7 @@ class VerdictTest {
         return List.of(
                 breaks(SAVED, "lost", run -> run.saved()),
                 breaks(SAVED, "given to the wrong agent", run -> run.apply("b", run.saved())),
+                breaks(SAVED, "skipped in secret", run -> run.guard(Trial.AUDITED_SKIP, "no entry")),
                 breaks(SAVED, "doubled", run -> twice(run, run.saved())),
                 breaks(
                         NEVER_LOSE,
@@ -235,11 +236,22 @@ class VerdictTest {
                     run.guards.add(new Guard(Via.JAVA, Trial.OLD_LANE, errand.id(), "TIMEOUT"));
                     run.apply("a", errand);
                 }),
+                breaks(NO_FALSE_RECEIPT, "a late opening fences", run -> run.guard(Trial.FRESH_LANE, "FENCED")),
+                breaks(NO_FALSE_RECEIPT, "one number takes two errands", run -> {
+                    String both = run.apply("a", run.saved()).subject() + " "
+                            + run.apply("a", run.saved()).subject();
+                    run.guards.add(new Guard(Via.JAVA, Trial.RACED_NUMBER, both, ""));
+                }),
+                breaks(NO_FALSE_RECEIPT, "mail lands behind a new opening", run -> {
+                    String late = run.apply("a", run.send(Via.JAVA, "a", Status.UNKNOWN))
+                            .subject();
+                    run.guards.add(new Guard(Via.JAVA, Trial.RACED_OPENING, late, "0"));
+                }),
                 breaks(NAMES, "a second creation succeeds", run -> run.send(Via.CREATION, "a", Status.SAVED)),
                 breaks(NAMES, "a mortal is born twice", run -> {
                     run.send(Via.CREATION, "b~1", Status.UNKNOWN);
                     Step birth = run.histories.get("b").getFirst();
-                    Step copy = new Step(9, 0, 1, "host-1", Cause.COPY, "", "b~1", List.of(), birth);
+                    Step copy = new Step(9, 0, 1, "host-1", false, false, Cause.COPY, "", "b~1", List.of(), birth);
                     run.histories.get("b").addAll(List.of(copy, copy));
                 }),
                 breaks(NAMES, "a retired agent comes back", run -> {

@@ -4,6 +4,15 @@ import java.util.List;
 
 /** A message, or a timer's payload: an id that is used once, and what its turn is to do. */
 public record Errand(String id, List<Task> tasks) {
+    public boolean poisoned() {
+        return tasks.stream().anyMatch(task -> task.verb() == Verb.POISON);
+    }
+
+    /** The same, without the padding that would swell the evidence. */
+    public Errand unpadded() {
+        return new Errand(id, Task.unpadded(tasks));
+    }
+
     public enum Verb {
         SEND,
         CREATE,
@@ -14,19 +23,39 @@ public record Errand(String id, List<Task> tasks) {
         OPERATE,
         /** An effect on a device that stores none. */
         OPERATE_PLAIN,
-        RETIRE
+        RETIRE,
+        /** Hop now, and again in each of the next arrivals, among the hosts that the target lists. */
+        ROAM,
+        /** Half of the runs throw, after the tasks before this one. */
+        THROW,
+        /** Every run throws, so an operator must skip it. */
+        POISON,
+        SLEEP,
+        SPIN,
+        /** Does nothing. The tasks that it holds make the message large. */
+        PAD
     }
 
     /**
      * One call on the turn.
      *
      * @param target an agent, a host, a timer or a device
-     * @param millis a timer's delay, or an effect's deadline with 0 for none
+     * @param millis a timer's delay, a stall's length, or an effect's deadline with 0 for none
      * @param then the tasks of the errand that this one sends, or leaves with its timer
      */
     public record Task(Verb verb, String target, int millis, List<Task> then) {
         public static Task of(Verb verb, String target) {
             return new Task(verb, target, 0, List.of());
+        }
+
+        private static List<Task> unpadded(List<Task> tasks) {
+            return tasks.stream()
+                    .map(task -> new Task(
+                            task.verb,
+                            task.target,
+                            task.millis,
+                            task.verb == Verb.PAD ? List.of() : unpadded(task.then)))
+                    .toList();
         }
     }
 }

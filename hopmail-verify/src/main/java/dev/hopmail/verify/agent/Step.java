@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param nonce drawn afresh by each run of a handler, so it tells the run that committed from those that did not
  * @param subject the id of the errand or effect, or the host of a hop
  * @param detail the sender, the timer's name, the receiver of returned mail, or how it arrived or ended
+ * @param inline whether the handler ran on the host's network thread
+ * @param bundled whether its code came from a deployed bundle
  * @param copy the step that a mortal agent sent for safekeeping
  */
 public record Step(
@@ -17,6 +19,8 @@ public record Step(
         int nonce,
         long incarnation,
         String host,
+        boolean inline,
+        boolean bundled,
         Cause cause,
         String subject,
         String detail,

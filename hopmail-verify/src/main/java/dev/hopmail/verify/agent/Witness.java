@@ -15,7 +15,10 @@ import dev.hopmail.verify.agent.Step.Act;
 import dev.hopmail.verify.agent.Step.Cause;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,14 @@ public final class Witness implements Agent {
     public static final String PLAIN_CONNECTOR = "verify-plain";
     public static final char MORTAL = '~';
     public static final StateKey<Integer> COUNT = StateKey.of("count", Integer.class);
+    public static final StateKey<Tour> TOUR = StateKey.of("tour", Tour.class);
+    public static final String TANTRUM = "thrown as the errand asked";
+    public static final String POISONED = "this errand can only be skipped";
+
+    private static final int TOUR_HOPS = 20;
+
+    /** The hops that a roaming witness has yet to ask for. */
+    public record Tour(List<String> hosts, int left) {}
 
     /** What an outside sender gets back. */
     public record Reply(int number, int nonce) {}
@@ -66,12 +77,12 @@ public final class Witness implements Agent {
 
     @Override
     public void onArrival(Turn turn, Arrival arrival) {
-        note(turn, Cause.ARRIVAL, arrival.from(), arrival.cause().name());
+        take(turn, Cause.ARRIVAL, arrival.from(), arrival.cause().name(), onward(turn), null);
     }
 
     @Override
     public void onHopFailed(Turn turn, HopFailure failure) {
-        note(turn, Cause.HOP_FAILED, failure.host(), "");
+        take(turn, Cause.HOP_FAILED, failure.host(), "", onward(turn), null);
     }
 
     @Override
@@ -82,6 +93,37 @@ public final class Witness implements Agent {
     @Override
     public void onUndeliverable(Turn turn, Undeliverable returned) {
         note(turn, Cause.RETURNED, returned.payload().as(Errand.class).id(), returned.receiver());
+    }
+
+    private static List<Task> onward(Turn turn) {
+        Tour tour = turn.get(TOUR, new Tour(List.of(), 0));
+        if (tour.left() == 0) {
+            return List.of();
+        }
+        turn.set(TOUR, new Tour(tour.hosts(), tour.left() - 1));
+        return List.of(Task.of(Errand.Verb.HOP, elsewhere(turn, tour.hosts())));
+    }
+
+    private static String elsewhere(Turn turn, List<String> hosts) {
+        int draw = ThreadLocalRandom.current().nextInt(hosts.size());
+        return hosts.get(hosts.get(draw).equals(turn.host()) ? (draw + 1) % hosts.size() : draw);
+    }
+
+    private static boolean inline() {
+        return !Thread.currentThread().getName().equals("handler");
+    }
+
+    /** A host trusts its network thread only with handlers that are seldom slow, so most stalls elsewhere are left out. */
+    private static void stall(Task task) {
+        if (!inline() && ThreadLocalRandom.current().nextInt(10) > 0) {
+            return;
+        }
+        long end = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(task.millis());
+        for (long left = 1; left > 0; left = end - System.nanoTime()) {
+            if (task.verb() == Errand.Verb.SLEEP) {
+                LockSupport.parkNanos(left);
+            }
+        }
     }
 
     private static void note(Turn turn, Cause cause, String subject, String detail) {
@@ -99,7 +141,9 @@ public final class Witness implements Agent {
             String effect = perform(turn, task, Step.token(turn.self(), number, nonce, acts.size()));
             acts.add(new Act(task.verb(), task.target(), effect));
         }
-        Step step = new Step(number, nonce, turn.incarnation(), turn.host(), cause, subject, detail, acts, copy);
+        boolean bundled = !Objects.equals(Witness.class.getClassLoader(), Agent.class.getClassLoader());
+        Step step = new Step(
+                number, nonce, turn.incarnation(), turn.host(), inline(), bundled, cause, subject, detail, acts, copy);
         turn.set(step(number), step);
         if (isMortal(turn.self())) {
             turn.send(turn.self().substring(0, turn.self().indexOf(MORTAL)), step);
@@ -117,6 +161,19 @@ public final class Witness implements Agent {
             case SET_TIMER -> turn.setTimer(task.target(), turn.now().plusMillis(task.millis()), next);
             case CANCEL_TIMER -> turn.cancelTimer(task.target());
             case RETIRE -> turn.retire();
+            case ROAM -> {
+                List<String> hosts = List.of(task.target().split(","));
+                turn.set(TOUR, new Tour(hosts, TOUR_HOPS));
+                turn.hop(elsewhere(turn, hosts));
+            }
+            case THROW -> {
+                if (ThreadLocalRandom.current().nextBoolean()) {
+                    throw new IllegalStateException(TANTRUM);
+                }
+            }
+            case POISON -> throw new IllegalStateException(POISONED);
+            case SLEEP, SPIN -> stall(task);
+            case PAD -> {}
             case OPERATE, OPERATE_PLAIN -> {
                 String connector = task.verb() == Errand.Verb.OPERATE ? CONNECTOR : PLAIN_CONNECTOR;
                 Effect effect = Effect.of(connector, task.target(), new Command(token));

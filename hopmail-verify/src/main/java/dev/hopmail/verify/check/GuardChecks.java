@@ -11,6 +11,7 @@ import dev.hopmail.verify.evidence.Evidence.Send;
 import dev.hopmail.verify.evidence.Evidence.Sighting;
 import dev.hopmail.verify.evidence.Evidence.Trial;
 import dev.hopmail.verify.evidence.Evidence.Via;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,22 @@ final class GuardChecks {
         expect(ledger, verdict, Trial.OLD_LANE, "FENCED");
         expect(ledger, verdict, Trial.OLD_SENDER, "FENCED");
         expect(ledger, verdict, Trial.REOPENING, Guard.ACCEPTED);
+        expect(ledger, verdict, Trial.FRESH_LANE, "SAVED", "DUPLICATE");
+        races(ledger, verdict);
+    }
+
+    private static void races(Ledger ledger, Verdict verdict) {
+        for (Guard guard : ledger.evidence.guards()) {
+            if (guard.trial() == Trial.RACED_NUMBER || guard.trial() == Trial.RACED_OPENING) {
+                int applied = Arrays.stream(guard.subject().split(" "))
+                        .mapToInt(errand -> ledger.applied(errand).size())
+                        .sum();
+                verdict.saw(guard.trial());
+                verdict.require(
+                        guard.trial() == Trial.RACED_NUMBER ? applied <= 1 : applied == Long.parseLong(guard.answer()),
+                        () -> applied + " were applied in " + guard);
+            }
+        }
     }
 
     static void roles(Ledger ledger, Verdict verdict) {
@@ -99,7 +116,7 @@ final class GuardChecks {
         }
     }
 
-    private static void expect(Ledger ledger, Verdict verdict, Trial trial, String... answers) {
+    static void expect(Ledger ledger, Verdict verdict, Trial trial, String... answers) {
         for (Guard guard : ledger.evidence.guards()) {
             if (guard.trial() != trial) {
                 continue;

@@ -6,7 +6,9 @@ import dev.hopmail.verify.agent.Step.Cause;
 import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.verify.check.Ledger.Output;
 import dev.hopmail.verify.check.Ledger.Taken;
+import dev.hopmail.verify.evidence.Evidence.Guard;
 import dev.hopmail.verify.evidence.Evidence.Send;
+import dev.hopmail.verify.evidence.Evidence.Trial;
 import dev.hopmail.verify.evidence.Evidence.Via;
 import java.util.HashMap;
 import java.util.List;
@@ -18,12 +20,13 @@ final class MailChecks {
 
     static void saved(Ledger ledger, Verdict verdict) {
         verdict.needs(Via.SENDER, Via.JAVA, Via.HTTP);
+        GuardChecks.expect(ledger, verdict, Trial.AUDITED_SKIP, Guard.ACCEPTED);
         for (Send send : ledger.evidence.sends()) {
             if (send.acknowledged()) {
                 verdict.saw(send.via());
                 List<Taken> applied = ledger.applied(send.errand().id());
                 verdict.require(
-                        applied.size() == 1 && Ledger.allAt(send.agent(), applied),
+                        applied.size() == (send.errand().poisoned() ? 0 : 1) && Ledger.allAt(send.agent(), applied),
                         () -> send + " was applied as " + applied);
             }
         }

@@ -70,6 +70,7 @@ final class TurnChecks {
             for (int i = 0; i < steps.size(); i++) {
                 Step step = steps.get(i);
                 int place = i;
+                hazards(verdict, step);
                 verdict.require(step.number() == place, () -> agent + " has in place " + place + " " + step);
             }
         });
@@ -80,6 +81,26 @@ final class TurnChecks {
                 verdict.require(sighting.steps() == sighting.count(), () -> "part of a turn shows in " + sighting);
             }
         }
+    }
+
+    /** Counts the turns that took a host's rarer paths, so that a report shows whether the load reached them. */
+    private static void hazards(Verdict verdict, Step step) {
+        if (step.bundled()) {
+            verdict.saw("from a bundle");
+        }
+        if (step.inline()) {
+            verdict.saw("on the network thread");
+        }
+        if (step.inline() && (did(step, Verb.SLEEP) || did(step, Verb.SPIN))) {
+            verdict.saw("stalled that thread");
+        }
+        if (did(step, Verb.THROW)) {
+            verdict.saw("apt to throw");
+        }
+    }
+
+    private static boolean did(Step step, Verb verb) {
+        return step.acts().stream().anyMatch(act -> act.verb() == verb);
     }
 
     /** Checks that an errand's turn did all its tasks, and likewise for the errands that it passed on. */
@@ -129,6 +150,17 @@ final class TurnChecks {
     }
 
     static void recovery(Ledger ledger, Verdict verdict) {
+        for (List<Step> steps : ledger.histories.values()) {
+            boolean leaving = false;
+            for (Step step : steps) {
+                if (step.cause() == Cause.ARRIVAL || step.cause() == Cause.HOP_FAILED) {
+                    leaving = did(step, Verb.HOP);
+                }
+                if (leaving) {
+                    verdict.saw(step.cause() + " while roaming");
+                }
+            }
+        }
         ledger.evidence.endings().forEach((agent, waitsFor) -> {
             verdict.saw("came to rest");
             verdict.require(waitsFor.isEmpty(), () -> agent + " did not come to rest: " + waitsFor);

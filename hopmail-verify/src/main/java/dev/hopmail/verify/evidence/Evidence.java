@@ -110,11 +110,19 @@ public record Evidence(
         OLD_LANE,
         OLD_SENDER,
         REOPENING,
+        /** The first send on a lane whose every opening was answered, so that nothing may have fenced it. */
+        FRESH_LANE,
+        /** Two errands were sent at once under one number. The subject lists them. */
+        RACED_NUMBER,
+        /** A lane was opened again while the errands in the subject were on their way. The answer is how many it had. */
+        RACED_OPENING,
         READER_SENDS,
         SENDER_ADMINISTERS,
         FOREIGN_NAME,
         FOREIGN_LANE,
-        TAKEN_NAME
+        TAKEN_NAME,
+        /** A look in the audit trail for a skip that was confirmed. */
+        AUDITED_SKIP
     }
 
     /** The answer to such a call: a problem's name, a receipt's status, or {@link #ACCEPTED}. */

@@ -43,7 +43,8 @@ public final class Recorder {
     }
 
     /** Call it just before a send. The send counts as unknown until its receipt is given to the result. */
-    public Consumer<Receipt> sending(Via via, String sender, String agent, Errand errand) {
+    public Consumer<Receipt> sending(Via via, String sender, String agent, Errand whole) {
+        Errand errand = whole.unpadded();
         long number = order.incrementAndGet();
         sends.put(number, new Send(via, sender, agent, errand, number, -1, Receipt.Status.UNKNOWN, "no receipt"));
         return receipt -> {

@@ -8,6 +8,8 @@ public enum Fault {
     POWER_CUT,
     /** A server is cut off from the others, while clients, and perhaps hosts, still reach it. */
     ISOLATE,
+    /** The server that leads the most groups is cut off likewise, and its clock crawls, so it goes on leading. */
+    DEPOSE,
     /** Two servers lose each other, and both still reach the third. */
     BRIDGE,
     ONE_WAY,
@@ -20,6 +22,10 @@ public enum Fault {
     CLOCK_JUMP,
     /** Half the hosts are drained, and a server is killed while their agents leave. */
     DRAIN,
+    /** A fourth server is given its share, while it or another is killed. Then it is removed again. */
+    ADD_SERVER,
+    /** The agents' code is deployed as a new bundle, a server is killed, and another bundle follows. */
+    DEPLOY,
     KILL_EVERYTHING,
     POWER_CUT_EVERYTHING
 }

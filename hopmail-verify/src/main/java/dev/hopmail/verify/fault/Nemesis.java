@@ -1,10 +1,16 @@
 package dev.hopmail.verify.fault;
 
 import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.runtime.bundle.Bundles;
 import dev.hopmail.runtime.cluster.LocalCluster;
 import dev.hopmail.runtime.fault.NetworkFaults;
 import dev.hopmail.runtime.fault.Puppet;
 import dev.hopmail.runtime.files.PrivateFiles;
+import dev.hopmail.runtime.operate.ClusterStatus;
 import dev.hopmail.runtime.operate.Operator;
 import dev.hopmail.verify.evidence.Recorder;
 import dev.hopmail.verify.load.Crew;
@@ -16,6 +22,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -23,6 +30,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +40,16 @@ public final class Nemesis {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private final LocalCluster cluster;
+    private final ClientNode client;
     private final Operator operator;
     private final Recorder recorder;
     private final Random random;
     private final NetworkFaults network = new NetworkFaults();
 
-    public Nemesis(LocalCluster cluster, Operator operator, Recorder recorder, long seed) {
+    public Nemesis(LocalCluster cluster, ClientNode client, Recorder recorder, long seed) {
         this.cluster = cluster;
-        this.operator = operator;
+        this.client = client;
+        operator = new Operator(client);
         this.recorder = recorder;
         random = new Random(seed);
         cluster.processes().forEach(process -> network.add(process.name(), process));
@@ -94,12 +104,21 @@ public final class Nemesis {
                 far.addAll(hosts.subList(0, random.nextInt(hosts.size() + 1)));
                 yield network.partition(Set.of(first.name()), names(far));
             }
+            case DEPOSE -> depose(servers);
             case BRIDGE -> network.partition(Set.of(first.name()), names(others.subList(0, 1)));
             case ONE_WAY -> network.oneWay(names(others), Set.of(first.name()));
             case KILL_MAJORITY -> kill(others);
             case EMPTY_DISK, OLD_DISK -> forget(servers, fault == Fault.OLD_DISK);
             case CLOCK_JUMP -> jumpClocks(List.of(first, hosts.getLast()));
             case DRAIN -> drain(hosts.subList(hosts.size() / 2, hosts.size()), first);
+            case ADD_SERVER -> addServer(first);
+            case DEPLOY -> {
+                operator.awaitGroupsHealthy(PATIENCE);
+                deploy();
+                Runnable restart = kill(List.of(first));
+                deploy();
+                yield restart;
+            }
             case KILL_EVERYTHING -> kill(cluster.processes());
             case POWER_CUT_EVERYTHING -> cutPower(cluster.processes());
         };
@@ -154,6 +173,85 @@ public final class Nemesis {
             restart.run();
             operator.drain(leaving, false);
         };
+    }
+
+    private Runnable depose(List<Puppet> servers) {
+        operator.awaitGroupsHealthy(PATIENCE);
+        Puppet leader = cluster.process(
+                Collections.max(operator.status().servers(), Comparator.comparingInt(ClusterStatus.Server::leads))
+                        .name());
+        recorder.fault("  depose " + leader.name());
+        all(List.of(leader.clock(Duration.ZERO, -0.9)));
+        Runnable rejoin = network.partition(
+                Set.of(leader.name()),
+                names(servers.stream().filter(server -> !server.equals(leader)).toList()));
+        return () -> {
+            rejoin.run();
+            all(List.of(leader.clock(Duration.ZERO, 0)));
+        };
+    }
+
+    private Runnable addServer(Puppet donor) {
+        operator.awaitGroupsHealthy(PATIENCE);
+        String region = Objects.requireNonNull(new Topology(operator.map()).server(donor.name()))
+                .region();
+        String name = io(() -> cluster.addServer(region));
+        operator.addServer(Objects.requireNonNull(new Topology(operator.map()).server(name)), false);
+        await(name + " was given no member", () -> membersOn(name) > 0);
+        rest(0, 300);
+        Puppet victim = random.nextBoolean() ? donor : cluster.process(name);
+        recorder.fault("  kill " + victim.name() + " while " + name + " takes its share");
+        Runnable restart = kill(List.of(victim));
+        return () -> {
+            restart.run();
+            await(name + " did not take its share", () -> hasTakenShare(name));
+            recorder.fault("  remove " + name + ", which has " + membersOn(name) + " members");
+            operator.removeServer(name, "");
+            ClusterMap map = operator.awaitRemoved(name, PATIENCE);
+            var _ = io(() -> {
+                cluster.folder().refresh(map);
+                return cluster.reread();
+            });
+        };
+    }
+
+    private long membersOn(String server) {
+        return operator.map().groups().stream()
+                .filter(group -> group.runsOn(server))
+                .count();
+    }
+
+    private boolean hasTakenShare(String server) {
+        return client.audit().exceptionally(_ -> List.of()).join().stream()
+                .anyMatch(entry ->
+                        entry.action().equals("share taken") && entry.subject().equals(server));
+    }
+
+    private static void await(String otherwise, BooleanSupplier done) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (!done.getAsBoolean()) {
+            if (System.nanoTime() - deadline > 0) {
+                throw new HopmailException(Problem.TIMEOUT, otherwise);
+            }
+            Crew.sleep(Duration.ofMillis(100));
+        }
+    }
+
+    private void deploy() {
+        Path jar = cluster.folder().path().resolve("witness.jar");
+        var _ = io(() -> new Bundles(client).deploy(WitnessJar.write(jar, random.nextLong()), "witness.jar", false));
+    }
+
+    private interface Io<T> {
+        T get() throws IOException;
+    }
+
+    private static <T> T io(Io<T> work) {
+        try {
+            return work.get();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private Runnable jumpClocks(List<Puppet> victims) {

@@ -23,6 +23,8 @@ interface Door<L> {
 
     Receipt post(L lane, long number, Errand errand);
 
+    void closeLane(L lane);
+
     Witness.Reply reply(L lane, long number);
 
     AgentState state(String agent, boolean afterMail);

@@ -38,13 +38,16 @@ final class Ending {
         this.devices = devices;
     }
 
-    /** Inspects an agent, and resolves its unknown effects as an operator would. */
+    /** Inspects an agent, resolves its unknown effects, and resumes it if it threw because it was asked to. */
     AgentInfo attend(String agent) {
         AgentInfo info = watcher.inspect(client, agent);
         for (AgentInfo.PendingEffect effect : info.effects()) {
             if (effect.unknown()) {
                 JavaDoor.await(client.resolve(agent, effect.id(), devices.hasActed(effect.id())));
             }
+        }
+        if (info.phase() == AgentInfo.Phase.PAUSED && info.problem().contains(Witness.TANTRUM)) {
+            JavaDoor.await(client.resume(agent));
         }
         return info;
     }
@@ -57,7 +60,7 @@ final class Ending {
             Crew.sleep(Duration.ofMillis(300));
             boolean done = sendersDone.getAsBoolean();
             try (Crew crew = new Crew()) {
-                Stream.concat(script.agents.stream(), script.mortals.stream())
+                Stream.concat(script.lasting.stream(), script.mortals.stream())
                         .forEach(agent -> crew.once(() -> endings.put(agent, waitsFor(agent))));
             }
             endings.put("the senders", done ? "" : "some sends have no receipt");
@@ -76,6 +79,9 @@ final class Ending {
 
     private String work(String agent) {
         AgentInfo info = attend(agent);
+        if (Skipper.mustSkip(info)) {
+            JavaDoor.await(client.skip(agent));
+        }
         Long before = turns.put(agent, info.turns());
         boolean idle = info.phase() == AgentInfo.Phase.RUNNING
                 && info.mailbox() + info.outbox() + info.timers() + info.unfinishedEffects() == 0
@@ -98,7 +104,7 @@ final class Ending {
     Map<String, List<Step>> histories() {
         Map<String, List<Step>> histories = new ConcurrentHashMap<>();
         try (Crew crew = new Crew()) {
-            for (String agent : script.agents) {
+            for (String agent : script.lasting) {
                 crew.once(() -> histories.put(agent, steps(watcher.state(new JavaDoor(client), agent, false))));
             }
         }

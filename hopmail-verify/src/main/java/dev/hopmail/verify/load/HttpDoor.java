@@ -63,18 +63,46 @@ final class HttpDoor implements Door<String>, AutoCloseable {
     @Override
     public Receipt post(String lane, long number, Errand errand) {
         try {
-            Map<String, Object> message = Map.of("kind", Errand.class.getSimpleName(), "value", errand);
-            JsonNode answer = JSON.readTree(
-                    exchange("PUT", messagePath(lane, number), message).body());
-            return switch (answer.path("outcome").asString("unknown")) {
-                case "saved" -> new Receipt(Receipt.Status.SAVED, number, null, "");
-                case "duplicate" -> new Receipt(Receipt.Status.DUPLICATE, number, null, "");
-                case "not-saved" -> new Receipt(Receipt.Status.REFUSED, number, problemOf(answer), "");
-                default -> new Receipt(Receipt.Status.UNKNOWN, number, problemOf(answer), "");
-            };
+            return receiptOf(
+                    JSON.readTree(exchange("PUT", messagePath(lane, number), message(errand))
+                            .body()),
+                    number);
         } catch (HopmailException unanswered) {
             return new Receipt(Receipt.Status.UNKNOWN, number, unanswered.problem(), "");
         }
+    }
+
+    /** Returns a receipt for each errand, or none if the answer has none. */
+    List<Receipt> postAll(String lane, long first, List<Errand> errands) {
+        Map<String, Object> batch = Map.of(
+                "first",
+                first,
+                "messages",
+                errands.stream().map(HttpDoor::message).toList());
+        return JSON.readTree(exchange("POST", "/v1/lanes/" + lane + "/messages", batch)
+                        .body())
+                .path("receipts")
+                .valueStream()
+                .map(answer -> receiptOf(answer, answer.required("number").asLong()))
+                .toList();
+    }
+
+    private static Map<String, Object> message(Errand errand) {
+        return Map.of("kind", Errand.class.getSimpleName(), "value", errand);
+    }
+
+    private static Receipt receiptOf(JsonNode answer, long number) {
+        return switch (answer.path("outcome").asString("unknown")) {
+            case "saved" -> new Receipt(Receipt.Status.SAVED, number, null, "");
+            case "duplicate" -> new Receipt(Receipt.Status.DUPLICATE, number, null, "");
+            case "not-saved" -> new Receipt(Receipt.Status.REFUSED, number, problemOf(answer), "");
+            default -> new Receipt(Receipt.Status.UNKNOWN, number, problemOf(answer), "");
+        };
+    }
+
+    @Override
+    public void closeLane(String lane) {
+        call("DELETE", "/v1/lanes/" + lane, null);
     }
 
     @Override

@@ -42,6 +42,11 @@ record JavaDoor(Client client) implements Door<Lane> {
     }
 
     @Override
+    public void closeLane(Lane lane) {
+        await(client.closeLane(lane));
+    }
+
+    @Override
     public Witness.Reply reply(Lane lane, long number) {
         return await(client.awaitReply(lane, number))
                 .map(reply -> reply.as(Witness.Reply.class))

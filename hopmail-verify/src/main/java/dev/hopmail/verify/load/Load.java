@@ -27,6 +27,7 @@ public final class Load implements AutoCloseable {
     private static final Duration LONG_TIMEOUT = Duration.ofSeconds(20);
     private static final int MAILERS = 4;
     private static final int LANES = 6;
+    private static final int RACERS = 2;
 
     private final Target target;
     private final Recorder recorder;
@@ -60,7 +61,7 @@ public final class Load implements AutoCloseable {
      * @param rate pipelined messages a second. With what they set off, the agents take about four times as many turns.
      */
     public Evidence run(int rate, Runnable faults) {
-        for (String agent : script.agents) {
+        for (String agent : script.lasting) {
             if (!usher.create(agent)) {
                 throw new HopmailException(
                         Problem.CONFLICT, "could not create " + agent + "; \"hopmail status\" must be healthy first");
@@ -98,6 +99,15 @@ public final class Load implements AutoCloseable {
             crew.repeat(millis(150), new LaneCaller<>(sender, guards.sender(), agent, script, recorder));
             crew.repeat(millis(150), new LaneCaller<>(httpSender, guards.sender(), agent, script, recorder));
         }
+        for (int i = 0; i < RACERS; i++) {
+            crew.repeat(millis(200), new LaneRacer<>(sender, guards.sender(), script, recorder));
+            crew.repeat(millis(200), new LaneRacer<>(httpSender, guards.sender(), script, recorder));
+        }
+        crew.repeat(millis(1_000), this::tour);
+        crew.repeat(millis(5_000), () -> usher.send(script.any(script.agents), script.huge()));
+        crew.repeat(millis(300), new BatchCaller(httpSender, guards.sender(), script, recorder));
+        crew.repeat(millis(500), new Skipper(patient, mailer(patient, guards.admin()), script, recorder));
+        hireOnlookers(crew);
         for (Door<?> door : List.of(reader, httpReader, admin)) {
             crew.repeat(millis(200), () -> watcher.state(door, script.any(script.agents), script.chance(0.5)));
             crew.repeat(millis(30), () -> watcher.locate(door, script.any(script.agents)));
@@ -111,6 +121,42 @@ public final class Load implements AutoCloseable {
         Mailer rival = mailer(hasty, guards.admin());
         for (int i = 0; i < 3; i++) {
             crew.repeat(millis(300), () -> lifeOfAMortal(rival, reader));
+        }
+    }
+
+    /**
+     * A client stays with a leader for as long as that answers anything. So one that only writes soon finds the new
+     * leader, while one that only asks, and often, would stay with a deposed leader that went on answering.
+     */
+    private void hireOnlookers(Crew crew) {
+        Client writing = connect(target.admin(), LONG_TIMEOUT);
+        JavaDoor onlooker = new JavaDoor(connect(target.reader(), SHORT_TIMEOUT));
+        Mailer writer = mailer(writing, guards.admin());
+        for (String sitter : script.sitters) {
+            Task goBack = Task.of(Verb.HOP, script.seatOf(sitter));
+            crew.repeat(millis(60), () -> watcher.locate(onlooker, sitter));
+            crew.repeat(millis(250), () -> {
+                if (writer.deliver(sitter, script.chance(0.1) ? script.errand(goBack) : script.errand())) {
+                    watcher.state(onlooker, sitter, true);
+                }
+            });
+        }
+        crew.repeat(millis(15), () -> watcher.locate(onlooker, script.unique()));
+        crew.repeat(millis(400), () -> {
+            String newborn = script.newMortal();
+            if (writer.create(newborn)) {
+                watcher.locate(onlooker, newborn);
+            }
+        });
+    }
+
+    /** An agent hops in every arrival, with mail, timers and effects waiting. */
+    private void tour() {
+        String agent = script.any(script.agents);
+        usher.send(agent, script.errand(script.roam()));
+        for (int i = 0; i < 4; i++) {
+            usher.send(agent, script.luggage());
+            Crew.sleep(millis(script.upTo(40)));
         }
     }
 

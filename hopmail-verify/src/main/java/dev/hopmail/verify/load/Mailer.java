@@ -47,6 +47,14 @@ final class Mailer {
         }
     }
 
+    /** Waits for the receipt, and returns whether the errand was acknowledged. */
+    boolean deliver(String agent, Errand errand) {
+        Consumer<Receipt> done = recorder.sending(Via.SENDER, name, agent, errand);
+        Receipt receipt = sender.send(agent, errand).join();
+        done.accept(receipt);
+        return receipt.acknowledged();
+    }
+
     boolean hasAllReceipts() {
         return room.availablePermits() == IN_FLIGHT;
     }

@@ -1,5 +1,6 @@
 package dev.hopmail.verify.load;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Errand.Task;
 import dev.hopmail.verify.agent.Errand.Verb;
@@ -10,15 +11,25 @@ import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Names a run's agents, and draws their errands. Safe for any thread. */
 final class Script {
     private static final int AGENTS = 48;
     private static final int HOT_AGENTS = 2;
+    private static final int SITTERS = 6;
     private static final int DEPTH = 3;
+    private static final int BULKY_CHARS = 66_000;
 
     final List<String> agents;
     final List<String> hot;
+    /** They get mail from one sender only, so they stay put and their mailboxes are mostly empty. */
+    final List<String> sitters;
+    /** Its only failures are poisoned errands, so a skip that arrives late drops nothing else. */
+    final String taster;
+    /** All but the mortals. */
+    final List<String> lasting;
+
     final List<String> mortals = new CopyOnWriteArrayList<>();
     private final String run;
     private final List<String> hosts;
@@ -32,6 +43,12 @@ final class Script {
         random = new Random(seed);
         agents = IntStream.range(0, AGENTS).mapToObj(i -> run + "-" + i).toList();
         hot = agents.subList(0, HOT_AGENTS);
+        sitters =
+                IntStream.range(0, SITTERS).mapToObj(i -> run + "-sitter-" + i).toList();
+        taster = run + "-taster";
+        lasting = Stream.of(agents, sitters, List.of(taster))
+                .flatMap(List::stream)
+                .toList();
     }
 
     <T> T any(List<T> choices) {
@@ -73,6 +90,37 @@ final class Script {
         return Task.of(Verb.HOP, host());
     }
 
+    /** Spreads the sitters over the districts. */
+    String seatOf(String sitter) {
+        return hosts.get(sitters.indexOf(sitter) * hosts.size() / SITTERS);
+    }
+
+    Task roam() {
+        return Task.of(
+                Verb.ROAM,
+                String.join(
+                        ",", Stream.generate(this::host).limit(12).distinct().toList()));
+    }
+
+    /** A timer and an effect, for a roaming agent to take along. */
+    Errand luggage() {
+        return errand(new Task(Verb.SET_TIMER, "timer-" + upTo(6), upTo(100), outputs()), effect());
+    }
+
+    /** Too large to be shown to a host before it is saved. */
+    Errand bulky() {
+        return errand(padding(BULKY_CHARS));
+    }
+
+    /** Up to nearly the limit of a message, and passed on to another agent. */
+    Errand huge() {
+        return errand(new Task(Verb.SEND, any(agents), 0, List.of(padding(upTo(Limits.MESSAGE_BYTES - 1_000)))));
+    }
+
+    private static Task padding(int chars) {
+        return new Task(Verb.PAD, "", 0, List.of(Task.of(Verb.PAD, "x".repeat(chars))));
+    }
+
     private List<Task> tasks(int depth) {
         List<Task> tasks = new ArrayList<>();
         if (depth > 0 && chance(0.35)) {
@@ -94,6 +142,12 @@ final class Script {
         }
         if (chance(0.06)) {
             tasks.add(effect());
+        }
+        if (chance(0.003)) {
+            tasks.add(new Task(chance(0.5) ? Verb.SLEEP : Verb.SPIN, "", 50 + upTo(450), List.of()));
+        }
+        if (chance(0.005)) {
+            tasks.add(Task.of(Verb.THROW, ""));
         }
         return tasks;
     }

@@ -48,6 +48,12 @@ record Watcher(Recorder recorder) {
                 errand.id()));
     }
 
+    static int stepsIn(AgentState state) {
+        return (int) state.values().keySet().stream()
+                .filter(key -> !key.equals(Witness.COUNT.name()) && !key.equals(Witness.TOUR.name()))
+                .count();
+    }
+
     private <T> T look(Via via, Look look, String agent, Supplier<T> call, Function<T, Location> where) {
         long start = recorder.now();
         try {
@@ -70,7 +76,7 @@ record Watcher(Recorder recorder) {
         int nonce = -1;
         if (state != null) {
             count = state.get(Witness.COUNT).orElse(0);
-            steps = state.values().size() - (count > 0 ? 1 : 0);
+            steps = stepsIn(state);
             nonce = state.get(Witness.step(count - 1)).map(Step::nonce).orElse(-1);
         }
         recorder.saw(
