@@ -1,10 +1,7 @@
 package dev.hopmail.runtime.disk;
 
-import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,14 +16,7 @@ import java.util.List;
 record SegmentScan(Segment segment, List<Found> records, long end, boolean holed) {
     record Found(WalRecord record, Place place) {}
 
-    static SegmentScan of(Segment segment) throws IOException {
-        try (FileChannel channel = FileChannel.open(segment.file());
-                Arena arena = Arena.ofConfined()) {
-            return scan(segment, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
-        }
-    }
-
-    private static SegmentScan scan(Segment segment, MemorySegment file) {
+    static SegmentScan of(Segment segment, MemorySegment file) {
         List<Found> records = new ArrayList<>();
         long end = 0;
         boolean holed = false;
