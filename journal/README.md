@@ -17,6 +17,8 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | **Speed** | [The baseline](baseline.md) |
 | | [Overload](overload.md) |
 | | [What a message costs](cost-of-a-message.md) |
+| | [Where a message waited](waiting-stages.md) |
+| | [The collector, and a cold process](collector.md) |
 | | [The transport](transport.md) |
 | | [Scale](scale.md) |
 | **Checking** | [The simulator](simulator.md) |

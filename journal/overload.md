@@ -39,3 +39,9 @@ depots. The next run, on a quieter machine, kept up and settled. Which of these 
 - That a due timer should run before waiting mail. An agent that was always due to hop then had every mail turn fenced.
 - One pattern was never explained: in six overloaded runs, some agents stayed dormant and woke at about 1,000 a second. It
   has not been seen since timers are admitted in order.
+
+## Agents that never finish anything
+
+An agent that hopped in every `onArrival` was suspected of starving its mail. The test showed that its mail and timers got
+through, and that its effect never did: an outcome is accepted only from the current incarnation, and the device took longer
+than a stay. A hop now waits up to a second for what the agent brought with it (`depot/Arrears`).

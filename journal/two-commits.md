@@ -30,3 +30,16 @@ fallback.
 
 One commit fewer looked like less CPU. At this rate there is no difference. On a flat network the tails' ranges overlap
 too, so only the median is a proven gain there.
+
+## Outside mail
+
+On the fleet's WAN, outside mail is 1% of messages and was the whole p99: a first contact paid for opening the lane, for the
+save and for the turn, a median of 118 ms against 68 for agents' mail.
+
+| Option | Result |
+|---|---|
+| The opening carries the first message | Not built. A late repeat after the lane is closed would save the message again, unless closed lanes left a floor behind |
+| Predict the mailbox's number, and send the host the message at once | Not built. A refused message's number can go to the sender's next one, and the turn would then consume the wrong message |
+| **Send it under its lane's number, and have the turn's record name its epoch and digest** (`depot/Previews`) | Median 93 ms, at 250 hosts. On one machine, 8.7 ms became 7.4 |
+
+The save is still logged by itself, so the sender's receipt does not wait for the handler.

@@ -76,7 +76,8 @@ public interface Turn {
     /**
      * Asks to move, with state, mailbox and timers, once this turn commits. The agent then hears {@link
      * Agent#onArrival} or {@link Agent#onHopFailed}. While a hop has to wait the agent keeps running here, and a later
-     * request replaces it.
+     * request replaces it. It waits up to a second for effects that the agent brought to this host and, if it was asked
+     * for on arrival, for the mail and the due timers that came with it.
      */
     void hop(String host);
 

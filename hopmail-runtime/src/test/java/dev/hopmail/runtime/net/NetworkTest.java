@@ -81,6 +81,30 @@ final class NetworkTest {
     }
 
     @Test
+    void aLoopKeepsItsLinksAndMakesNewOnesWhileItsThreadIsCaughtInATask() throws Exception {
+        Link link = openLink();
+        CompletableFuture<Thread> caught = new CompletableFuture<>();
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        NodeLoop loop = host.loop();
+        loop.execute(() -> loop.afterFlush(() -> {
+            if (caught.complete(Thread.currentThread())) {
+                loop.risk(release::join);
+            }
+        }));
+        Thread first = caught.join();
+
+        host.send(link, 2, "");
+        host.expect(2);
+        openLink();
+        assertThat(host.onLoop(Thread::currentThread)).isNotSameAs(first);
+
+        release.complete(null);
+        first.join();
+        host.send(link, 3, "");
+        host.expect(3);
+    }
+
+    @Test
     void framesOfEverySizeArriveInOrderOnTheMembersThread() throws Exception {
         Link link = host.dial("", "localhost:" + port, 7);
         Random random = new Random(1);
