@@ -31,6 +31,6 @@ final class Lull {
     private static Stream<DepotStatus> depots(SimCluster cluster) {
         return cluster.founding().depots().stream()
                 .flatMap(depot -> cluster.leader(depot).stream())
-                .flatMap(leader -> Stream.ofNullable(leader.member().status().depot()));
+                .flatMap(leader -> Stream.ofNullable(leader.depotStatus()));
     }
 }

@@ -181,9 +181,9 @@ public final class Depot implements Service<DepotRecord> {
         return machine.rules.state.agents().size();
     }
 
-    @Override
-    public @Nullable DepotStatus depotStatus() {
-        return leader == null ? null : leader.status();
+    /** For the simulator, since it holds up the member for a pass over every agent. Null unless it leads. */
+    public @Nullable DepotStatus statusAtOnce() {
+        return leader == null ? null : leader.statusAtOnce();
     }
 
     @Override

@@ -255,7 +255,7 @@ final class DepotLeader implements DepotEvents {
         return rescue.hostsDown();
     }
 
-    DepotStatus status() {
+    DepotStatus statusAtOnce() {
         Census.Totals totals = new Census.Totals();
         state.agents().forEach(totals::add);
         return Census.status(seat, state, seating, tally, totals);

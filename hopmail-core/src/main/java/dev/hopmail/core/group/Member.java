@@ -159,19 +159,19 @@ public final class Member<R> implements Node, Seat<R> {
         return log.status();
     }
 
-    /** For tests, on this member's thread, which it holds up for a pass over every agent. */
-    public ServerAnswer.MemberStatus status() {
-        return status(service.depotStatus());
-    }
-
-    private ServerAnswer.MemberStatus status(@Nullable DepotStatus depot) {
+    /** By name. Only on this member's thread. */
+    public Map<String, Long> counters() {
         counters[Counter.LOG_ENTRIES.ordinal()] = batches.proposedEntries();
         counters[Counter.LOG_BYTES.ordinal()] = batches.proposedBytes();
         Map<String, Long> named = new LinkedHashMap<>();
         for (Counter counter : Counter.values()) {
             named.put(counter.name(), counters[counter.ordinal()]);
         }
-        return new ServerAnswer.MemberStatus(group, server, leading, log.status(), named, service.agents(), depot);
+        return named;
+    }
+
+    private ServerAnswer.MemberStatus status(@Nullable DepotStatus depot) {
+        return new ServerAnswer.MemberStatus(group, server, leading, log.status(), counters(), service.agents(), depot);
     }
 
     @Override

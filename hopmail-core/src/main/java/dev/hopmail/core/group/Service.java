@@ -76,13 +76,8 @@ public interface Service<R> {
         return 0;
     }
 
-    /** For status. */
-    default @Nullable DepotStatus depotStatus() {
-        return null;
-    }
-
-    /** The same, without holding up other work. It may never answer, so the caller must repeat its call. */
+    /** For status, without holding up other work. It may never answer, so the caller must repeat its call. */
     default void depotStatus(Consumer<@Nullable DepotStatus> answer) {
-        answer.accept(depotStatus());
+        answer.accept(null);
     }
 }

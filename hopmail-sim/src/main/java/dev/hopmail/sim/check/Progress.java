@@ -1,7 +1,6 @@
 package dev.hopmail.sim.check;
 
 import dev.hopmail.core.call.DepotStatus;
-import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.sim.cluster.SimCluster;
@@ -71,10 +70,9 @@ public final class Progress {
     private Optional<String> leftover() {
         long agents = 0;
         for (int depot : cluster.founding().depots()) {
-            ServerAnswer.MemberStatus status =
-                    cluster.leader(depot).orElseThrow().member().status();
-            DepotStatus held = Objects.requireNonNull(status.depot());
-            agents += status.agents();
+            SimServer.Running leader = cluster.leader(depot).orElseThrow();
+            DepotStatus held = Objects.requireNonNull(leader.depotStatus());
+            agents += leader.service().agents();
             if (held.mailbox() + held.outbox() + held.effects() + held.lanes() + held.pointers() + held.parcels() > 0) {
                 return Optional.of("depot " + depot + " still holds something: " + Printer.print(held));
             }
@@ -113,7 +111,7 @@ public final class Progress {
     }
 
     private List<LogStatus> logs(int group) {
-        return members(group).map(running -> running.member().status().log()).toList();
+        return members(group).map(running -> running.member().logStatus()).toList();
     }
 
     private Stream<SimServer.Running> members(int group) {

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.cluster;
 
+import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.depot.Depot;
@@ -32,7 +33,12 @@ import org.jspecify.annotations.Nullable;
 /** A server: the production steward, and the members that it starts. */
 public final class SimServer {
     /** A member, with its thread and its state machine. */
-    public record Running(SimNode thread, Member<?> member, Service<?> service) {}
+    public record Running(SimNode thread, Member<?> member, Service<?> service) {
+        /** Null unless it leads a depot. */
+        public @Nullable DepotStatus depotStatus() {
+            return service instanceof Depot depot ? depot.statusAtOnce() : null;
+        }
+    }
 
     private final SimCluster cluster;
     private final SimMachine machine;
@@ -90,7 +96,7 @@ public final class SimServer {
     }
 
     private void tally(Running ended) {
-        ended.member.status().counters().forEach(cluster.world()::reach);
+        ended.member.counters().forEach(cluster.world()::reach);
     }
 
     private final class Crew implements Members {

@@ -80,8 +80,8 @@ final class DiskTrouble {
                 && newest.groups().stream()
                         .filter(group -> group.runsOn(server.machine().name()))
                         .map(group -> server.members().get(group.id()))
-                        .allMatch(running -> running != null
-                                && running.member().status().log().verified());
+                        .allMatch(running ->
+                                running != null && running.member().logStatus().verified());
     }
 
     void slow() {

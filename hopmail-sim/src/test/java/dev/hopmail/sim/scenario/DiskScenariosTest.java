@@ -72,7 +72,7 @@ class DiskScenariosTest {
         CompletableFuture<Location> lookup = rig.newClient().locate("a");
         rig.runSeconds(10);
         assertThat(lookup).isNotDone();
-        assertThat(z.members().get(rig.home()).member().status().log().waitingFor())
+        assertThat(z.members().get(rig.home()).member().logStatus().waitingFor())
                 .contains(x.machine().name());
 
         rig.cluster.restart(x.machine());

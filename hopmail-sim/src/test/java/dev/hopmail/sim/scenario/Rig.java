@@ -199,8 +199,7 @@ final class Rig {
 
     List<DepotStatus> depots() {
         return cluster.founding().depots().stream()
-                .map(depot ->
-                        leaderOf(depot).members().get(depot).member().status().depot())
+                .map(depot -> leaderOf(depot).members().get(depot).depotStatus())
                 .toList();
     }
 
@@ -218,7 +217,7 @@ final class Rig {
     long count(Counter counter) {
         return cluster.servers().stream()
                 .flatMap(server -> server.members().values().stream())
-                .mapToLong(running -> running.member().status().counters().get(counter.name()))
+                .mapToLong(running -> running.member().counters().get(counter.name()))
                 .sum();
     }
 
