@@ -153,7 +153,7 @@ final class Census {
             }
         }
         for (Strand strand : agent.outbox.strands()) {
-            if (Courier.receiverUnknown(strand)) {
+            if (Progress.awaitsUnknownName(strand)) {
                 alerts.add(new DepotStatus.Alert(
                         "unknown-receiver",
                         agent.name,

@@ -15,12 +15,6 @@ final class Courier {
     private static final int WINDOW = 512;
     private static final int WINDOW_BYTES = 4 << 20;
     private static final int RETRY_WINDOW = 16;
-    // Links lose nothing while they last, and a new link or leader brings a resend at once. So silence mostly means
-    // overload, which hasty repeats would turn into a collapse.
-    private static final long MIN_PATIENCE_NANOS = 1_000_000_000;
-    private static final long MAX_PATIENCE_NANOS = 4_000_000_000L;
-    // A depot or a home on the way may hear of a new leader this much later, and lose the first repeat too.
-    private static final long NEWS_NANOS = 200_000_000;
     private static final long FULL_WAIT_NANOS = 50_000_000;
     private static final int MOST_FULL_DOUBLINGS = 5;
     private static final int CHECKS_PER_TICK = 4_096;
@@ -28,41 +22,11 @@ final class Courier {
     private static final int OVERLOAD_FRESH = 2_500;
     private static final int OVERLOAD_STRANDS = 500_000;
 
-    /** How far one strand has been transmitted. */
-    private static final class Progress {
-        final Resident sender;
-        final Strand strand;
-        /** Counted like {@link Strand#settled}. */
-        long transmitted;
-
-        int round;
-        int timeouts;
-        /** Repeats still owed to a change of leader, which are no timeouts. */
-        int earlyRepeats;
-        /** The waits that a full mailbox has asked for since it last took anything. */
-        int refusals;
-
-        boolean fresh = true;
-        long deadline;
-        /** The receiver has asked for a wait. */
-        boolean held;
-
-        boolean receiverUnknown;
-        boolean backlogged;
-        long vouchedSeq;
-        long vouchedSweeps;
-
-        Progress(Resident sender, Strand strand) {
-            this.sender = sender;
-            this.strand = strand;
-        }
-    }
-
     private final Seat<DepotRecord> seat;
     private final Router router;
     private final ArrayDeque<Progress> watched = new ArrayDeque<>();
     private int rounds;
-    private long unsettledTicks = NEWS_NANOS / Seat.TICK_NANOS;
+    private long unsettledTicks = Progress.NEWS_NANOS / Seat.TICK_NANOS;
     // Strands whose first transmission awaits its answer. Those that wait on a dead or full receiver soon stop
     // counting.
     private int fresh;
@@ -75,18 +39,18 @@ final class Courier {
     /** Takes over an outbox, after a landing or a change of leader. */
     void adopt(Resident sender) {
         for (Strand strand : sender.outbox.strands()) {
-            strand.progress = null;
+            strand.tracker = null;
             changed(sender, strand);
         }
     }
 
     void changed(Resident sender, Strand strand) {
-        Progress progress = (Progress) strand.progress;
+        Progress progress = Progress.of(strand);
         if (progress == null) {
             progress = new Progress(sender, strand);
             progress.round = ++rounds;
             progress.earlyRepeats = unsettledTicks > 0 ? 1 : 0;
-            strand.progress = progress;
+            strand.tracker = progress;
             watched.add(progress);
             fresh++;
         } else if (strand.size() == 0) {
@@ -124,7 +88,7 @@ final class Courier {
             window = Math.clamp((long) WINDOW_BYTES * strand.size() / strand.bytes(), 1, window);
         }
         if (next == 0 && !progress.held) {
-            progress.deadline = seat.env().nanos() + patience(progress);
+            progress.deadline = seat.env().nanos() + progress.patience();
         }
         progress.transmitted = strand.settled() + next;
         for (; next < Math.min(strand.size(), window) && !progress.held; next++) {
@@ -165,12 +129,6 @@ final class Courier {
         progress.fresh = false;
     }
 
-    private static long patience(Progress progress) {
-        return progress.earlyRepeats > 0
-                ? NEWS_NANOS
-                : Math.min(MIN_PATIENCE_NANOS << Math.min(progress.timeouts, 4), MAX_PATIENCE_NANOS);
-    }
-
     private void rewind(Progress progress) {
         seat.count(Counter.MESSAGES_RESENT);
         progress.round = ++rounds;
@@ -192,7 +150,8 @@ final class Courier {
     void respond(Resident sender, Envelope envelope, Body.Response response) {
         router.learn(response.receiver(), response.place());
         Strand strand = sender.outbox.strand(response.receiver());
-        if (strand == null || response.seq() < strand.seq(0) || !(strand.progress instanceof Progress progress)) {
+        Progress progress = strand == null ? null : Progress.of(strand);
+        if (progress == null || response.seq() < progress.strand.seq(0)) {
             return;
         }
         age(progress);
@@ -205,11 +164,11 @@ final class Courier {
                 }
             }
             case DOUBT -> {
-                hold(progress, patience(progress));
+                hold(progress, progress.patience());
                 seat.propose(new DepotRecord.Accept(envelope));
             }
             case FULL -> refused(progress);
-            case NO_SUCH_AGENT -> hold(progress, patience(progress) / 4);
+            case NO_SUCH_AGENT -> hold(progress, progress.patience() / 4);
             case RETIRED, NAME_TAKEN, BAD_SPAWN -> seat.propose(new DepotRecord.Accept(envelope));
         }
     }
@@ -223,15 +182,7 @@ final class Courier {
     }
 
     private void acknowledged(Progress progress, Envelope envelope) {
-        long now = seat.env().nanos();
-
-        progress.timeouts = 0;
-        progress.earlyRepeats = 0;
-        progress.refusals = 0;
-
-        if (!progress.held) {
-            progress.deadline = now + patience(progress);
-        }
+        progress.acknowledged(seat.env().nanos());
         if (progress.transmitted < progress.strand.settled() + progress.strand.size()) {
             seat.propose(new DepotRecord.Accept(envelope));
         } else {
@@ -240,7 +191,8 @@ final class Courier {
     }
 
     void vouched(Strand strand, long seq, long sweeps) {
-        if (strand.progress instanceof Progress progress) {
+        Progress progress = Progress.of(strand);
+        if (progress != null) {
             progress.vouchedSeq = seq;
             progress.vouchedSweeps = sweeps;
             rewind(progress);
@@ -249,7 +201,7 @@ final class Courier {
 
     /** Whatever went to another group's last leader may be lost, and any envelope may have passed through it. */
     void leaderChanged() {
-        unsettledTicks = NEWS_NANOS / Seat.TICK_NANOS;
+        unsettledTicks = Progress.NEWS_NANOS / Seat.TICK_NANOS;
         long now = seat.env().nanos();
         for (Progress progress : watched) {
             if (!progress.receiverUnknown) {
@@ -273,9 +225,7 @@ final class Courier {
             }
             watched.add(progress);
             if (now - progress.deadline >= 0) {
-                boolean blameless = progress.earlyRepeats > 0 || (progress.held && !progress.receiverUnknown);
-                progress.timeouts = blameless ? 0 : progress.timeouts + 1;
-                progress.earlyRepeats = Math.max(0, progress.earlyRepeats - 1);
+                progress.deadlinePassed();
                 resends++;
                 if (progress.timeouts > 2) {
                     age(progress);
@@ -288,9 +238,5 @@ final class Courier {
     /** Deep queues make all work dearer, so load is held back early. Once {@code holding}, it waits for some room. */
     boolean overloaded(boolean holding) {
         return fresh > (holding ? OVERLOAD_FRESH * 3 / 4 : OVERLOAD_FRESH) || watched.size() > OVERLOAD_STRANDS;
-    }
-
-    static boolean receiverUnknown(Strand strand) {
-        return strand.progress instanceof Progress progress && progress.receiverUnknown && progress.timeouts > 1;
     }
 }

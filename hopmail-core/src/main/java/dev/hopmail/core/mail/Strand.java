@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of an outbox that is for one receiver, oldest first. */
 public final class Strand {
+    /** The leader's record of what it has transmitted. */
+    public interface Tracker {}
+
     private static final int BACKLOG_MESSAGES = 1_000;
     private static final int BACKLOG_BYTES = 4 << 20;
 
@@ -16,8 +19,8 @@ public final class Strand {
     // Spares the usual acknowledgment, which is for all of it, a walk through the letters.
     private long highestSeq;
 
-    /** The leader's record of what it has transmitted. Not replicated. */
-    public @Nullable Object progress;
+    /** Not replicated. It is kept here to spare each acknowledgment a lookup. */
+    public @Nullable Tracker tracker;
 
     Strand(String receiver) {
         this.receiver = receiver;
