@@ -49,7 +49,7 @@ final class LiveTurn implements Turn {
     private final Map<String, DepotFrame.Backlog> backlogs;
     private final List<Action> actions = new ArrayList<>(6);
     // Kept only while an outbox could turn out to be full, so that waiting for room needs no reload.
-    private final @Nullable List<Action> undo;
+    private final @Nullable Undo undo;
     private @Nullable Map<String, Integer> sent;
     private Entry.@Nullable Letter letter;
     private @Nullable String hop;
@@ -65,7 +65,7 @@ final class LiveTurn implements Turn {
         this.memory = guest.memory;
         this.micros = workshop.env().micros();
         this.backlogs = guest.backlogs;
-        this.undo = backlogs.isEmpty() ? null : new ArrayList<>();
+        this.undo = backlogs.isEmpty() ? null : new Undo(memory);
     }
 
     HostFrame.Turned run(Agent agent, Step step) {
@@ -123,7 +123,7 @@ final class LiveTurn implements Turn {
         if (undo == null) {
             return false;
         }
-        undo.reversed().forEach(memory::apply);
+        undo.rollBack();
         guest.findNextTimer();
         return true;
     }
@@ -142,35 +142,10 @@ final class LiveTurn implements Turn {
 
     private void change(Action action) {
         if (undo != null) {
-            undo.add(inverse(action));
+            undo.before(action);
         }
         timersChanged |= action instanceof Action.SetTimer || action instanceof Action.CancelTimer;
         memory.apply(action);
-    }
-
-    private Action inverse(Action action) {
-        return switch (action) {
-            case Action.Patch patch ->
-                new Action.Patch(
-                        patch.key(),
-                        patch.offset(),
-                        read(StateKey.bytes(patch.key()), patch.offset(), patch.bytes().length));
-            case Action.Put put -> restoreValue(put.key());
-            case Action.Remove remove -> restoreValue(remove.key());
-            case Action.SetTimer timer -> restoreTimer(timer.name());
-            case Action.CancelTimer cancel -> restoreTimer(cancel.name());
-            default -> throw new IllegalStateException("changes no memory: " + action);
-        };
-    }
-
-    private Action restoreValue(String key) {
-        byte[] old = memory.value(key);
-        return old == null ? new Action.Remove(key) : new Action.Put(key, old.clone());
-    }
-
-    private Action restoreTimer(String name) {
-        Action.SetTimer old = memory.timer(name);
-        return old == null ? new Action.CancelTimer(name) : old;
     }
 
     private void write(Action action, long size, long growth) {
