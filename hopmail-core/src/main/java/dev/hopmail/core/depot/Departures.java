@@ -86,12 +86,16 @@ final class Departures {
     String obstacle(ClusterMap.Host host) {
         if (host.draining()) {
             return "it is draining";
-        } else if (host.depot() == seat.group()
-                ? seating.berth(host.name()).shunned()
-                : seat.reportedDown(host.depot(), host.name())) {
+        } else if (isDown(host)) {
             return "it is down";
         }
         return seat.reachable(host.depot()) ? null : "its depot is out of reach";
+    }
+
+    boolean isDown(ClusterMap.Host host) {
+        return host.depot() == seat.group()
+                ? seating.berth(host.name()).shunned()
+                : seat.reportedDown(host.depot(), host.name());
     }
 
     boolean hasCredit(Resident agent, ClusterMap.Host host) {

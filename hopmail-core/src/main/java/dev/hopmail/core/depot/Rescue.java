@@ -57,7 +57,7 @@ final class Rescue {
             outage.over();
         } else {
             List<ClusterMap.Host> fleet = seat.topology().map().hosts();
-            outage.observe((int) fleet.stream().filter(this::isDown).count(), fleet.size());
+            outage.observe((int) fleet.stream().filter(departures::isDown).count(), fleet.size());
         }
         List<String> down = new ArrayList<>();
         int moves = MOVES_PER_TICK;
@@ -76,12 +76,6 @@ final class Rescue {
             }
         }
         hostsDown = down;
-    }
-
-    private boolean isDown(ClusterMap.Host host) {
-        return host.depot() == seat.group()
-                ? seating.berth(host.name()).shunned()
-                : seat.reportedDown(host.depot(), host.name());
     }
 
     private boolean hasFailed(Uplinks.@Nullable Uplink uplink, boolean mostSilent) {
