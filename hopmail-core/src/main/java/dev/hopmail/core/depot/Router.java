@@ -36,8 +36,12 @@ final class Router {
         hints.learn(agent, place.depot(), place.incarnation());
     }
 
-    /** Starts an envelope from this depot. {@code distrustHint} is for mail whose hint has brought no answer.
-     * @return false if it went toward a group that is out of reach */
+    /**
+     * Starts an envelope from this depot.
+     *
+     * @param distrustHint for mail whose hint has brought no answer
+     * @return false if it went toward a group that is out of reach
+     */
     boolean send(String agent, Body body, boolean distrustHint) {
         Place hint = hints.get(agent);
         if (hint == null || hint.depot() == seat.group()) {

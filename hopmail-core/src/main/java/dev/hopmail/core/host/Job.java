@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Some of one agent's turns, run in order on a handler thread. Each result goes back to the host's own thread. */
+/** Some of one agent's turns, run in order on whichever thread runs handlers. The host hears each result as a task. */
 final class Job {
     private static final int ERROR_CHARS = 500;
     private static final Logger LOG = LoggerFactory.getLogger(Job.class);
