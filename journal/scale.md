@@ -1,7 +1,8 @@
 # Climbing to 5,000 hosts
 
-The machines and the figures are in [docs/fleet.md](../docs/fleet.md). Every comparison here is of single runs, and
-several changed more than one thing, so causes are likely and not proved.
+The machines and the latest figures are in [docs/fleet.md](../docs/fleet.md), and [earlier runs](#earlier-runs) are at
+the end. Every comparison here is of single runs, and several changed more than one thing, so causes are likely and not
+proved.
 
 ## Packets, and not bytes, set the latency
 
@@ -78,6 +79,15 @@ Outside mail is 1% of the fleet's messages, and most of it opens a lane first. O
 for agents' mail, so it alone nearly fills the last percentile. With its two commits overlapped, 250 hosts gave 93 ms
 against 66, and a p99 of 78 over all messages.
 
+## Old hints were the WAN's p99
+
+With outside mail mended, a full run's p99 on the WAN was a sawtooth: 91 ms, rising to 125, and falling back within a
+second each minute. That is the period of `Hints`, whose entries lasted 60 to 120 s, while agents hop every 30 s. A hint
+that is three hops old costs five legs, where no hint costs two. The short runs had ended before any hint grew old.
+
+With hints of 15 to 30 s, the messages of five legs or more fell from 1.5% to 0.14%, and the p99 from 120 ms to 90. Home
+lookups rose 2.6 times, and the servers' CPU by 3%.
+
 ## A fleet that restarted never caught up
 
 All 1,000 hosts were killed and restarted. Check 5 failed 85 s later, with 62,000 entries waiting in one depot. Rescue
@@ -105,3 +115,122 @@ none on its four servers, so a bad machine is likely and not shown.
 
 Machines could not be had for a while, so the first 1,000-host step ran on fewer than planned and without its events. The first
 attempt on 110 servers never began, because four machines could not be given their files.
+
+## Earlier runs
+
+### On starved machines
+
+A round trip took about 2 ms when idle, and 7 to 15 ms between busy servers. A host machine ran about 50 hosts. The run on
+105 servers had districts of 48, a 3 GiB heap touched in advance, a pace of 500 µs and a batch of 1,500 µs. The run on 40
+had districts of 63, a pace of 1,000 µs and a batch of 2,000 µs.
+
+Bold misses its bound. `fleet-100.toml` has the same density, events and bounds in 110 s.
+
+| | Bound | 100 hosts | 5,000 hosts | 5,000 hosts |
+|---|---|---|---|---|
+| Servers, depots, homes | | 3, 5, 3 | 40, 80, 40 | 105, 105, 105 |
+| Machines | | 6 | 140 | 205 |
+| Messages a second | | 8,000 | 399,480 | 399,471 |
+| Hops a second | | 148 | 7,454 | 7,552 |
+| Messages checked | | 1,122,338 | 167,827,924 | 167,832,912 |
+| The five checks | hold | hold | hold | hold |
+| Flat network: p99, ms | 25 | 22.9 | **158** | **95.5** |
+| Flat network: p99.9, ms | 100 | **145** | **479** | **164** |
+| Mail to hot agents: p99, ms | 50 | **207** | **325** | **166** |
+| Hops completed: all, hot agents | 0.95 | 0.996, 0.983 | 0.983, **0.87** | 0.996, 0.967 |
+| Recovery from a kill, ms | 1,000 | 112 | 458 | 222 |
+| Recovery from a blackout, ms | 3,000 | 1,604 | 1,629 | 1,781 |
+| Drain of a region, ms | 5,000 | 259 | **6,541** | 2,472 |
+| Bystanders' p99 in the drain, times | 2 | 1.57 | 1.54 | 1.19 |
+| WAN: p99, ms | 100 | **101** | **224** | **163** |
+| WAN: p99.9, ms | 500 | 185 | 309 | 210 |
+| WAN: recovery, ms | 5,000 | 2,185 | 1,807 | 1,841 |
+| Cores a host, servers included | 0.1 | **0.111** | 0.085 | 0.096 |
+| MiB a host, servers included | | 203 | 131 | 175 |
+| Clock error of a machine, at most, ms | | 1.6 | 9.1 | 8.9 |
+
+Cores are those of Hopmail's processes. The tunnels took about 0.7 more on a host machine and 1.7 on a server. The WAN's
+delay is added by the bench, on top of the tunnels'. On 40 servers, all servers and hosts were serving 49 s after the
+coordinator began, and 200,000 agents were created in 4.2 s.
+
+### On machines that are not starved
+
+In the run on 105 servers, machines lost up to half of their cores to the hypervisor. Wherever it was measured from here
+to the power cuts, they lost 0.02 cores at most, and a round trip took about 1 ms when idle. These runs, of commit
+`0976da6` and builds soon after it, had the flags of the run on 105 servers unless the text says otherwise. All five
+checks held in each run of the next two tables.
+
+| | Bound | `fleet-1000.toml` | 5,000 hosts, short | 5,000 hosts, short |
+|---|---|---|---|---|
+| Servers, hosts in a district | | 10, 100 | 50, 100 | 75, 67 |
+| Hosts on a machine | | 50 | 50 | 67 |
+| Seconds measured: flat, WAN | | 65, 23 | 12, 7 | 12, 5 |
+| Flat network: p99, ms | 25 | 16.5 | **26.5** | 18.9 |
+| Flat network: p99.9, ms | 100 | 34.3 | 38 | 29 |
+| Mail to hot agents: p99, ms | 50 | 23.4 | 43 | 30 |
+| WAN: p99, ms | 100 | 94.4 | **110** | **104** |
+| WAN: p99.9, ms | 500 | 124 | 156 | 148 |
+| Cores a host, servers included | 0.1 | 0.050 | 0.054 | 0.062 |
+| Bare round trip between servers: p50, p99, p99.9, ms | | 1.3, 2.9, 10 | 1.9, 6.5, 13 | 1.3, 4.3, 9.3 |
+| Bare round trip from a host machine | | 1.2, 2.4, 6.0 | 1.5, 5.6, 9.6 | 1.3, 3.6, 7.0 |
+| Bare path of a message | | 5.1, 8.3, 26 | 7.5, 19, 29 | 5.5, 12, 21 |
+| Tunnel's cores: server, host machine | | 0.47, 0.27 | 0.53, 0.29 | 0.49, 0.36 |
+
+`fleet-1000.toml` met all its bounds. It recovered from a host's kill in 85 ms at worst, from a server's in 341 ms and
+from a blackout in 1.6 s, and drained a region in 1.6 s. The short runs had the load of `fleet.toml` after 20 s of warm-up,
+no faults in the seconds measured, and mail to hot agents on the WAN too.
+
+The bare figures are from a TCP probe between the same machines, during the flat part of the same run. Its path has a
+message's eight legs, with the quicker of two followers, and one more to return. It does no work and no sync.
+
+### Layout and settings
+
+These had the load of `fleet-1000.toml` without its events, for 20 s after 25 s of warm-up. Each row names what differs
+from the first. A difference of 1 ms is within the noise.
+
+| | p50, ms | p99 | p99.9 | Servers' cores |
+|---|---|---|---|---|
+| 10 servers, districts of 100, 50 hosts on a machine | 9.1 | 15.5 | 26.5 | 7.4 |
+| 5 servers, districts of 200, 67 hosts on a machine | 13.5 | 28.2 | 46.0 | 5.3 |
+| Districts of 50 | 9.4 | 15.9 | 22.1 | 9.9 |
+| Pace 100 µs and batch 300 µs | 8.4 | 15.3 | 27.2 | 10.3 |
+| ZGC on servers; huge pages and a 32 MiB young generation on hosts | 8.7 | 14.9 | 22.3 | 7.3 |
+
+### Packets
+
+Each second, at 400,000 messages a second on 50 servers:
+
+| Link | Packets with data | Of which | Bare TCP acknowledgments |
+|---|---|---|---|
+| Host to server | 679,000 | Nearly all turns; at 1,000 hosts 5% were beats | 47,000 |
+| Server to host | 444,000 | 384,000 deliveries, 44,000 pulses, 14,000 loads and evictions | 206,000 |
+| Between groups | 492,000 | 96% carry mail or its answers; 10,000 are reports to homes and their answers | 169,000, with the next row's |
+| Within a group | 133,000 | Half entries, half their acknowledgments | |
+
+### When every host reconnects
+
+`fleet-reconnect-1000.toml` takes every host's links away for 5 s, three times, while the load keeps falling due. The
+times are from the fault's end until the messages due in one second have a p99 under 25 ms.
+
+| Fault | Back to normal, s | |
+|---|---|---|
+| All hosts cut off | 2, 3, 2 | Three runs |
+| All servers killed | 7, 8, 6 | The same three, with the servers' start |
+| All hosts killed | 10 | The last, with the start of 50 JVMs on each machine. The others preceded the rule below, and did not recover in 60 s. |
+
+While many hosts are still failing, or most of the fleet is returning, depots leave agents where they are
+(`depot/Outage`). Otherwise the last hosts to fail and the first to return would be given them all.
+
+The last run had the default batch and no heap touched in advance. It missed two of the file's three bounds of 25 ms, with
+33 and 29 ms: some seconds had stalls of up to 0.9 s, before the first fault too, whose cause is not known. The other two
+runs met those two.
+
+### Real power cuts and partitions
+
+A bench run ends if it loses a participant, so these used `hopmail init`, `hopmail start` and
+[`hopmail verify`](../docs/verification.md): 100 hosts on four machines, and five servers in five regions. The load was far below
+the fleet's: 1,100 outside messages a second, and those of about 50 agents.
+
+In two minutes, power was cut (processes killed, unsynced writes dropped) to a server machine, to a machine of 25 hosts, and
+to a whole region, silently. Another region was partitioned for 10 s. Then the network added a 20 ms round trip, and a
+server lost power during that. All 14 promises held, over 131,607 acknowledged messages.
