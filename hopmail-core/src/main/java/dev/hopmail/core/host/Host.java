@@ -221,6 +221,12 @@ public final class Host implements Node {
         }
     }
 
+    /** A little under its leader's, so that timers and mail share a burst and neither waits a whole beat. */
+    @Override
+    public long paceNanos() {
+        return 700_000;
+    }
+
     private final class Front implements Scheduler.Desk {
         @Override
         public void send(HostFrame frame) {
