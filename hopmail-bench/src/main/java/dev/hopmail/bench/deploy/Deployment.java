@@ -128,7 +128,10 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
         int replicas = map.groups().getFirst().members().size();
         double share = Math.min(1, (double) replicas / (map.servers().size() - choices.homeServers()));
         long mebibytes =
-                2048 + (long) (3 * share * (stateBytes() + AGENT_OVERHEAD_BYTES * workload.agents())) / (1 << 20);
+                2048 + (long) (5 * share * (stateBytes() + AGENT_OVERHEAD_BYTES * workload.agents())) / (1 << 20);
+        // This JVM's own limit is a quarter of the machine's memory, so together they take at most half.
+        mebibytes = Math.min(
+                mebibytes, 2 * Runtime.getRuntime().maxMemory() / map.servers().size() / (1 << 20));
         // Touching it all would slow a restart, and is no part of what recovery should measure.
         boolean restarts =
                 workload.events().stream().anyMatch(event -> event.action().stops());

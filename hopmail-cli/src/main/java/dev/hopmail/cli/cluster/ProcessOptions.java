@@ -3,6 +3,7 @@ package dev.hopmail.cli.cluster;
 import dev.hopmail.cli.FolderOption;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.runtime.HeapTrimmer;
 import dev.hopmail.runtime.HeapWarmer;
 import dev.hopmail.runtime.fault.ControlChannel;
 import dev.hopmail.runtime.fault.Faults;
@@ -91,6 +92,7 @@ final class ProcessOptions {
     /** Blocks until the process is ended from outside. */
     static int serveForever() throws InterruptedException {
         HeapWarmer.start();
+        HeapTrimmer.start();
         new CountDownLatch(1).await();
         return 0;
     }

@@ -23,6 +23,9 @@ final class Berth {
     /** Not heard since this member started. It may only be booting, so its agents wait, but no more are sent. */
     boolean missing;
 
+    /** Since a drain last emptied it. */
+    int mostAgents;
+
     long turnsReceived;
     long turnsPulsed;
 

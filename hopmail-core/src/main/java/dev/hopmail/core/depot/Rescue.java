@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rescue {
     private static final int MOVES_PER_TICK = 128;
+    private static final int DRAIN_TICKS = 300;
+    private static final int LEAST_DRAIN_PACE = 8;
     private static final int CLOSED_TICKS = 3;
     // A new leader's hosts get time to find it.
     private static final int RECONNECT_TICKS = 50;
@@ -72,10 +74,17 @@ final class Rescue {
             }
             boolean everyone = (berth.down && !outage.unsettled()) || host == null || host.draining();
             if (everyone || berth.missing) {
-                moves -= evacuate(berth, everyone, moves, live, roomHere);
+                moves -= evacuate(
+                        berth, everyone, berth.down ? moves : Math.min(moves, drainPace(berth)), live, roomHere);
             }
         }
         hostsDown = down;
+    }
+
+    /** A host that still runs can wait, so a full one is emptied over a few seconds, however many depots share a drain. */
+    private static int drainPace(Berth berth) {
+        berth.mostAgents = berth.agents.isEmpty() ? 0 : Math.max(berth.mostAgents, berth.agents.size());
+        return Math.max(LEAST_DRAIN_PACE, berth.mostAgents / DRAIN_TICKS);
     }
 
     private boolean hasFailed(Uplinks.@Nullable Uplink uplink, boolean mostSilent) {

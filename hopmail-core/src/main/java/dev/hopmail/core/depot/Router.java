@@ -24,8 +24,9 @@ final class Router {
         this.seat = seat;
         this.state = state;
         this.deliver = deliver;
+        // Hints last a quarter as long as pointers, at most. One that is several hops old is slower than the home.
         this.hints = new Hints(
-                seat.tuning().pointerTtlMillis() * 500_000L, seat.env().nanos());
+                seat.tuning().pointerTtlMillis() * 125_000L, seat.env().nanos());
     }
 
     Place placeOf(Resident agent) {
