@@ -38,6 +38,20 @@ leadership returns to it only after 10 s.
 their linked classes and method profiles. Starting `steady.toml`'s 28 processes took 2.2 s against 4.9. Other changes went
 in between those runs.
 
+## A small host's garbage
+
+Half an hour into the first soak, hosts had grown from 125 to 654 MiB, in a straight line. One held 88,180 agents that had
+left, and a forced collection left 10 MiB. The serial collector was growing its old generation instead of collecting it, and
+no shorter run had shown that. `HeapTrimmer` now asks for a collection when the heap has tripled, from 48 MiB up.
+
+## A slower machine
+
+Two other 32-core virtual machines, one of them of an older EPYC generation and losing up to 5.7 cores to its neighbours, did
+not carry `steady.toml`. In twelve runs on the first, it committed 315,000 to 368,000 of the 400,000 messages due each second,
+and three runs failed check 5 because their backlog outlasted `settle`. The other four checks held. On the second, with no
+headroom to clear the cold start's backlog, pauses were 20 to 45 ms and the rate fell further as the backlog grew. A larger heap,
+and snapshots at five times the state instead of three, made no difference beyond the spread of those runs, so the second was dropped.
+
 ## Wrong guesses
 
 - That the bench gave servers a heap sized to their state. It multiplied by a group size that defaults to 0, so each began

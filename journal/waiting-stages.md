@@ -43,3 +43,9 @@ agents, and a private field of Netty's, whose event loop cannot otherwise change
 `chains.toml` at 594,000 messages a second had a p99 of 69 ms. A snapshot was pulled in chunks of 1.8 MB, which for small
 agents is about 5,000 of them, all in cold memory, in one step of the leader's thread. With steps of 64 KiB, p99 was 17.6 ms.
 The step had been sized in bytes, and its cost is in agents.
+
+## A busy host's pace
+
+At a pace of 0.25 ms, a busy host woke separately for its timers and for each of its leader's packets. At 0.7 ms, `steady.toml`'s
+hosts took 5.1 and 5.5 cores against 5.9 and 6.4, in two alternating pairs of runs. The median did not move, and p99 varied
+more between runs than between the sides (27 and 64 against 32 and 37).
