@@ -3,6 +3,8 @@
 The tag `baseline`, commit `a65ffca31efa01df3c4e9af7b0777c7062119a29`, is the system before the work on speed. Mail
 between districts took three commits.
 
+These figures are from the first round of work on speed. [The manual](../docs/performance.md) has the latest comparison.
+
 ## Method
 
 The baseline and a later commit ran alternately, three times each, alone on a 32-core AMD EPYC virtual machine with one

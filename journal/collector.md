@@ -17,7 +17,7 @@ to catch up after it. What survives a collection is mostly agents that have just
 | ZGC, 12 GB, before the [pacing changed](waiting-stages.md), when G1 gave 36 | 0.0 | 0.8 | 152 | 257 |
 
 The concurrent collectors lose on a machine that is 75% busy, since they take a core or two more. An agent's trail of hops was
-26 of its roughly 65 objects, and is now one array. Moving state off the heap was planned, and was not needed for the bound.
+26 of its roughly 65 objects, and is now one array. Moving state off the heap was planned, and was not tried.
 
 ## First touches
 
@@ -58,3 +58,6 @@ and snapshots at five times the state instead of three, made no difference beyon
   at 2 GiB and grew inside its pauses.
 - That a smaller young generation alone would do. At 128 MB, with objects as they were, pauses halved and came four times as
   often, and p99 rose from 36 to 49.
+- That shortened runs would predict full ones. They gave `steady.toml` a p99 of 19.6 to 37 ms, and `chains.toml` at 594,000 a
+  second 17.6 ms. Full-length runs of later commits gave 26 to 45 ms and 49 ms, and two runs stalled for seconds. Whether the
+  later changes, the longer runs or the shared machine made the difference was not separated.
