@@ -14,6 +14,7 @@ import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.RouteFrame;
+import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
@@ -95,6 +96,20 @@ class HopScenariosTest {
 
         assertThat(rig.diary("a")).contains("go", "next");
         assertThat(rig.inspect("a").phase()).isEqualTo(AgentInfo.Phase.RUNNING);
+    }
+
+    @Test
+    void aCopyWhoseLastTurnWasLostWithItsLeaderIsNotKept() {
+        rig.create("a", "host-1");
+        rig.on("go", (turn, _) -> turn.setTimer("lost", Duration.ofSeconds(1)));
+        rig.send("a", "go");
+        rig.runSeconds(0.5);
+        Runnable mend = rig.drop(frame -> frame instanceof HostFrame.Turned);
+        rig.runSeconds(1);
+        rig.leaderOf(rig.depotOf("host-1")).machine().kill();
+        mend.run();
+
+        assertThat(rig.awaitDiary("a", 2)).containsExactly("go", "timer lost");
     }
 
     @Test
