@@ -8,8 +8,10 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Planner;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.runtime.Cores;
 import dev.hopmail.runtime.Jvm;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Ports;
@@ -24,8 +26,9 @@ import java.util.zip.CRC32C;
  * A workload laid out on machines. Every participant works out the same one from the same arguments.
  *
  * @param sites the machines, in the order of their participants' indexes
+ * @param leaderCores how many cores are kept for depots' leaders: one for each depot, or none
  */
-public record Deployment(Workload workload, Choices choices, List<Site> sites, ClusterMap map) {
+public record Deployment(Workload workload, Choices choices, List<Site> sites, ClusterMap map, int leaderCores) {
     /** The client that sends external streams and probes, and that network events can hit. */
     public static final Identity OUTSIDE = new Identity(Identity.Role.SEND, "outside");
 
@@ -57,11 +60,24 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
         }
         List<String> addresses = Ports.free(servers + layout.homeServers() + 1);
         String own = addresses.getLast();
+        ClusterMap map = Planner.local(workload.regions(), addresses.subList(0, addresses.size() - 1), layout, TYPES);
         return new Deployment(
                 workload,
                 choices,
                 List.of(new Site(Planner.LOCAL_MACHINE, 0, Site.Role.DRIVER, Names.hostOf(own), Names.portOf(own))),
-                Planner.local(workload.regions(), addresses.subList(0, addresses.size() - 1), layout, TYPES));
+                map,
+                leaderCores(workload, new Topology(map).depots().size()));
+    }
+
+    /** Busy leaders do about three eighths of all the work, so more cores than that would starve the rest. */
+    private static int leaderCores(Workload workload, int depots) {
+        boolean worthIt = workload.peakRate() / depots >= DEPOT_RATE / 4
+                && 8 * depots <= 3 * Runtime.getRuntime().availableProcessors();
+        return worthIt && Cores.supported() ? depots : 0;
+    }
+
+    public Deployment sharingAllCores() {
+        return new Deployment(workload, choices, sites, map, 0);
     }
 
     /** One server on each server machine, and each region's hosts shared out among its host machines. */
@@ -94,7 +110,7 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
             }
         }
         Layout layout = layout(workload, choices, servers.size() - choices.homeServers());
-        return new Deployment(workload, choices, sites, Planner.plan("bench", servers, hosts, layout, TYPES));
+        return new Deployment(workload, choices, sites, Planner.plan("bench", servers, hosts, layout, TYPES), 0);
     }
 
     private static Layout layout(Workload workload, Choices choices, int leastDepots) {
@@ -120,7 +136,7 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
                 .sum();
     }
 
-    /** A starting heap for a busy server on a shared machine, as an operator would set.  Each growth moves the young generation into untouched memory. */
+    /** A starting heap for a busy server on a shared machine, as an operator would set. Each growth moves the young generation into untouched memory. */
     public List<String> serverHeap() {
         if (sites.size() > 1 || hostProfile() == Jvm.Profile.HOST) {
             return List.of();

@@ -26,6 +26,7 @@ public record Report(
     public record Setup(
             int machines,
             int coresOfCoordinator,
+            int leaderCores,
             int hosts,
             int servers,
             int homeServers,

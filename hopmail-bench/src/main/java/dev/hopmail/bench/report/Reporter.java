@@ -62,6 +62,7 @@ public final class Reporter {
         return new Report.Setup(
                 deployment.sites().size(),
                 Runtime.getRuntime().availableProcessors(),
+                deployment.leaderCores(),
                 map.hosts().size(),
                 map.servers().size(),
                 deployment.choices().homeServers(),

@@ -77,6 +77,9 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Run the homes on this many servers of their own.")
     private int homeServers;
 
+    @Option(names = "--share-cores", description = "Keep no cores for busy depots' leaders.")
+    private boolean shareCores;
+
     @Option(
             names = "--server-jvm",
             paramLabel = "FLAG",
@@ -159,7 +162,8 @@ public final class BenchCommand implements Callable<Integer> {
             require(
                     prepare == null && cluster == null && index == null && !listenAll,
                     "--prepare, --cluster, --index and --listen-all need --machines");
-            return Deployment.local(workload, choices);
+            Deployment local = Deployment.local(workload, choices);
+            return shareCores ? local.sharingAllCores() : local;
         }
         List<Site> sites = Site.read(machines, port, workload.regions().size());
         Deployment deployment = Deployment.across(workload, choices, sites);

@@ -13,6 +13,8 @@ import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.server.ServerProcess;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +49,13 @@ public final class ServerCommand implements Callable<Integer> {
             paramLabel = "ADDRESS",
             description = "Where it serves the HTTP API and console, or off. Default: the port after its own.")
     private @Nullable String http;
+
+    @Option(
+            names = "--leader-cores",
+            paramLabel = "CORE",
+            split = ",",
+            description = "Cores to keep for the depots that it leads, one each, such as 0,1. Linux only.")
+    private List<Integer> leaderCores = new ArrayList<>();
 
     @Option(
             names = "--restartable",
@@ -87,6 +96,7 @@ public final class ServerCommand implements Callable<Integer> {
                         address,
                         observer,
                         tuning,
+                        leaderCores,
                         restartable ? exit : null));
 
         if (!"off".equals(http)) {

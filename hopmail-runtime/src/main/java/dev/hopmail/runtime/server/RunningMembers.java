@@ -29,16 +29,19 @@ final class RunningMembers implements Members {
     private final FileStorage storage;
     private final Observer observer;
     private final Tuning tuning;
+    private final LeaderCores cores;
     private final Map<Integer, Running> running = new HashMap<>();
 
-    private record Running(NodeLoop loop, Member<?> member) {}
+    private record Running(String thread, NodeLoop loop, Member<?> member) {}
 
-    RunningMembers(String server, Network network, FileStorage storage, Observer observer, Tuning tuning) {
+    RunningMembers(
+            String server, Network network, FileStorage storage, Observer observer, Tuning tuning, LeaderCores cores) {
         this.server = server;
         this.network = network;
         this.storage = storage;
         this.observer = observer;
         this.tuning = tuning;
+        this.cores = cores;
     }
 
     @Override
@@ -47,14 +50,18 @@ final class RunningMembers implements Members {
     }
 
     void start(ClusterMap.Group group, Topology topology, Storage disk) {
-        NodeLoop loop = network.loop(group.label().replace(' ', '-'), group.id());
+        String thread = group.label().replace(' ', '-');
+        NodeLoop loop = network.loop(thread, group.id());
         ReplicatedLog.Factory log = Raft.factory(disk, server, group.founders());
         Member<?> member = switch (group.kind()) {
             case ROSTER -> new Member<>(loop, group.id(), server, topology, log, Roster::new, observer, tuning);
             case HOME -> new Member<>(loop, group.id(), server, topology, log, Home::new, observer, tuning);
             case DEPOT -> new Member<>(loop, group.id(), server, topology, log, Depot::new, observer, tuning);
         };
-        running.put(group.id(), new Running(loop, member));
+        if (group.kind() == ClusterMap.Kind.DEPOT) {
+            loop.afterFlush(() -> cores.note(thread, member.leading()));
+        }
+        running.put(group.id(), new Running(thread, loop, member));
         loop.start(member);
     }
 
@@ -66,7 +73,9 @@ final class RunningMembers implements Members {
 
     @Override
     public void stop(int group) {
-        Objects.requireNonNull(running.remove(group)).loop().close();
+        Running stopped = Objects.requireNonNull(running.remove(group));
+        stopped.loop().close();
+        cores.note(stopped.thread(), false);
         storage.delete(group);
     }
 

@@ -42,7 +42,13 @@ final class KeptCluster implements AutoCloseable {
             servers.add(ServerProcess.start(
                     network(server.name()),
                     new ServerProcess.Settings(
-                            map, folder.data(server.name()), server.address(), Observer.NONE, Tuning.DEFAULT, null)));
+                            map,
+                            folder.data(server.name()),
+                            server.address(),
+                            Observer.NONE,
+                            Tuning.DEFAULT,
+                            List.of(),
+                            null)));
         }
         client = Hopmail.connect(map.seeds(), folder.credentials(ClusterFolder.ADMIN));
     }
