@@ -106,7 +106,7 @@ final class DepotState {
 
     private DepotItem capture(Resident agent) {
         agent.snapshot = snapshots;
-        return new DepotItem.Seated(agent.image(), agent.attachment);
+        return new DepotItem.Seated(agent.view(), agent.attachment);
     }
 
     /** Copies only references now. Each agent is encoded when its turn comes, or just before it first changes. */

@@ -42,7 +42,7 @@ final class HopRules {
             return;
         }
         agent.chain = depart.chain();
-        Parcel parcel = state.outbound.put(depart.depot(), agent.image());
+        Parcel parcel = state.outbound.put(depart.depot(), agent.frozenImage());
         state.remove(agent);
         Location next = new Location(agent.host, depart.depot(), agent.incarnation);
         state.pointers.put(agent.name, new DepotItem.Pointer(agent.name, next, rules.micros));

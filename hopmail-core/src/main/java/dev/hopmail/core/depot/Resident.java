@@ -88,8 +88,17 @@ final class Resident {
         ended = image.ended();
     }
 
-    /** Shares the state's arrays, so it must be encoded at once unless this resident is never changed again. */
-    AgentImage image() {
+    /** For a parcel. It shares the state's arrays, so this resident must never change again. */
+    AgentImage frozenImage() {
+        return image(lanes.image());
+    }
+
+    /** For a snapshot, which must encode it at once. */
+    AgentImage view() {
+        return image(lanes.view());
+    }
+
+    private AgentImage image(Lanes.Image lanesImage) {
         Map<String, OutsideLane.Image> outsideImages = new LinkedHashMap<>();
         outside.forEach((sender, lane) -> outsideImages.put(sender, lane.image()));
         return new AgentImage(
@@ -100,7 +109,7 @@ final class Resident {
                 turns,
                 memory.image(),
                 mailbox.image(),
-                lanes.image(),
+                lanesImage,
                 outbox.image(),
                 outsideImages,
                 epochs,

@@ -25,7 +25,8 @@ public final class Chunks<T> implements Iterator<byte[]> {
 
     private final Codec<T> codec;
     private final Iterator<? extends T> items;
-    private final ArrayDeque<byte[]> ready = new ArrayDeque<>();
+    // Roomy, since an array that it outgrew would keep its chunks from the young collections.
+    private final ArrayDeque<byte[]> ready = new ArrayDeque<>(1024);
     private final Out open = new Out(4096);
 
     /** Items are pulled only as chunks are. */

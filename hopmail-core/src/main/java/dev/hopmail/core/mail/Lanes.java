@@ -43,6 +43,11 @@ public final class Lanes {
         return new Image(sorted, floor, sweeps);
     }
 
+    /** Cheaper than an image, but in no order, and only good until the next change. */
+    public Image view() {
+        return new Image(last.asMap(), floor, sweeps);
+    }
+
     /**
      * Judges one transmission.
      *

@@ -1,6 +1,11 @@
 package dev.hopmail.core.store;
 
 import dev.hopmail.core.node.Invariant;
+import java.util.AbstractMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 
@@ -134,6 +139,28 @@ public final class NameTable {
                 action.accept(new String(text, offset + 1, text[offset]), slots[i + 1]);
             }
         }
+    }
+
+    /** A view. Its {@code forEach} is quick and follows no fixed order, and all else goes by a sorted copy. */
+    public Map<String, Long> asMap() {
+        return new AbstractMap<>() {
+            @Override
+            public int size() {
+                return size;
+            }
+
+            @Override
+            public void forEach(BiConsumer<? super String, ? super Long> action) {
+                NameTable.this.forEach(_ -> true, action::accept);
+            }
+
+            @Override
+            public Set<Entry<String, Long>> entrySet() {
+                Map<String, Long> copy = new TreeMap<>();
+                forEach(copy::put);
+                return copy.entrySet();
+            }
+        };
     }
 
     public int size() {

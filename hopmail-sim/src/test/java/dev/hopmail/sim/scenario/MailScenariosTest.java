@@ -11,6 +11,7 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -65,6 +66,22 @@ class MailScenariosTest {
                         .problem())
                 .isEqualTo(Problem.NUMBER_REUSED);
         assertThat(rig.awaitDiary("a", 1)).containsExactly("trip");
+    }
+
+    @Test
+    void aTurnOnAPreviewDoesNotCountForAnotherMessageUnderItsNumber() {
+        rig.create("a", "host-1");
+        Lane lane = rig.await(rig.client.openLane("ops/n", "a"));
+        String tooLargeToPreview = "x".repeat(100_000);
+        rig.onDisksOf(rig.depotOf("host-1"), disk -> disk.syncDelay(200 * World.MILLI, 200 * World.MILLI));
+        CompletableFuture<Receipt> first = rig.client.post(lane, 1, Payload.of(tooLargeToPreview), null);
+        rig.runSeconds(0.05);
+        CompletableFuture<Receipt> second = rig.client.post(lane, 1, Payload.of("trip"), null);
+
+        assertThat(rig.await(first)).matches(Receipt::acknowledged);
+        assertThat(rig.await(second).problem()).isEqualTo(Problem.NUMBER_REUSED);
+        assertThat(rig.count(Counter.MESSAGES_PREVIEWED)).isOne();
+        assertThat(rig.awaitDiary("a", 1)).containsExactly(tooLargeToPreview);
     }
 
     @Test
