@@ -151,7 +151,11 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
         // Touching it all would slow a restart, and is no part of what recovery should measure.
         boolean restarts =
                 workload.events().stream().anyMatch(event -> event.action().stops());
-        return List.of("-Xms" + mebibytes + "m", "-XX:" + (restarts ? "-" : "+") + "AlwaysPreTouch");
+        return List.of(
+                "-Xms" + mebibytes + "m",
+                "-XX:" + (restarts ? "-" : "+") + "AlwaysPreTouch",
+                // Otherwise garbage alone makes it grow, inside a pause.
+                "-XX:MinHeapFreeRatio=10");
     }
 
     public Jvm.Profile hostProfile() {

@@ -1,6 +1,6 @@
 package dev.hopmail.core.codec;
 
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +11,7 @@ final class UnionCodec extends Codec<Object> {
     private final @Nullable Class<?>[] types = new Class<?>[256];
     // Filled on first use: a process makes codecs only for the records that it meets.
     private final @Nullable Codec<?>[] codecs = new Codec<?>[256];
-    private final Map<Class<?>, Integer> tags = new IdentityHashMap<>();
+    private final Map<Class<?>, Integer> tags = new HashMap<>();
 
     UnionCodec(Class<?> type) {
         this.type = type;

@@ -155,9 +155,9 @@ public final class NameTable {
             }
 
             @Override
-            public Set<Entry<String, Long>> entrySet() {
+            public Set<Map.Entry<String, Long>> entrySet() {
                 Map<String, Long> copy = new TreeMap<>();
-                forEach(copy::put);
+                this.forEach(copy::put);
                 return copy.entrySet();
             }
         };

@@ -1,7 +1,6 @@
 package dev.hopmail.runtime.server;
 
 import dev.hopmail.runtime.Cores;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,14 +35,17 @@ public final class LeaderCores {
             throw new IllegalArgumentException("cores can be reserved only on Linux");
         }
         Cores cores = new Cores();
-        List<Integer> shared = new ArrayList<>(cores.allowed());
-        shared.removeAll(reserved);
+        List<Integer> allowed = cores.allowed();
         for (int core : reserved) {
-            if (core < 0 || core >= Cores.MOST || !cores.moveTo(List.of(core))) {
+            boolean usable = core >= 0 && core < Cores.MOST && cores.moveTo(List.of(core));
+            cores.moveTo(allowed);
+            if (!usable) {
                 throw new IllegalArgumentException("this server has no core " + core + " to reserve");
             }
         }
-        if (!cores.moveTo(shared)) {
+        List<Integer> shared =
+                allowed.stream().filter(core -> !reserved.contains(core)).toList();
+        if (shared.isEmpty()) {
             throw new IllegalArgumentException("leave at least one core unreserved, for all but the depots' leaders");
         }
         Thread.ofPlatform().daemon().name("leader-cores").start(() -> self.keep(cores, shared));
