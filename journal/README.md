@@ -19,6 +19,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [What a message costs](cost-of-a-message.md) |
 | | [Where a message waited](waiting-stages.md) |
 | | [The collector, and a cold process](collector.md) |
+| | [A core for each leader](leader-cores.md) |
 | | [The transport](transport.md) |
 | | [Scale](scale.md) |
 | **Checking** | [The simulator](simulator.md) |

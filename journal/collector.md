@@ -19,6 +19,11 @@ to catch up after it. What survives a collection is mostly agents that have just
 The concurrent collectors lose on a machine that is 75% busy, since they take a core or two more. An agent's trail of hops was
 26 of its roughly 65 objects, and is now one array. Moving state off the heap was planned, and was not tried.
 
+Later, with [cores kept for leaders](leader-cores.md), 128 MB won. The collector's log also showed over 500 dead snapshot chunks
+waiting for a full cycle, and a millisecond of each pause spent on them. The arrays that their queue had outgrown were a suspect,
+so the queue now starts roomy. Chunks still pile up, at a little over half the rate. Without class unloading, the remark pause
+fell from 12 to 5 ms.
+
 ## First touches
 
 **The problem.** A restarted server paused for 40 to 170 ms, nearly all of it system time. This machine maps fresh memory at

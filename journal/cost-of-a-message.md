@@ -15,8 +15,21 @@ All figures here are single runs, most on a machine that was shared, so only the
 | Share of a server's CPU | Cause | Change | After |
 |---|---|---|---|
 | 38%, the collector | Each turn stored new objects into old ones: timers, lanes, outbox and mailbox entries | Flat arrays for lanes, hints and alarms; timers changed in place; usually empty queues in a dense slab (`core/store`) | 4.5% at the same load |
-| About 35%, in lookups that do little but miss the cache | By a count of the code, a turn followed some 35 pointers on each replica | An open-addressed index of agents, the first two values inline, and reading ahead of each batch (`depot/Lookahead`) | Not measured by themselves, so the read-ahead's worth is unproven |
+| About 35%, in lookups that do little but miss the cache | By a count of the code, a turn followed some 35 pointers on each replica | An open-addressed index of agents, the first two values inline, and reading ahead of each batch (`depot/Lookahead`) | Only the read-ahead was [measured by itself](#the-read-ahead-measured-later) |
 | Up to half at modest rates, wake-ups and packets | Each member's loop ran up to 3,000 bursts a second | Busy loops run at most once a millisecond, and batches are 1 to 2 ms apart | With the read-ahead and new collector flags, `chains.toml` at half rate went from 12,900 to 15,500 messages a core-second, at a pace of 0.6 ms |
+
+## The read-ahead, measured later
+
+`chains.toml` at 594,000 messages a second on 16 cores of a newer machine, on commit `5f75635`. Single runs, with 20 s measured.
+
+| | Leaders' cores | Followers' cores | p99, ms |
+|---|---|---|---|
+| No read-ahead | 4.17 | 3.87 | 32 |
+| **As it is**, two runs | 3.21, 3.42 | 3.32, 3.36 | 16, 17 |
+| Reads sorted by kind into tight loops, hints included ([patch](../experiments/speed/sorted-read-ahead.patch)), two runs | 3.36, 3.33 | 3.30, 3.35 | 21, 23 |
+
+So it saves a sixth of the depots' time. The guess that mispredicted branches kept it from saving twice that was wrong. At
+729,000 a second the ten unreserved cores were 85% busy, the disk took 1 GB/s, and p99 was 1.7 s.
 
 ## The collector
 

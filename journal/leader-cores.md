@@ -1,0 +1,50 @@
+# A core for each leader
+
+## The problem
+
+`steady.toml` had a p99 of 23 to 45 ms from run to run, against a bound of 25, on a machine that was a quarter idle. Its twelve
+depot leaders each ran for 70% of the time, and `/proc/*/schedstat` showed them waiting 9% more for a core. Two more busy cores
+anywhere on the machine doubled the median. So the scheduler was suspected, and was tested by setting threads' cores from outside.
+
+## Options
+
+Single runs of commit `6713511` on a 32-core AMD EPYC virtual machine, with 22 or 30 s measured. Times are in ms.
+
+| Option | Servers' cores | p50 | p99 | p99.9 |
+|---|---|---|---|---|
+| As it was, five runs with slightly different flags | 15.5 to 16.6 | 6.9 to 8.5 | 23.0, 24.3, 24.5, 29.6, 41.4 | 46 to 86 |
+| 6 servers instead of 4; 12 servers | 17.2; 18.2 | 10.2; 17.0 | 61; 103 | 173; 187 |
+| 8 depots instead of 12 | 13.4 | 8.6 | 121 | 484 |
+| Leaders paced at 2 ms | 16.0 | 9.9 | 33.1 | 56 |
+| Busy leaders spin between bursts ([patch](../experiments/speed/spinning-leaders.patch)) | 17.5 | 7.8 | 1,255 | 2,279 |
+| Each leader tied to a core that others may use too | 14.9 | 6.9 | 22.0 | 34 |
+| **Each leader alone on a core**, two runs | 14.5, 13.8 | 6.0, 5.7 | 19.0, 17.3 | 27, 24 |
+
+Spinning took the cores that the collector needs. Its pauses grew until the heap did, inside a pause of 1.1 s.
+
+## The choice
+
+`hopmail server --leader-cores` reserves cores, and the bench uses it for busy depots on one machine. The collector's workers may
+use them too, since the leaders are paused then. It is not the default, since a server cannot know what else its machine runs.
+The price is that a reserved core is idle for about 40% of the time, and that after a failover the extra leaders have none.
+
+With the leaders' own cores, a young generation of 128 MB [no longer lost](collector.md#wrong-guesses) to one of 256 MB: the
+median second's p99 was 14 ms against 20, and the median pause 4 ms against 6.
+
+## What failed
+
+- Short scheduler slices for the log's writer and the collector, which wait longest for a core. `chains.toml` at 594,000
+  messages a second had a p99 of 17.0 ms with them, and 15.8 and 17.8 without.
+- Netty's pooled allocator instead of its adaptive one made no difference.
+
+## Wrong guesses
+
+- That fewer, longer bursts would save two or three cores. They saved none: the cost is in each message's cache misses.
+- That more servers would help, since each one's pause would then hold up fewer messages. Their pauses grew longer instead.
+
+## The stalls were the disk
+
+Some runs of `steady.toml` stall for a second or more, with most cores idle. A separate process that synced 4 KiB every 10 ms
+showed why. In those seconds its syncs took 160 to 180 ms instead of at most 8, and the device completed a fifth to a
+seventeenth as many writes. Nothing in Hopmail's writing had changed just before. All three replicas share that one virtual
+disk, so no quorum can go round it.
