@@ -8,7 +8,8 @@ anywhere on the machine doubled the median. So the scheduler was suspected, and 
 
 ## Options
 
-Single runs of commit `6713511` on a 32-core AMD EPYC virtual machine, with 22 or 30 s measured. Times are in ms.
+Single runs of commit `6713511` on a 32-core AMD EPYC virtual machine, with 22 or 30 s measured. Two more of the first row had a
+profiler on, and gave a p99 of 25 and 56. Times are in ms.
 
 | Option | Servers' cores | p50 | p99 | p99.9 |
 |---|---|---|---|---|
@@ -29,7 +30,7 @@ use them too, since the leaders are paused then. It is not the default, since a 
 The price is that a reserved core is idle for about 40% of the time, and that after a failover the extra leaders have none.
 
 With the leaders' own cores, a young generation of 128 MB [no longer lost](collector.md#wrong-guesses) to one of 256 MB: the
-median second's p99 was 14 ms against 20, and the median pause 4 ms against 6.
+median second's p99 was 14 ms against 17 to 21, and the median pause 4 ms against 6.
 
 ## What failed
 
@@ -45,6 +46,6 @@ median second's p99 was 14 ms against 20, and the median pause 4 ms against 6.
 ## The stalls were the disk
 
 Some runs of `steady.toml` stall for a second or more, with most cores idle. A separate process that synced 4 KiB every 10 ms
-showed why. In those seconds its syncs took 160 to 180 ms instead of at most 8, and the device completed a fifth to a
+showed why. In those seconds its syncs took 160 to 180 ms instead of 10 or less, and the device completed a sixth to a
 seventeenth as many writes. Nothing in Hopmail's writing had changed just before. All three replicas share that one virtual
 disk, so no quorum can go round it.
