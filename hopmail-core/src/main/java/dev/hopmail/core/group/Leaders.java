@@ -2,6 +2,7 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Frame;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,13 @@ final class Leaders {
     // Past this, frames are dropped. Their senders repeat them, more slowly.
     private static final long BACKLOG_BYTES = 96 << 20;
 
+    private static final int MOST_GUESSED = 4_096;
+
     private static final class Leader {
+        /** What was sent lately to a server that was only guessed to lead. */
+        final List<Frame> guessed = new ArrayList<>();
+
+        long guessedSince;
         Peers.Peer peer;
         long term;
         boolean confirmed;
@@ -73,10 +80,18 @@ final class Leaders {
         }
     }
 
+    void follow() {
+        leaders.values().forEach(leader -> leader.guessed.clear());
+    }
+
     void send(int group, Frame frame) {
         Leader leader = leaders.get(group);
         if (leader != null && peers.backlogBytes(leader.peer) < BACKLOG_BYTES) {
             peers.send(leader.peer, frame);
+            if (!leader.confirmed && leader.guessed.size() < MOST_GUESSED) {
+                leader.guessedSince = leader.guessed.isEmpty() ? seat.env().nanos() : leader.guessedSince;
+                leader.guessed.add(frame);
+            }
             if (leader.confirmed && leader.announceAt - tickedAt < EARLY_NANOS && seat.leading()) {
                 peers.send(leader.peer, announcement());
                 leader.announceAt = tickedAt + ANNOUNCE_NANOS;
@@ -102,6 +117,11 @@ final class Leaders {
             return false;
         }
         boolean news = !leader.confirmed || leading.term() != leader.term;
+        // Only the sender of a lost frame could repeat it, and that may be several groups away and hear nothing.
+        if (leader.peer != from) {
+            leader.guessed.forEach(frame -> peers.send(from, frame));
+        }
+        leader.guessed.clear();
         leader.peer = from;
         leader.term = leading.term();
         leader.confirmed = true;
@@ -131,6 +151,9 @@ final class Leaders {
         ownHostsDown = hostsDown;
         for (Leader leader : leaders.values()) {
             leader.confirmed &= now - leader.heardAt < STALE_NANOS;
+            if (now - leader.guessedSince > ANNOUNCE_NANOS) {
+                leader.guessed.clear();
+            }
             if (now - leader.announceAt < 0 && !(changed && leader.confirmed)) {
                 continue;
             }

@@ -339,6 +339,7 @@ public final class Member<R> implements Node, Seat<R> {
                 service.lead();
             } else {
                 service.follow();
+                leaders.follow();
             }
         }
     }

@@ -15,6 +15,7 @@ import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.sim.world.SimMachine;
@@ -82,6 +83,35 @@ class MailScenariosTest {
         assertThat(rig.await(second).problem()).isEqualTo(Problem.NUMBER_REUSED);
         assertThat(rig.count(Counter.MESSAGES_PREVIEWED)).isOne();
         assertThat(rig.awaitDiary("a", 1)).containsExactly(tooLargeToPreview);
+    }
+
+    @Test
+    void whatWentToADeadLeaderReachesItsSuccessorWithoutItsSendersHelp() {
+        int home = rig.home();
+        String homeServer = rig.leaderOf(home).machine().name();
+        String host = List.of("host-1", "host-3", "host-5").stream()
+                .filter(each ->
+                        !rig.leaderOf(rig.depotOf(each)).machine().name().equals(homeServer))
+                .findFirst()
+                .orElseThrow();
+        rig.create("a", host);
+        rig.runSeconds(2);
+        Runnable mend = rig.drop(frame -> frame instanceof GroupFrame.Leading);
+        rig.leaderOf(rig.depotOf(host)).machine().kill();
+        rig.runSeconds(0.5);
+
+        // A client with no hint asks by way of the home, and only once.
+        AtomicInteger asks = new AtomicInteger();
+        rig.drop(frame -> frame instanceof CallFrame.Call call
+                && call.request() instanceof AgentRequest.ToAgent
+                && asks.incrementAndGet() > 1);
+        CompletableFuture<Lane> opened = rig.newClient().openLane("ops/n", "a");
+        rig.until(() -> asks.get() > 0);
+        rig.runSeconds(0.1);
+        assertThat(opened).isNotDone();
+        mend.run();
+
+        assertThat(rig.await(opened).sender()).isEqualTo("ops/n");
     }
 
     @Test
