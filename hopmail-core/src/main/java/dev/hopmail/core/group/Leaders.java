@@ -1,12 +1,15 @@
 package dev.hopmail.core.group;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.In;
+import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.node.Frame;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who leads the other groups. Each leader announces itself to the others' leaders, and to all of a group's members
@@ -21,11 +24,13 @@ final class Leaders {
     // Past this, frames are dropped. Their senders repeat them, more slowly.
     private static final long BACKLOG_BYTES = 96 << 20;
 
-    private static final int MOST_GUESSED = 4_096;
+    private static final int MOST_GUESSED_BYTES = 1 << 20;
+    private static final Codec<Frame> FRAMES = Codec.of(Frame.class);
 
     private static final class Leader {
-        /** What was sent lately to a server that was only guessed to lead. */
-        final List<Frame> guessed = new ArrayList<>();
+        /** What was sent lately to a server that was only guessed to lead. Encoded, since a frame may share live state. */
+        @Nullable
+        Out guessed;
 
         long guessedSince;
         Peers.Peer peer;
@@ -81,21 +86,37 @@ final class Leaders {
     }
 
     void follow() {
-        leaders.values().forEach(leader -> leader.guessed.clear());
+        leaders.values().forEach(leader -> leader.guessed = null);
     }
 
     void send(int group, Frame frame) {
         Leader leader = leaders.get(group);
         if (leader != null && peers.backlogBytes(leader.peer) < BACKLOG_BYTES) {
             peers.send(leader.peer, frame);
-            if (!leader.confirmed && leader.guessed.size() < MOST_GUESSED) {
-                leader.guessedSince = leader.guessed.isEmpty() ? seat.env().nanos() : leader.guessedSince;
-                leader.guessed.add(frame);
+            if (!leader.confirmed) {
+                remember(leader, frame);
             }
             if (leader.confirmed && leader.announceAt - tickedAt < EARLY_NANOS && seat.leading()) {
                 peers.send(leader.peer, announcement());
                 leader.announceAt = tickedAt + ANNOUNCE_NANOS;
             }
+        }
+    }
+
+    private void remember(Leader leader, Frame frame) {
+        if (leader.guessed == null) {
+            leader.guessed = new Out(256);
+            leader.guessedSince = seat.env().nanos();
+        }
+        if (leader.guessed.size() < MOST_GUESSED_BYTES) {
+            FRAMES.write(leader.guessed, frame);
+        }
+    }
+
+    /** Otherwise only a lost frame's first sender could repeat it, and that may be groups away and hear nothing. */
+    private void passOn(Out guessed, Peers.Peer leader) {
+        for (In in = new In(guessed.array(), 0, guessed.size()); in.hasMore(); ) {
+            peers.send(leader, FRAMES.read(in));
         }
     }
 
@@ -117,11 +138,10 @@ final class Leaders {
             return false;
         }
         boolean news = !leader.confirmed || leading.term() != leader.term;
-        // Only the sender of a lost frame could repeat it, and that may be several groups away and hear nothing.
-        if (leader.peer != from) {
-            leader.guessed.forEach(frame -> peers.send(from, frame));
+        if (leader.guessed != null && leader.peer != from) {
+            passOn(leader.guessed, from);
         }
-        leader.guessed.clear();
+        leader.guessed = null;
         leader.peer = from;
         leader.term = leading.term();
         leader.confirmed = true;
@@ -152,7 +172,7 @@ final class Leaders {
         for (Leader leader : leaders.values()) {
             leader.confirmed &= now - leader.heardAt < STALE_NANOS;
             if (now - leader.guessedSince > ANNOUNCE_NANOS) {
-                leader.guessed.clear();
+                leader.guessed = null;
             }
             if (now - leader.announceAt < 0 && !(changed && leader.confirmed)) {
                 continue;
