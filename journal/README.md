@@ -20,6 +20,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Where a message waited](waiting-stages.md) |
 | | [The collector, and a cold process](collector.md) |
 | | [A core for each leader](leader-cores.md) |
+| | [Stragglers after a change of leader](stragglers.md) |
 | | [The transport](transport.md) |
 | | [Scale](scale.md) |
 | **Checking** | [The simulator](simulator.md) |

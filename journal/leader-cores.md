@@ -32,6 +32,21 @@ The price is that a reserved core is idle for about 40% of the time, and that af
 With the leaders' own cores, a young generation of 128 MB [no longer lost](collector.md#wrong-guesses) to one of 256 MB: the
 median second's p99 was 14 ms against 17 to 21, and the median pause 4 ms against 6.
 
+## On a slower machine
+
+It gained nothing measurable on a 32-core EPYC of family 25, in three alternating runs of each side. That machine cannot carry
+`steady.toml` even at 0.6 of its rate. Medians, with ranges:
+
+| | Before (`6713511`) | After (`0dbe900`) |
+|---|---|---|
+| `chains.toml` on 16 cores: p99, ms | 22.2 (22.0-86.7) | 22.0 (17.2-22.4) |
+| `steady.toml` at 0.6: p99, s | 4.1 (3.0-10.2) | 5.8 (4.3-8.1) |
+| `steady.toml`: thousands committed a second, of 400 | 276 (230-277) | 247 (222-255) |
+
+Five of the last row's six runs failed check 5, since their backlog outlasted `settle`. The other checks held. The reserved cores
+are probably not why that row fell: in shortened runs of `0dbe900` alone, 323 (316-333) thousand were committed with them, and 312
+(228-326) without. The smaller young generation is the other suspect, and was not tested alone.
+
 ## What failed
 
 - Short scheduler slices for the log's writer and the collector, which wait longest for a core. `chains.toml` at 594,000
