@@ -24,7 +24,7 @@ heard, both were lost, and the next repeat came a second later. An outside clien
 
 The first version kept the frames themselves. The answer to a read shares the arrays of the agent's live state, which is safe
 only because a link encodes at once. Sent later, it showed a mixture of turns. The simulator failed 10 of its first 806 seeds,
-while `hopmail verify` passed three runs on ten machines. The frames are now kept encoded.
+and `hopmail verify` saw one such read in 21 runs. The frames are now kept encoded.
 
 ## Wrong guesses
 

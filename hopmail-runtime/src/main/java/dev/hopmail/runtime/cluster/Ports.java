@@ -13,9 +13,9 @@ import java.util.stream.IntStream;
 
 /** Finds loopback addresses for a trial cluster's servers, each of which needs two ports in a row. */
 public final class Ports {
-    // Below Linux's ephemeral ports, or an outgoing connection could take a server's port while it restarts.
+    // Below the usual ranges of ephemeral ports, or an outgoing connection could take a restarting server's.
     private static final int FIRST = 10_000;
-    private static final int LAST = 20_000;
+    private static final int LAST = 16_384;
 
     private Ports() {}
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.client.AgentState;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
@@ -18,6 +19,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Envelope;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Failures that other systems have had with duplicates and timers. The numbers are those of docs/testing.md. */
@@ -87,13 +90,7 @@ class MailScenariosTest {
 
     @Test
     void whatWentToADeadLeaderReachesItsSuccessorWithoutItsSendersHelp() {
-        int home = rig.home();
-        String homeServer = rig.leaderOf(home).machine().name();
-        String host = List.of("host-1", "host-3", "host-5").stream()
-                .filter(each ->
-                        !rig.leaderOf(rig.depotOf(each)).machine().name().equals(homeServer))
-                .findFirst()
-                .orElseThrow();
+        String host = hostLedApartFromTheHome();
         rig.create("a", host);
         rig.runSeconds(2);
         Runnable mend = rig.drop(frame -> frame instanceof GroupFrame.Leading);
@@ -112,6 +109,39 @@ class MailScenariosTest {
         mend.run();
 
         assertThat(rig.await(opened).sender()).isEqualTo("ops/n");
+    }
+
+    @Test
+    void anAnswerThatWaitedForANewLeaderShowsTheStateThatWasRead() {
+        rig.create("a", hostLedApartFromTheHome());
+        rig.send("a", "first");
+        rig.awaitDiary("a", 1);
+        Runnable mend = rig.drop(frame -> frame instanceof GroupFrame.Leading);
+        rig.leaderOf(rig.home()).machine().kill();
+        rig.runSeconds(0.5);
+
+        // One look gets through the new home, whose answer the depot sends to the old one.
+        AtomicInteger looks = new AtomicInteger();
+        rig.drop(frame -> frame instanceof Envelope envelope
+                && envelope.body() instanceof Body.Query query
+                && query.op() instanceof AgentRequest.Look
+                && looks.incrementAndGet() > 1);
+        CompletableFuture<AgentState> peeked = rig.newClient().peek("a");
+        rig.until(() -> looks.get() > 0);
+        rig.runSeconds(0.05);
+        rig.send("a", "second");
+        rig.runSeconds(0.05);
+        assertThat(peeked).isNotDone();
+        mend.run();
+
+        assertThat(rig.await(peeked).get(Rig.COUNT)).contains(1);
+    }
+
+    private String hostLedApartFromTheHome() {
+        return Stream.of("host-1", "host-3", "host-5")
+                .filter(host -> !rig.leaderOf(rig.depotOf(host)).equals(rig.leaderOf(rig.home())))
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test
