@@ -57,7 +57,7 @@ public record Verification(long seed, Duration duration, int rate, Consumer<Stri
                 try (ClientNode client = cluster.connect();
                         Load load = new Load(target, devices, recorder, seed)) {
                     Nemesis nemesis = new Nemesis(cluster, client, recorder, seed);
-                    return load.run(rate, () -> nemesis.run(faults, duration));
+                    return load.run(rate, () -> nemesis.run(faults, duration), nemesis::advanceClocks);
                 }
             }
         }
@@ -68,12 +68,14 @@ public record Verification(long seed, Duration duration, int rate, Consumer<Stri
         Recorder recorder = new Recorder(progress);
         try (Devices devices = new Devices(devicesAddress, recorder, seed);
                 Load load = new Load(target, devices, recorder, seed)) {
-            return load.run(rate, () -> {
-                for (long left = duration.toMillis(); left > 0; left -= 5_000) {
-                    Crew.sleep(Duration.ofMillis(Math.min(left, 5_000)));
-                    recorder.tell("");
-                }
-            });
+            return load.run(rate, () -> sitOut(recorder), () -> {});
+        }
+    }
+
+    private void sitOut(Recorder recorder) {
+        for (long left = duration.toMillis(); left > 0; left -= 5_000) {
+            Crew.sleep(Duration.ofMillis(Math.min(left, 5_000)));
+            recorder.tell("");
         }
     }
 }

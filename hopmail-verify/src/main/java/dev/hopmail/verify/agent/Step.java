@@ -40,8 +40,9 @@ public record Step(
      * A task that was done.
      *
      * @param effect the id that an effect was given, or else empty
+     * @param due when a timer that this sets falls due by its host's clock, in milliseconds since 1970, or else 0
      */
-    public record Act(Errand.Verb verb, String target, String effect) {}
+    public record Act(Errand.Verb verb, String target, String effect, long due) {}
 
     /** The id on whatever the act with that index puts out. */
     public String token(String agent, int act) {

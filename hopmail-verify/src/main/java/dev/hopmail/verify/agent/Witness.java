@@ -13,6 +13,7 @@ import dev.hopmail.api.Undeliverable;
 import dev.hopmail.verify.agent.Errand.Task;
 import dev.hopmail.verify.agent.Step.Act;
 import dev.hopmail.verify.agent.Step.Cause;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -138,8 +139,7 @@ public final class Witness implements Agent {
         turn.set(COUNT, number + 1);
         List<Act> acts = new ArrayList<>();
         for (Task task : tasks) {
-            String effect = perform(turn, task, Step.token(turn.self(), number, nonce, acts.size()));
-            acts.add(new Act(task.verb(), task.target(), effect));
+            acts.add(perform(turn, task, Step.token(turn.self(), number, nonce, acts.size())));
         }
         boolean bundled = !Objects.equals(Witness.class.getClassLoader(), Agent.class.getClassLoader());
         Step step = new Step(
@@ -151,14 +151,19 @@ public final class Witness implements Agent {
         return step;
     }
 
-    /** Returns the id of the task's effect, or nothing. */
-    private static String perform(Turn turn, Task task, String token) {
+    private static Act perform(Turn turn, Task task, String token) {
         Errand next = new Errand(token, task.then());
+        String effectId = "";
+        long due = 0;
         switch (task.verb()) {
             case SEND -> turn.send(task.target(), next);
             case CREATE -> turn.create(task.target(), TYPE, turn.host(), next);
             case HOP -> turn.hop(task.target());
-            case SET_TIMER -> turn.setTimer(task.target(), turn.now().plusMillis(task.millis()), next);
+            case SET_TIMER -> {
+                Instant at = turn.now().plusMillis(task.millis());
+                turn.setTimer(task.target(), at, next);
+                due = at.toEpochMilli();
+            }
             case CANCEL_TIMER -> turn.cancelTimer(task.target());
             case RETIRE -> turn.retire();
             case ROAM -> {
@@ -177,10 +182,10 @@ public final class Witness implements Agent {
             case OPERATE, OPERATE_PLAIN -> {
                 String connector = task.verb() == Errand.Verb.OPERATE ? CONNECTOR : PLAIN_CONNECTOR;
                 Effect effect = Effect.of(connector, task.target(), new Command(token));
-                return turn.effect(
+                effectId = turn.effect(
                         task.millis() == 0 ? effect : effect.before(turn.now().plusMillis(task.millis())));
             }
         }
-        return "";
+        return new Act(task.verb(), task.target(), effectId, due);
     }
 }

@@ -45,6 +45,7 @@ public final class Nemesis {
     private final Recorder recorder;
     private final Random random;
     private final NetworkFaults network = new NetworkFaults();
+    private int mostSecondsAhead;
 
     public Nemesis(LocalCluster cluster, ClientNode client, Recorder recorder, long seed) {
         this.cluster = cluster;
@@ -255,11 +256,27 @@ public final class Nemesis {
     }
 
     private Runnable jumpClocks(List<Puppet> victims) {
-        all(victims.stream()
-                .map(victim -> victim.clock(Duration.ofSeconds(random.nextInt(-3_600, 3_600)), 0))
-                .toList());
+        all(victims.stream().map(this::jumpClock).toList());
         return () -> all(
                 victims.stream().map(victim -> victim.clock(Duration.ZERO, 0)).toList());
+    }
+
+    private CompletableFuture<Void> jumpClock(Puppet victim) {
+        int seconds = random.nextInt(-3_600, 3_600);
+        recorder.fault("  the clock of %s jumps by %+d s".formatted(victim.name(), seconds));
+        if (cluster.hosts().contains(victim)) {
+            mostSecondsAhead = Math.max(mostSecondsAhead, seconds);
+        }
+        return victim.clock(Duration.ofSeconds(seconds), 0);
+    }
+
+    /** Sets every host's clock as far ahead as any has been, so that the timers that were set by it fall due. */
+    public void advanceClocks() {
+        recorder.fault(
+                "the clocks of all hosts jump by %+d s, for the timers that are left".formatted(mostSecondsAhead));
+        all(cluster.hosts().stream()
+                .map(host -> host.clock(Duration.ofSeconds(mostSecondsAhead), 0))
+                .toList());
     }
 
     /**

@@ -5,9 +5,12 @@ import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
+import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.agent.Witness;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +32,7 @@ final class Ending {
     private final Devices devices;
     private final Set<String> created = ConcurrentHashMap.newKeySet();
     private final Map<String, Long> turns = new ConcurrentHashMap<>();
+    private final Map<String, Long> postponed = new ConcurrentHashMap<>();
 
     Ending(Client client, Script script, Watcher watcher, Mailer mailer, Devices devices) {
         this.client = client;
@@ -52,41 +56,77 @@ final class Ending {
         return info;
     }
 
-    /** Returns what each agent still waits for. All are at rest once two rounds find no work and the same turns. */
-    Map<String, String> settle(BooleanSupplier sendersDone) {
+    /**
+     * Returns what each agent still waits for. A timer that was set by a clock that ran ahead may not be due in time.
+     * Once only those are left, the clocks are brought forward, and they too must fire within the same patience.
+     */
+    Map<String, String> settle(BooleanSupplier sendersDone, Runnable advanceClocks) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
+        long horizon = Instant.now().plus(PATIENCE).toEpochMilli();
+        Map<String, String> endings = awaitRest(sendersDone, deadline, horizon);
+        if (!atRest(endings) || postponed.values().stream().allMatch(timers -> timers == 0)) {
+            return endings;
+        }
+        advanceClocks.run();
+        return awaitRest(sendersDone, deadline, Long.MAX_VALUE);
+    }
+
+    /** All are at rest once two rounds find the same turns, and no work but timers that are due after the horizon. */
+    private Map<String, String> awaitRest(BooleanSupplier sendersDone, long deadline, long horizon) {
         Map<String, String> endings = new ConcurrentHashMap<>();
-        for (int quietRounds = 0; quietRounds < 2 && System.nanoTime() - deadline < 0; ) {
+        for (int quietRounds = 0; quietRounds < 2 && (endings.isEmpty() || System.nanoTime() - deadline < 0); ) {
             Crew.sleep(Duration.ofMillis(300));
             boolean done = sendersDone.getAsBoolean();
             try (Crew crew = new Crew()) {
                 Stream.concat(script.lasting.stream(), script.mortals.stream())
-                        .forEach(agent -> crew.once(() -> endings.put(agent, waitsFor(agent))));
+                        .forEach(agent -> crew.once(() -> endings.put(agent, waitsFor(agent, horizon))));
             }
             endings.put("the senders", done ? "" : "some sends have no receipt");
-            quietRounds = endings.values().stream().allMatch(String::isEmpty) ? quietRounds + 1 : 0;
+            quietRounds = atRest(endings) ? quietRounds + 1 : 0;
         }
         return new TreeMap<>(endings);
     }
 
-    private String waitsFor(String agent) {
+    private static boolean atRest(Map<String, String> endings) {
+        return endings.values().stream().allMatch(String::isEmpty);
+    }
+
+    private String waitsFor(String agent, long horizon) {
         try {
-            return Witness.isMortal(agent) ? retire(agent) : work(agent);
+            return Witness.isMortal(agent) ? retire(agent) : work(agent, horizon);
         } catch (HopmailException e) {
             return e.problem() == Problem.RETIRED && Witness.isMortal(agent) ? "" : e.problem() + ": " + e.getMessage();
         }
     }
 
-    private String work(String agent) {
+    private String work(String agent, long horizon) {
         AgentInfo info = attend(agent);
         if (Skipper.mustSkip(info)) {
             JavaDoor.await(client.skip(agent));
         }
         Long before = turns.put(agent, info.turns());
         boolean idle = info.phase() == AgentInfo.Phase.RUNNING
-                && info.mailbox() + info.outbox() + info.timers() + info.unfinishedEffects() == 0
+                && info.mailbox() + info.outbox() + info.unfinishedEffects() == 0
                 && Long.valueOf(info.turns()).equals(before);
-        return idle ? "" : info.toString();
+        long late = idle && info.timers() > 0 ? timersDueAfter(horizon, history(agent)) : 0;
+        postponed.put(agent, late);
+        return idle && info.timers() == late ? "" : info.toString();
+    }
+
+    /** How many of the timers that are still set fall due after that time. */
+    static long timersDueAfter(long millis, List<Step> history) {
+        Map<String, Long> dues = new HashMap<>();
+        for (Step step : history) {
+            if (step.cause() == Step.Cause.TIMER) {
+                dues.remove(step.detail());
+            }
+            for (Step.Act act : step.acts()) {
+                if (act.verb() == Errand.Verb.SET_TIMER || act.verb() == Errand.Verb.CANCEL_TIMER) {
+                    dues.put(act.target(), act.due());
+                }
+            }
+        }
+        return dues.values().stream().filter(due -> due > millis).count();
     }
 
     /** Mail waits for a name that was never created, so every mortal is created before it is retired. */
@@ -105,13 +145,14 @@ final class Ending {
         Map<String, List<Step>> histories = new ConcurrentHashMap<>();
         try (Crew crew = new Crew()) {
             for (String agent : script.lasting) {
-                crew.once(() -> histories.put(agent, steps(watcher.state(new JavaDoor(client), agent, false))));
+                crew.once(() -> histories.put(agent, history(agent)));
             }
         }
         return new TreeMap<>(histories);
     }
 
-    private static List<Step> steps(AgentState state) {
+    private List<Step> history(String agent) {
+        AgentState state = watcher.state(new JavaDoor(client), agent, false);
         return IntStream.range(
                         0,
                         Math.max(state.values().size(), state.get(Witness.COUNT).orElse(0)))
