@@ -16,6 +16,7 @@ import dev.hopmail.runtime.tls.Credentials;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -249,6 +250,31 @@ final class NetworkTest {
     }
 
     @Test
+    void olderTlsIsRefused() throws Exception {
+        try (SSLSocket socket = connect(hostKeys())) {
+            socket.setEnabledProtocols(new String[] {"TLSv1.2"});
+            assertThatThrownBy(socket::startHandshake).hasMessageContaining("protocol_version");
+        }
+    }
+
+    @Test
+    void silentConnectionsAreClosedButAnIdleLinkLasts() throws Exception {
+        Link idle = openLink();
+        try (Socket unfinished = new Socket(InetAddress.getLoopbackAddress(), port);
+                Raw silent = greet(hostKeys(), Frame.VERSION)) {
+            unfinished.setSoTimeout(40_000);
+            assertThat(unfinished.getInputStream().readAllBytes()).hasSizeLessThan(100);
+            silent.socket().setSoTimeout(40_000);
+            assertThat(silent.socket().getInputStream().readNBytes(60))
+                    .as("a few heartbeats, and then the end")
+                    .containsOnly(0)
+                    .hasSizeLessThan(60);
+        }
+        host.send(idle, 2, "");
+        host.expect(2);
+    }
+
+    @Test
     void aMalformedOrOversizeFrameEndsOnlyItsOwnLink() throws Exception {
         Link healthy = openLink();
         for (byte[] bad : List.of(new byte[] {0x7F, 0, 0, 0}, new byte[] {0, 0, 0, 1, (byte) 255})) {
@@ -304,10 +330,14 @@ final class NetworkTest {
         return new KeyManager[] {hostNetwork.credentials().keyManager()};
     }
 
-    private Raw greet(KeyManager[] keys, int version) throws Exception {
+    private SSLSocket connect(KeyManager[] keys) throws Exception {
         SSLContext context = SSLContext.getInstance("TLSv1.3");
         context.init(keys, new TrustManager[] {server.credentials().trustManager()}, null);
-        SSLSocket socket = (SSLSocket) context.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port);
+        return (SSLSocket) context.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port);
+    }
+
+    private Raw greet(KeyManager[] keys, int version) throws Exception {
+        SSLSocket socket = connect(keys);
         write(socket, Greeting.HELLO.encode(new Greeting.Hello(version, "tallow", 7, Link.STEWARD)));
         DataInputStream in = new DataInputStream(socket.getInputStream());
         return new Raw(socket, Greeting.WELCOME.decode(in.readNBytes(in.readInt())));

@@ -3,6 +3,9 @@ package dev.hopmail.runtime.tls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Identity.Role;
 import java.nio.file.Files;
@@ -17,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
 
 final class CredentialsTest {
     private static final Identity SERVER = new Identity(Role.SERVER, "server-0");
@@ -54,6 +58,37 @@ final class CredentialsTest {
         assertThat(Credentials.load(own).certificate().getSubjectAlternativeNames())
                 .containsExactlyInAnyOrder(
                         List.of(7, "127.0.0.1"), List.of(2, "grid.example"), List.of(2, "localhost"));
+    }
+
+    @Test
+    void aSharedKeyAndANearExpiryAreWarnedOf() throws Exception {
+        assertThat(warningsOnLoading()).isEmpty();
+
+        KeyPair keys = Credentials.newKeyPair();
+        Duration underAMonth = Duration.ofDays(30).minusMinutes(1);
+        Credentials.save(
+                own,
+                authority.certificate(),
+                authority.sign(SERVER, keys.getPublic(), List.of(), underAMonth),
+                keys.getPrivate());
+        Files.setPosixFilePermissions(own.resolve("key.pem"), PosixFilePermissions.fromString("rw-r--r--"));
+        assertThat(warningsOnLoading())
+                .satisfiesExactly(
+                        expiry -> assertThat(expiry).contains("cert.pem expires at"),
+                        sharing -> assertThat(sharing).contains("key.pem: chmod 600"));
+    }
+
+    private List<String> warningsOnLoading() {
+        Logger logger = (Logger) LoggerFactory.getLogger(Credentials.class);
+        ListAppender<ILoggingEvent> events = new ListAppender<>();
+        events.start();
+        logger.addAppender(events);
+        Credentials.load(own);
+        logger.detachAppender(events);
+        return events.list.stream()
+                .map(ILoggingEvent::getFormattedMessage)
+                .filter(message -> message.contains(own.toString()))
+                .toList();
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.Request;
@@ -70,6 +71,41 @@ class MailScenariosTest {
                         .problem())
                 .isEqualTo(Problem.NUMBER_REUSED);
         assertThat(rig.awaitDiary("a", 1)).containsExactly("trip");
+    }
+
+    @Test
+    void aLaneForgetsItsOldestRepliesPastEightMebibytes() {
+        rig.create("a", "host-1");
+        Payload reply = Payload.of("x".repeat(3 << 20));
+        rig.on("report", (turn, _) -> turn.reply(reply));
+        Lane lane = rig.await(rig.client.openLane("ops/n", "a"));
+        for (int number = 1; number <= 3; number++) {
+            rig.await(rig.client.post(lane, number, Payload.of("report"), null));
+        }
+        rig.awaitDiary("a", 3);
+
+        assertThat(rig.await(rig.client.awaitReply(lane, 2))).contains(reply);
+        Throwable refusal = rig.await(rig.client.awaitReply(lane, 1).handle((_, failure) -> failure.getCause()));
+        assertThat(refusal).hasFieldOrPropertyWithValue("problem", Problem.TOO_OLD);
+        assertThat(rig.await(rig.client.post(lane, 1, Payload.of("report"), null))
+                        .status())
+                .isEqualTo(Receipt.Status.DUPLICATE);
+    }
+
+    @Test
+    void theAuditTrailKeepsADepotsLatestTwoThousandActions() {
+        rig.create("early", "host-1");
+        rig.create("late", "host-1");
+        rig.await(rig.client.pause("early"));
+        for (int i = 0; i < 1_000; i++) {
+            rig.await(rig.client.pause("late"));
+            rig.await(rig.client.resume("late"));
+        }
+        assertThat(rig.await(rig.client.audit()))
+                .extracting(AuditEntry::subject)
+                .filteredOn(List.of("early", "late")::contains)
+                .hasSize(2_000)
+                .containsOnly("late");
     }
 
     @Test
