@@ -44,6 +44,21 @@ class VerifyCommandTest {
         assertThat(printed.toString()).containsPattern("Turns are whole +BROKEN");
     }
 
+    /** Each of the first three jumps of this seed puts a host's clock ahead by 44 minutes or more. */
+    @Test
+    void timersSetByAClockThatRanAheadFireOnceTheClocksAreAdvanced(@TempDir Path folder) {
+        int status = hopmail(
+                "verify",
+                "--seed=229",
+                "--district-size=0",
+                "--faults=CLOCK_JUMP",
+                "--duration=15s",
+                "--rate=60",
+                "--keep=" + folder);
+        assertThat(status).as(printed.toString()).isZero();
+        assertThat(printed.toString()).contains("the clocks of all hosts jump by +");
+    }
+
     @Test
     void aRunningClusterNeedsAllItsOptions() {
         assertThat(hopmail("verify", "--seeds=127.0.0.1:1")).isEqualTo(2);

@@ -15,6 +15,7 @@ import dev.hopmail.verify.fault.Fault;
 import dev.hopmail.verify.fault.Nemesis;
 import dev.hopmail.verify.load.Crew;
 import dev.hopmail.verify.load.Devices;
+import dev.hopmail.verify.load.HostClocks;
 import dev.hopmail.verify.load.Load;
 import dev.hopmail.verify.load.Target;
 import java.io.IOException;
@@ -57,7 +58,7 @@ public record Verification(long seed, Duration duration, int rate, Consumer<Stri
                 try (ClientNode client = cluster.connect();
                         Load load = new Load(target, devices, recorder, seed)) {
                     Nemesis nemesis = new Nemesis(cluster, client, recorder, seed);
-                    return load.run(rate, () -> nemesis.run(faults, duration), nemesis::advanceClocks);
+                    return load.run(rate, () -> nemesis.run(faults, duration), nemesis);
                 }
             }
         }
@@ -68,7 +69,7 @@ public record Verification(long seed, Duration duration, int rate, Consumer<Stri
         Recorder recorder = new Recorder(progress);
         try (Devices devices = new Devices(devicesAddress, recorder, seed);
                 Load load = new Load(target, devices, recorder, seed)) {
-            return load.run(rate, () -> sitOut(recorder), () -> {});
+            return load.run(rate, () -> sitOut(recorder), HostClocks.UNTOUCHED);
         }
     }
 

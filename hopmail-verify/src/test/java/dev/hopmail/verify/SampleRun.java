@@ -67,7 +67,7 @@ final class SampleRun {
 
     Step apply(String agent, Errand errand) {
         Act[] acts = errand.tasks().stream()
-                .map(task -> new Act(task.verb(), task.target(), "effect-" + errand.id(), 0))
+                .map(task -> new Act(task.verb(), task.target(), "effect-" + errand.id(), 0, 0))
                 .toArray(Act[]::new);
         return take(agent, Cause.MAIL, errand.id(), "@ops", acts);
     }

@@ -186,6 +186,6 @@ public final class Witness implements Agent {
                         task.millis() == 0 ? effect : effect.before(turn.now().plusMillis(task.millis())));
             }
         }
-        return new Act(task.verb(), task.target(), effectId, due);
+        return new Act(task.verb(), task.target(), effectId, due, due == 0 ? 0 : System.currentTimeMillis());
     }
 }

@@ -14,6 +14,7 @@ import dev.hopmail.runtime.operate.ClusterStatus;
 import dev.hopmail.runtime.operate.Operator;
 import dev.hopmail.verify.evidence.Recorder;
 import dev.hopmail.verify.load.Crew;
+import dev.hopmail.verify.load.HostClocks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -36,8 +37,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Deals seeded faults to a local cluster of three servers. Each episode ends with all its faults undone. */
-public final class Nemesis {
+public final class Nemesis implements HostClocks {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
+    // A turn reads its host's clock before its handler runs, so the handler may run after the clock was put right.
+    private static final Duration HANDLER_LAG = Duration.ofSeconds(5);
+
+    /** A host's clock was ahead between two true times. */
+    private record Lead(String host, int seconds, long fromMillis, long untilMillis) {}
 
     private final LocalCluster cluster;
     private final ClientNode client;
@@ -45,7 +51,7 @@ public final class Nemesis {
     private final Recorder recorder;
     private final Random random;
     private final NetworkFaults network = new NetworkFaults();
-    private int mostSecondsAhead;
+    private final List<Lead> leads = new ArrayList<>();
 
     public Nemesis(LocalCluster cluster, ClientNode client, Recorder recorder, long seed) {
         this.cluster = cluster;
@@ -110,7 +116,7 @@ public final class Nemesis {
             case ONE_WAY -> network.oneWay(names(others), Set.of(first.name()));
             case KILL_MAJORITY -> kill(others);
             case EMPTY_DISK, OLD_DISK -> forget(servers, fault == Fault.OLD_DISK);
-            case CLOCK_JUMP -> jumpClocks(List.of(first, hosts.getLast()));
+            case CLOCK_JUMP -> jumpClocks(first, hosts.getLast());
             case DRAIN -> drain(hosts.subList(hosts.size() / 2, hosts.size()), first);
             case ADD_SERVER -> addServer(first);
             case DEPLOY -> {
@@ -255,23 +261,35 @@ public final class Nemesis {
         }
     }
 
-    private Runnable jumpClocks(List<Puppet> victims) {
-        all(victims.stream().map(this::jumpClock).toList());
-        return () -> all(
-                victims.stream().map(victim -> victim.clock(Duration.ZERO, 0)).toList());
+    private Runnable jumpClocks(Puppet server, Puppet host) {
+        int serverSeconds = random.nextInt(-3_600, 3_600);
+        int hostSeconds = random.nextInt(-3_600, 3_600);
+        long from = System.currentTimeMillis();
+        all(List.of(jumpClock(server, serverSeconds), jumpClock(host, hostSeconds)));
+        return () -> {
+            all(List.of(server.clock(Duration.ZERO, 0), host.clock(Duration.ZERO, 0)));
+            if (hostSeconds > 0) {
+                leads.add(new Lead(host.name(), hostSeconds, from, System.currentTimeMillis()));
+            }
+        };
     }
 
-    private CompletableFuture<Void> jumpClock(Puppet victim) {
-        int seconds = random.nextInt(-3_600, 3_600);
+    private CompletableFuture<Void> jumpClock(Puppet victim, int seconds) {
         recorder.fault("  the clock of %s jumps by %+d s".formatted(victim.name(), seconds));
-        if (cluster.hosts().contains(victim)) {
-            mostSecondsAhead = Math.max(mostSecondsAhead, seconds);
-        }
         return victim.clock(Duration.ofSeconds(seconds), 0);
     }
 
-    /** Sets every host's clock as far ahead as any has been, so that the timers that were set by it fall due. */
+    @Override
+    public boolean wasAhead(String host, long millis) {
+        return leads.stream()
+                .anyMatch(lead -> lead.host().equals(host)
+                        && millis >= lead.fromMillis()
+                        && millis <= lead.untilMillis() + HANDLER_LAG.toMillis());
+    }
+
+    @Override
     public void advanceClocks() {
+        int mostSecondsAhead = leads.stream().mapToInt(Lead::seconds).max().orElse(0);
         recorder.fault(
                 "the clocks of all hosts jump by %+d s, for the timers that are left".formatted(mostSecondsAhead));
         all(cluster.hosts().stream()

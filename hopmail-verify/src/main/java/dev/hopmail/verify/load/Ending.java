@@ -17,7 +17,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -57,29 +59,30 @@ final class Ending {
     }
 
     /**
-     * Returns what each agent still waits for. A timer that was set by a clock that ran ahead may not be due in time.
+     * Returns what each agent still waits for. A timer that was set while a fault had the clock ahead may not be due.
      * Once only those are left, the clocks are brought forward, and they too must fire within the same patience.
      */
-    Map<String, String> settle(BooleanSupplier sendersDone, Runnable advanceClocks) {
+    Map<String, String> settle(BooleanSupplier sendersDone, HostClocks clocks) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         long horizon = Instant.now().plus(PATIENCE).toEpochMilli();
-        Map<String, String> endings = awaitRest(sendersDone, deadline, horizon);
+        Map<String, String> endings =
+                awaitRest(sendersDone, deadline, agent -> timersDueAfter(horizon, history(agent), clocks::wasAhead));
         if (!atRest(endings) || postponed.values().stream().allMatch(timers -> timers == 0)) {
             return endings;
         }
-        advanceClocks.run();
-        return awaitRest(sendersDone, deadline, Long.MAX_VALUE);
+        clocks.advanceClocks();
+        return awaitRest(sendersDone, deadline, _ -> 0);
     }
 
-    /** All are at rest once two rounds find the same turns, and no work but timers that are due after the horizon. */
-    private Map<String, String> awaitRest(BooleanSupplier sendersDone, long deadline, long horizon) {
+    /** All are at rest once two rounds find the same turns, and no work but the timers that are excused. */
+    private Map<String, String> awaitRest(BooleanSupplier sendersDone, long deadline, ToLongFunction<String> excused) {
         Map<String, String> endings = new ConcurrentHashMap<>();
         for (int quietRounds = 0; quietRounds < 2 && (endings.isEmpty() || System.nanoTime() - deadline < 0); ) {
             Crew.sleep(Duration.ofMillis(300));
             boolean done = sendersDone.getAsBoolean();
             try (Crew crew = new Crew()) {
                 Stream.concat(script.lasting.stream(), script.mortals.stream())
-                        .forEach(agent -> crew.once(() -> endings.put(agent, waitsFor(agent, horizon))));
+                        .forEach(agent -> crew.once(() -> endings.put(agent, waitsFor(agent, excused))));
             }
             endings.put("the senders", done ? "" : "some sends have no receipt");
             quietRounds = atRest(endings) ? quietRounds + 1 : 0;
@@ -91,15 +94,15 @@ final class Ending {
         return endings.values().stream().allMatch(String::isEmpty);
     }
 
-    private String waitsFor(String agent, long horizon) {
+    private String waitsFor(String agent, ToLongFunction<String> excused) {
         try {
-            return Witness.isMortal(agent) ? retire(agent) : work(agent, horizon);
+            return Witness.isMortal(agent) ? retire(agent) : work(agent, excused);
         } catch (HopmailException e) {
             return e.problem() == Problem.RETIRED && Witness.isMortal(agent) ? "" : e.problem() + ": " + e.getMessage();
         }
     }
 
-    private String work(String agent, long horizon) {
+    private String work(String agent, ToLongFunction<String> excused) {
         AgentInfo info = attend(agent);
         if (Skipper.mustSkip(info)) {
             JavaDoor.await(client.skip(agent));
@@ -108,13 +111,16 @@ final class Ending {
         boolean idle = info.phase() == AgentInfo.Phase.RUNNING
                 && info.mailbox() + info.outbox() + info.unfinishedEffects() == 0
                 && Long.valueOf(info.turns()).equals(before);
-        long late = idle && info.timers() > 0 ? timersDueAfter(horizon, history(agent)) : 0;
+        long late = idle && info.timers() > 0 ? excused.applyAsLong(agent) : 0;
         postponed.put(agent, late);
         return idle && info.timers() == late ? "" : info.toString();
     }
 
-    /** How many of the timers that are still set fall due after that time. */
-    static long timersDueAfter(long millis, List<Step> history) {
+    /**
+     * How many of the timers that are still set fall due after that time because a fault had their host's clock ahead.
+     * The due time alone excuses nothing, since it comes from the host that is being checked.
+     */
+    static long timersDueAfter(long millis, List<Step> history, BiPredicate<String, Long> wasAhead) {
         Map<String, Long> dues = new HashMap<>();
         for (Step step : history) {
             if (step.cause() == Step.Cause.TIMER) {
@@ -122,7 +128,7 @@ final class Ending {
             }
             for (Step.Act act : step.acts()) {
                 if (act.verb() == Errand.Verb.SET_TIMER || act.verb() == Errand.Verb.CANCEL_TIMER) {
-                    dues.put(act.target(), act.due());
+                    dues.put(act.target(), wasAhead.test(step.host(), act.setAt()) ? act.due() : 0);
                 }
             }
         }

@@ -59,9 +59,8 @@ public final class Load implements AutoCloseable {
      * Keeps the cluster busy while {@code faults} runs, and then waits for it to come to rest.
      *
      * @param rate pipelined messages a second. With what they set off, the agents take about four times as many turns.
-     * @param advanceClocks sets every host's clock as far ahead as the faults have set any
      */
-    public Evidence run(int rate, Runnable faults, Runnable advanceClocks) {
+    public Evidence run(int rate, Runnable faults, HostClocks clocks) {
         for (String agent : script.lasting) {
             if (!usher.create(agent)) {
                 throw new HopmailException(
@@ -74,8 +73,7 @@ public final class Load implements AutoCloseable {
             faults.run();
         }
         recorder.tell("waiting for the agents to come to rest");
-        Map<String, String> endings =
-                ending.settle(() -> mailers.stream().allMatch(Mailer::hasAllReceipts), advanceClocks);
+        Map<String, String> endings = ending.settle(() -> mailers.stream().allMatch(Mailer::hasAllReceipts), clocks);
         return recorder.finish(ending.histories(), endings);
     }
 
