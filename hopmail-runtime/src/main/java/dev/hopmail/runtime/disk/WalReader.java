@@ -2,12 +2,18 @@ package dev.hopmail.runtime.disk;
 
 import dev.hopmail.core.log.Entry;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Reads entries back from the write-ahead log, on any thread. */
 final class WalReader {
+    private static final int READ_AHEAD_STEP_BYTES = 256 << 10;
+
+    private final Set<Long> readAlready = ConcurrentHashMap.newKeySet();
     private final Disk disk;
     private final Segments segments;
 
@@ -25,6 +31,7 @@ final class WalReader {
         }
         List<Entry> entries = new ArrayList<>();
         try (FileChannel channel = FileChannel.open(segment.file())) {
+            readAhead(segment, channel);
             for (Place place : places) {
                 if (place.segment() == segment.number()) {
                     entries.add(read(segment, channel, place).entry());
@@ -36,6 +43,20 @@ final class WalReader {
                 return List.of();
             }
             throw e;
+        }
+    }
+
+    /**
+     * Groups' entries are interleaved, and those of one server mostly fall behind together. One pass over a finished
+     * file is many times quicker than a wait for each entry.
+     */
+    private void readAhead(Segment segment, FileChannel channel) throws IOException {
+        if (segment.number() < segments.newest() && readAlready.add(segment.number())) {
+            readAlready.removeIf(number -> segments.find(number) == null);
+            ByteBuffer scrap = ByteBuffer.allocate(READ_AHEAD_STEP_BYTES);
+            for (int read = 0; read >= 0; ) {
+                read = channel.read(scrap.clear());
+            }
         }
     }
 
