@@ -13,10 +13,11 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses servers for groups: far apart, and so that members and leaders are spread evenly. */
+/** Chooses servers for groups: far apart, and so that members, leaders and their heirs are spread evenly. */
 public final class Spreader {
     private final Map<String, Integer> members = new HashMap<>();
     private final Map<String, Integer> leaders = new HashMap<>();
+    private final Map<List<String>, Integer> heirs = new HashMap<>();
     private final Set<String> hostMachines = new HashSet<>();
 
     public Spreader(List<Group> placed, List<ClusterMap.Host> hosts) {
@@ -26,6 +27,7 @@ public final class Spreader {
 
     private void count(List<String> group) {
         leaders.merge(group.getFirst(), 1, Integer::sum);
+        heirs.merge(group.stream().limit(2).toList(), 1, Integer::sum);
         group.forEach(server -> members.merge(server, 1, Integer::sum));
     }
 
@@ -45,6 +47,10 @@ public final class Spreader {
         while (chosen.size() < size) {
             chosen.add(ranked(pool, chosen).getFirst());
         }
+        // The second takes over if the first fails. One server's leaders must not all fall to the same other.
+        String leader = chosen.getFirst().name();
+        chosen.subList(1, size)
+                .sort(Comparator.comparingInt(server -> heirs.getOrDefault(List.of(leader, server.name()), 0)));
         List<String> names = chosen.stream().map(Server::name).toList();
         count(names);
         return names;

@@ -205,8 +205,9 @@ final class Courier {
         long now = seat.env().nanos();
         for (Progress progress : watched) {
             if (!progress.receiverUnknown) {
+                // A failed server changes many leaders in a row, and a repeat for each would swamp their successors.
+                progress.deadline = progress.earlyRepeats == 0 ? now : progress.deadline;
                 progress.earlyRepeats = 2;
-                progress.deadline = now;
             }
         }
     }

@@ -86,7 +86,10 @@ final class Router {
 
     private void follow(DepotItem.Pointer pointer, Envelope envelope) {
         Location next = pointer.next();
-        boolean pointerFails = envelope.forwards() >= MAX_FORWARDS || !seat.reachable(next.depot());
+        // A home that has just sent it here would only do so again, for as long as the next depot is out of reach.
+        boolean homeKnowsNoBetter = envelope.via() == Envelope.Via.HOME;
+        boolean pointerFails =
+                envelope.forwards() >= MAX_FORWARDS || (!seat.reachable(next.depot()) && !homeKnowsNoBetter);
         if (pointerFails && homeReachable(envelope.to())) {
             sendHome(envelope);
         } else if (envelope.legs() < Envelope.MAX_LEGS) {

@@ -10,7 +10,7 @@ public sealed interface GroupFrame extends Frame {
     @Tag(40)
     record Leading(long term, List<String> hostsDown) implements GroupFrame {}
 
-    /** From a follower to its leader. */
+    /** From a follower to the other members. */
     @Tag(41)
     record Hearing(int hosts) implements GroupFrame {}
 }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ final class Leaders {
         boolean confirmed;
         long heardAt;
         long announceAt;
+        boolean linkLost;
         int searches;
         Set<String> hostsDown = Set.of();
 
@@ -80,6 +82,7 @@ final class Leaders {
         ledSince = seat.env().nanos();
         for (Leader leader : leaders.values()) {
             leader.confirmed = false;
+            leader.linkLost = false;
             leader.searches = 0;
             leader.announceAt = ledSince;
         }
@@ -138,13 +141,15 @@ final class Leaders {
             return false;
         }
         boolean news = !leader.confirmed || leading.term() != leader.term;
-        if (leader.guessed != null && leader.peer != from) {
+        // Even a right guess may have been an early one.
+        if (leader.guessed != null) {
             passOn(leader.guessed, from);
         }
         leader.guessed = null;
         leader.peer = from;
         leader.term = leading.term();
         leader.confirmed = true;
+        leader.linkLost = false;
         leader.searches = 0;
         leader.heardAt = seat.env().nanos();
         leader.hostsDown = Set.copyOf(leading.hostsDown());
@@ -156,9 +161,10 @@ final class Leaders {
 
     void closed(Peers.Peer peer) {
         Leader leader = leaders.get(peer.group);
-        if (leader != null && leader.peer == peer && leader.searches <= 1) {
+        if (leader != null && leader.peer == peer && leader.searches <= 1 && !leader.linkLost) {
             leader.confirmed = false;
-            leader.searches = 1;
+            leader.linkLost = true;
+            leader.searches = 0;
             leader.announceAt = seat.env().nanos();
         }
     }
@@ -177,15 +183,23 @@ final class Leaders {
             if (now - leader.announceAt < 0 && !(changed && leader.confirmed)) {
                 continue;
             }
-            if (leader.confirmed || leader.searches++ == 0) {
+            if (leader.confirmed) {
                 peers.send(leader.peer, announcement());
             } else {
-                int group = leader.peer.group;
-                seat.topology().members(group).forEach(server -> peers.send(peers.peer(server, group), announcement()));
+                search(leader);
             }
             leader.announceAt = now
                     + (leader.confirmed ? ANNOUNCE_NANOS : Math.min(SEARCH_NANOS * leader.searches, ANNOUNCE_NANOS));
         }
+    }
+
+    /** The likeliest members first, since each may cost a handshake, and a failed server sets off hundreds of searches. */
+    private void search(Leader leader) {
+        int group = leader.peer.group;
+        Stream.concat(Stream.of(leader.peer.server), seat.topology().members(group).stream())
+                .distinct()
+                .limit(leader.searches++ > 0 ? Long.MAX_VALUE : leader.linkLost ? 2 : 1)
+                .forEach(server -> peers.send(peers.peer(server, group), announcement()));
     }
 
     private GroupFrame.Leading announcement() {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One server's member of one group: a replicated log, the service that it drives, and the links around them. */
@@ -96,14 +97,19 @@ public final class Member<R> implements Node, Seat<R> {
     }
 
     private void reviewLeadership() {
-        String leader = log.leader();
+        List<String> members = topology.members(group);
         if (leading) {
-            String successor = succession.successor(topology.members(group), service.hostsHeard(), env.nanos());
+            String successor = succession.successor(members, service.hostsHeard(), env.nanos());
             if (successor != null) {
                 log.transferTo(successor);
             }
-        } else if (leader != null && !leader.equals(server)) {
-            peers.send(peers.peer(leader, group), new GroupFrame.Hearing(service.hostsHeard()));
+        } else if (log.leader() != null) {
+            // To the other followers too, so that an election need not wait for a handshake.
+            GroupFrame.Hearing hearing = new GroupFrame.Hearing(service.hostsHeard());
+            Stream.concat(Stream.of(log.leader()), members.stream())
+                    .distinct()
+                    .filter(member -> !member.equals(server))
+                    .forEach(member -> peers.send(peers.peer(member, group), hearing));
         }
     }
 

@@ -68,6 +68,17 @@ class PlannerTest {
     }
 
     @Test
+    void aFailedServersDepotsFallEvenlyToTheOthers() {
+        ClusterMap map = local(List.of(10, 10, 10), 3, Layout.DEFAULT.withDistrictSize(1));
+        assertThat(map.groups().stream()
+                        .filter(group -> group.kind() == Kind.DEPOT)
+                        .collect(Collectors.groupingBy(group -> group.members().subList(0, 2), Collectors.counting()))
+                        .values())
+                .hasSize(6)
+                .containsOnly(5L);
+    }
+
+    @Test
     void theFleetIsSpreadEvenlyAndLedFromItsOwnRegions() {
         ClusterMap map = across(fleet(5, 4, 20), Layout.DEFAULT);
         Topology topology = new Topology(map);
