@@ -13,4 +13,8 @@ public sealed interface GroupFrame extends Frame {
     /** From a follower to the other members. */
     @Tag(41)
     record Hearing(int hosts) implements GroupFrame {}
+
+    /** From a group's heir to other groups, whose leaders answer with {@link Leading}. */
+    @Tag(39)
+    record Scouting() implements GroupFrame {}
 }

@@ -5,6 +5,7 @@ import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.node.Frame;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,10 @@ final class Leaders {
     // Past this, frames are dropped. Their senders repeat them, more slowly.
     private static final long BACKLOG_BYTES = 96 << 20;
 
+    private static final long SCOUT_NANOS = 3_000_000_000L;
+    private static final int SCOUTS_AT_ONCE = 4;
+    private static final int ALL = Integer.MAX_VALUE;
+
     private static final int MOST_GUESSED_BYTES = 1 << 20;
     private static final Codec<Frame> FRAMES = Codec.of(Frame.class);
 
@@ -39,6 +44,7 @@ final class Leaders {
         boolean confirmed;
         long heardAt;
         long announceAt;
+        long scoutAt;
         boolean linkLost;
         int searches;
         Set<String> hostsDown = Set.of();
@@ -46,6 +52,7 @@ final class Leaders {
         Leader(Peers.Peer peer, long now) {
             this.peer = peer;
             this.announceAt = now;
+            this.scoutAt = now;
         }
     }
 
@@ -164,9 +171,23 @@ final class Leaders {
         if (leader != null && leader.peer == peer && leader.searches <= 1 && !leader.linkLost) {
             leader.confirmed = false;
             leader.linkLost = true;
+            leader.scoutAt = seat.env().nanos() + SCOUT_NANOS;
             leader.searches = 0;
             leader.announceAt = seat.env().nanos();
         }
+    }
+
+    /** For the member that would lead next: a few at a time, it makes the links that it would then need all at once. */
+    void scout() {
+        long now = seat.env().nanos();
+        leaders.values().stream()
+                .filter(leader -> now - leader.scoutAt >= 0)
+                .sorted(Comparator.comparingLong(leader -> leader.scoutAt - now))
+                .limit(SCOUTS_AT_ONCE)
+                .forEach(leader -> {
+                    ask(leader, leader.searches++ == 0 ? 1 : ALL, new GroupFrame.Scouting());
+                    leader.scoutAt = now + SCOUT_NANOS;
+                });
     }
 
     /** Only while leading. */
@@ -186,7 +207,7 @@ final class Leaders {
             if (leader.confirmed) {
                 peers.send(leader.peer, announcement());
             } else {
-                search(leader);
+                ask(leader, leader.searches++ > 0 ? ALL : leader.linkLost ? 2 : 1, announcement());
             }
             leader.announceAt = now
                     + (leader.confirmed ? ANNOUNCE_NANOS : Math.min(SEARCH_NANOS * leader.searches, ANNOUNCE_NANOS));
@@ -194,15 +215,15 @@ final class Leaders {
     }
 
     /** The likeliest members first, since each may cost a handshake, and a failed server sets off hundreds of searches. */
-    private void search(Leader leader) {
+    private void ask(Leader leader, int members, GroupFrame frame) {
         int group = leader.peer.group;
         Stream.concat(Stream.of(leader.peer.server), seat.topology().members(group).stream())
                 .distinct()
-                .limit(leader.searches++ > 0 ? Long.MAX_VALUE : leader.linkLost ? 2 : 1)
-                .forEach(server -> peers.send(peers.peer(server, group), announcement()));
+                .limit(members)
+                .forEach(server -> peers.send(peers.peer(server, group), frame));
     }
 
-    private GroupFrame.Leading announcement() {
+    GroupFrame.Leading announcement() {
         return new GroupFrame.Leading(seat.term(), ownHostsDown);
     }
 }

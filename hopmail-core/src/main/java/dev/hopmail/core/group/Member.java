@@ -110,6 +110,12 @@ public final class Member<R> implements Node, Seat<R> {
                     .distinct()
                     .filter(member -> !member.equals(server))
                     .forEach(member -> peers.send(peers.peer(member, group), hearing));
+            if (members.stream()
+                    .filter(member -> !member.equals(log.leader()))
+                    .limit(1)
+                    .anyMatch(server::equals)) {
+                leaders.scout();
+            }
         }
     }
 
@@ -132,6 +138,10 @@ public final class Member<R> implements Node, Seat<R> {
             }
         } else if (frame instanceof GroupFrame.Hearing hearing) {
             succession.heard(peer.server, hearing.hosts(), env.nanos());
+        } else if (frame instanceof GroupFrame.Scouting) {
+            if (leading) {
+                link.send(leaders.announcement());
+            }
         } else if (frame instanceof GroupFrame.Leading announcement) {
             if (leaders.announced(peer, announcement) && leading) {
                 service.leaderChanged(peer.group);
