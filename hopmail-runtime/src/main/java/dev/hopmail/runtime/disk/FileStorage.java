@@ -132,7 +132,7 @@ public final class FileStorage implements Closeable {
         void run() throws IOException;
     }
 
-    /** For work whose failure costs only space. */
+    /** For work whose failure costs only space or time. */
     static void attempt(String what, Chore chore) {
         try {
             chore.run();

@@ -50,13 +50,15 @@ final class WalReader {
      * Groups' entries are interleaved, and those of one server mostly fall behind together. One pass over a finished
      * file is many times quicker than a wait for each entry.
      */
-    private void readAhead(Segment segment, FileChannel channel) throws IOException {
+    private void readAhead(Segment segment, FileChannel channel) {
         if (segment.number() < segments.newest() && readAlready.add(segment.number())) {
             readAlready.removeIf(number -> segments.find(number) == null);
-            ByteBuffer scrap = ByteBuffer.allocate(READ_AHEAD_STEP_BYTES);
-            for (int read = 0; read >= 0; ) {
-                read = channel.read(scrap.clear());
-            }
+            FileStorage.attempt("read ahead in " + segment.file(), () -> {
+                ByteBuffer scrap = ByteBuffer.allocate(READ_AHEAD_STEP_BYTES);
+                for (int read = 0; read >= 0; ) {
+                    read = channel.read(scrap.clear());
+                }
+            });
         }
     }
 
