@@ -21,9 +21,11 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [The collector, and a cold process](collector.md) |
 | | [A core for each leader](leader-cores.md) |
 | | [Stragglers after a change of leader](stragglers.md) |
+| | [Many leaders fail over at once](failover.md) |
 | | [The transport](transport.md) |
 | | [Scale](scale.md) |
 | **Checking** | [The simulator](simulator.md) |
+| | [Timers under a jumped clock](jumped-timers.md) |
 | **The product** | [Bundles](bundles.md) |
 | | [Connectors](connectors.md) |
 | | [The gateway](gateway.md) |
