@@ -97,25 +97,28 @@ public final class Member<R> implements Node, Seat<R> {
     }
 
     private void reviewLeadership() {
-        List<String> members = topology.members(group);
+        String leader = log.leader();
         if (leading) {
-            String successor = succession.successor(members, service.hostsHeard(), env.nanos());
+            String successor = succession.successor(topology.members(group), service.hostsHeard(), env.nanos());
             if (successor != null) {
                 log.transferTo(successor);
             }
-        } else if (log.leader() != null) {
-            // To the other followers too, so that an election need not wait for a handshake.
-            GroupFrame.Hearing hearing = new GroupFrame.Hearing(service.hostsHeard());
-            Stream.concat(Stream.of(log.leader()), members.stream())
-                    .distinct()
-                    .filter(member -> !member.equals(server))
-                    .forEach(member -> peers.send(peers.peer(member, group), hearing));
-            if (members.stream()
-                    .filter(member -> !member.equals(log.leader()))
-                    .limit(1)
-                    .anyMatch(server::equals)) {
-                leaders.scout();
-            }
+        } else if (leader != null) {
+            standBy(leader);
+        }
+    }
+
+    /** Reports to the other followers too, so that an election need not wait for a handshake. */
+    private void standBy(String leader) {
+        List<String> followers = topology.members(group).stream()
+                .filter(member -> !member.equals(leader))
+                .toList();
+        GroupFrame.Hearing hearing = new GroupFrame.Hearing(service.hostsHeard());
+        Stream.concat(Stream.of(leader), followers.stream())
+                .filter(member -> !member.equals(server))
+                .forEach(member -> peers.send(peers.peer(member, group), hearing));
+        if (followers.indexOf(server) == 0) {
+            leaders.scout();
         }
     }
 
@@ -132,22 +135,24 @@ public final class Member<R> implements Node, Seat<R> {
     }
 
     private void fromMember(Peers.Peer peer, Link link, Frame frame) {
-        if (frame instanceof LogFrame logFrame) {
-            if (peer.group == group) {
-                log.receive(peer.server, logFrame);
+        switch (frame) {
+            case LogFrame logFrame -> {
+                if (peer.group == group) {
+                    log.receive(peer.server, logFrame);
+                }
             }
-        } else if (frame instanceof GroupFrame.Hearing hearing) {
-            succession.heard(peer.server, hearing.hosts(), env.nanos());
-        } else if (frame instanceof GroupFrame.Scouting) {
-            if (leading) {
-                link.send(leaders.announcement());
+            case GroupFrame.Hearing hearing -> succession.heard(peer.server, hearing.hosts(), env.nanos());
+            case GroupFrame.Scouting _ -> {
+                if (leading) {
+                    link.send(leaders.announcement());
+                }
             }
-        } else if (frame instanceof GroupFrame.Leading announcement) {
-            if (leaders.announced(peer, announcement) && leading) {
-                service.leaderChanged(peer.group);
+            case GroupFrame.Leading announcement -> {
+                if (leaders.announced(peer, announcement) && leading) {
+                    service.leaderChanged(peer.group);
+                }
             }
-        } else {
-            service.receive(link, frame);
+            default -> service.receive(link, frame);
         }
     }
 
