@@ -29,9 +29,17 @@ row has the rows in bold above it. A run gives four recoveries, in ms; in the fi
 | **An heir makes its links beforehand** | 439, 778, 629, 413; 469, 491, 471, 431 | |
 
 Single runs on such a machine cannot rank the small steps. Those were kept because each removes work that the profile showed.
-[Performance](../docs/performance.md#faults-and-storms) has the full runs.
 
-The last row is the option that [Stragglers](stragglers.md) turned down unbuilt. It triples the links between groups, but
+All of them together, `dc75fbf` against `9fe2317`, ran alternately on an older and quieter machine, three times each. These are
+medians and ranges, in ms. [Performance](../docs/performance.md#faults-and-storms) has the full workloads.
+
+| | Before | After |
+|---|---|---|
+| The worst of four recoveries, at half the rate | 2,343 (1,164-2,619) | 736 (612-1,023) |
+| p99 over those runs | 634 (338-873) | 143 (134-200) |
+| p99 of `chains.toml` on 16 cores, which the JVM's flags might have hurt | 18.9 (18.5-28.5) | 19.6 (19.3-21.5) |
+
+Linking heirs beforehand is the option that [Stragglers](stragglers.md) turned down unbuilt. It triples the links between groups, but
 an heir's are idle: one question and one answer every 3 s.
 
 ## What failed
