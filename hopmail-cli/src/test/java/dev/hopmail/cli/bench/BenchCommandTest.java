@@ -169,11 +169,12 @@ class BenchCommandTest {
                 .containsExactly(1, 1, 1, 1, 3, 3, 2);
     }
 
+    /** The outage is what the events must outlast. The duration only leaves a slow machine time to restart. */
     @Test
     void eventsThatAwaitAHopOrALeaderOutlastAnOutageOfEveryServer() throws IOException {
         Ran ran = bench(write("w.toml", """
                 warmup = "0s"
-                duration = "20s"
+                duration = "45s"
                 hosts = 2
                 agents = [{ count = 10, hop = "500ms" }]
                 traffic = [{ rate = 20 }]
