@@ -4,6 +4,7 @@ import dev.hopmail.client.Receipt;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.evidence.Evidence.Guard;
+import dev.hopmail.verify.evidence.Evidence.Look;
 import dev.hopmail.verify.evidence.Evidence.Operation;
 import dev.hopmail.verify.evidence.Evidence.Send;
 import dev.hopmail.verify.evidence.Evidence.Sighting;
@@ -56,6 +57,15 @@ public final class Recorder {
 
     public void saw(Sighting sighting) {
         sightings.add(sighting);
+    }
+
+    /** Whether both a send and a read have been answered that way. */
+    public boolean hasAnswers(Via via) {
+        return sends.values().stream().anyMatch(send -> send.via() == via && send.acknowledged())
+                && sightings.stream()
+                        .anyMatch(seen -> seen.via() == via
+                                && seen.look() == Look.READ
+                                && seen.problem().isEmpty());
     }
 
     public void operated(Operation operation) {

@@ -12,6 +12,7 @@ import dev.hopmail.runtime.tls.Credentials;
 import dev.hopmail.verify.agent.Errand.Task;
 import dev.hopmail.verify.agent.Errand.Verb;
 import dev.hopmail.verify.evidence.Evidence;
+import dev.hopmail.verify.evidence.Evidence.Via;
 import dev.hopmail.verify.evidence.Recorder;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +26,7 @@ public final class Load implements AutoCloseable {
     private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(1);
 
     private static final Duration LONG_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final int MAILERS = 4;
     private static final int LANES = 6;
     private static final int RACERS = 2;
@@ -71,10 +73,19 @@ public final class Load implements AutoCloseable {
             hire(crew, rate);
             recorder.tell("the load has started");
             faults.run();
+            awaitAnswers();
         }
         recorder.tell("waiting for the agents to come to rest");
         Map<String, String> endings = ending.settle(() -> mailers.stream().allMatch(Mailer::hasAllReceipts), clocks);
         return recorder.finish(ending.histories(), endings);
+    }
+
+    /** A slow machine may not have answered at each door yet, which would leave a promise unchecked. */
+    private void awaitAnswers() {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (!(recorder.hasAnswers(Via.JAVA) && recorder.hasAnswers(Via.HTTP)) && System.nanoTime() - deadline < 0) {
+            Crew.sleep(millis(500));
+        }
     }
 
     private void hire(Crew crew, int rate) {
