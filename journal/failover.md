@@ -30,14 +30,17 @@ row has the rows in bold above it. A run gives four recoveries, in ms; in the fi
 
 Single runs on such a machine cannot rank the small steps. Those were kept because each removes work that the profile showed.
 
-All of them together, `dc75fbf` against `9fe2317`, ran alternately on an older and quieter machine, three times each. These are
-medians and ranges, in ms. [Performance](../docs/performance.md#faults-and-storms) has the full workloads.
+The builds then ran alternately with `dc75fbf`, three times each, on machines of an older generation. Each row had its own machine,
+so compare only within a row. These are medians and ranges, in ms. [Performance](../docs/performance.md#faults-and-storms) has the
+full workloads.
 
-| | Before | After |
-|---|---|---|
-| The worst of four recoveries, at half the rate | 2,343 (1,164-2,619) | 736 (612-1,023) |
-| p99 over those runs | 634 (338-873) | 143 (134-200) |
-| p99 of `chains.toml` on 16 cores, which the JVM's flags might have hurt | 18.9 (18.5-28.5) | 19.6 (19.3-21.5) |
+| With district size 1 | Commit | Before | After |
+|---|---|---|---|
+| The worst of four recoveries from a kill, at half the rate | `9fe2317` | 2,343 (1,164-2,619) | 736 (612-1,023) |
+| The same, without heap growth by need | `5cb4060` | 3,457 (2,976-4,506) | 1,586 (915-2,449) |
+| Recovery from a blackout of everything, at 0.6 of the rate | `9fe2317` | 18,530 (18,530-19,120) | 19,022 (18,694-20,185) |
+
+Beside the first row, `chains.toml` on 16 cores had a p99 of 18.9 (18.5-28.5) before and 19.6 (19.3-21.5) after.
 
 Linking heirs beforehand is the option that [Stragglers](stragglers.md) turned down unbuilt. It triples the links between groups, but
 an heir's are idle: one question and one answer every 3 s.
@@ -45,13 +48,17 @@ an heir's are idle: one question and one answer every 3 s.
 ## What failed
 
 Giving a restarted server its depots back one by one, from 2 s on, was meant to warm its code under little load. All its
-groups caught up at the same moment, so the early ones went together, and some mail waited 2 to 3 s. Both losers are in
-`experiments/speed/`.
+groups caught up at the same moment, so the early ones went together, and some mail waited 2 to 3 s.
+
+Heap growth by need (`-XX:G1ExpandByPercentOfAvailable=0`) ended the 200 ms pauses, and was taken out again. After a blackout the
+heap must really grow, and `HeapWarmer` cannot map what is not yet part of it. On a machine whose fresh memory had become slow, each
+server then paused for 9 to 12 s in all instead of 5 to 7. Recovery took 31 and 33 s instead of 23 and 28. A step between the two
+was not tried. The three losers are in `experiments/speed/`.
 
 ## Wrong guesses
 
 That TLS certificate checks in Java were the cost of a handshake: they are a sixth of it. That a replay was slow because its
-code was cold: its threads were mostly asleep.
+code was cold: its threads were mostly asleep. That a quicker replay would shorten the recovery from a blackout.
 
 ## Found on the way
 
