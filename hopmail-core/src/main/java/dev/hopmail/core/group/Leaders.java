@@ -1,17 +1,13 @@
 package dev.hopmail.core.group;
 
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.codec.Codec;
-import dev.hopmail.core.codec.In;
-import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.node.Frame;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Who leads the other groups. Each leader announces itself to the others' leaders, and to all of a group's members
@@ -26,25 +22,15 @@ final class Leaders {
     // Past this, frames are dropped. Their senders repeat them, more slowly.
     private static final long BACKLOG_BYTES = 96 << 20;
 
-    private static final long SCOUT_NANOS = 3_000_000_000L;
-    private static final int SCOUTS_AT_ONCE = 4;
-    private static final int ALL = Integer.MAX_VALUE;
-
-    private static final int MOST_GUESSED_BYTES = 1 << 20;
-    private static final Codec<Frame> FRAMES = Codec.of(Frame.class);
+    static final int ALL = Integer.MAX_VALUE;
 
     private static final class Leader {
-        /** What was sent lately to a server that was only guessed to lead. Encoded, since a frame may share live state. */
-        @Nullable
-        Out guessed;
-
-        long guessedSince;
+        final KeptFrames kept = new KeptFrames();
         Peers.Peer peer;
         long term;
         boolean confirmed;
         long heardAt;
         long announceAt;
-        long scoutAt;
         boolean linkLost;
         int searches;
         Set<String> hostsDown = Set.of();
@@ -52,7 +38,6 @@ final class Leaders {
         Leader(Peers.Peer peer, long now) {
             this.peer = peer;
             this.announceAt = now;
-            this.scoutAt = now;
         }
     }
 
@@ -96,7 +81,11 @@ final class Leaders {
     }
 
     void follow() {
-        leaders.values().forEach(leader -> leader.guessed = null);
+        leaders.values().forEach(leader -> leader.kept.forget());
+    }
+
+    Set<Integer> groups() {
+        return leaders.keySet();
     }
 
     void send(int group, Frame frame) {
@@ -104,29 +93,12 @@ final class Leaders {
         if (leader != null && peers.backlogBytes(leader.peer) < BACKLOG_BYTES) {
             peers.send(leader.peer, frame);
             if (!leader.confirmed) {
-                remember(leader, frame);
+                leader.kept.keep(frame, seat.env().nanos());
             }
             if (leader.confirmed && leader.announceAt - tickedAt < EARLY_NANOS && seat.leading()) {
                 peers.send(leader.peer, announcement());
                 leader.announceAt = tickedAt + ANNOUNCE_NANOS;
             }
-        }
-    }
-
-    private void remember(Leader leader, Frame frame) {
-        if (leader.guessed == null) {
-            leader.guessed = new Out(256);
-            leader.guessedSince = seat.env().nanos();
-        }
-        if (leader.guessed.size() < MOST_GUESSED_BYTES) {
-            FRAMES.write(leader.guessed, frame);
-        }
-    }
-
-    /** Otherwise only a lost frame's first sender could repeat it, and that may be groups away and hear nothing. */
-    private void passOn(Out guessed, Peers.Peer leader) {
-        for (In in = new In(guessed.array(), 0, guessed.size()); in.hasMore(); ) {
-            peers.send(leader, FRAMES.read(in));
         }
     }
 
@@ -149,10 +121,7 @@ final class Leaders {
         }
         boolean news = !leader.confirmed || leading.term() != leader.term;
         // Even a right guess may have been an early one.
-        if (leader.guessed != null) {
-            passOn(leader.guessed, from);
-        }
-        leader.guessed = null;
+        leader.kept.passOn(frame -> peers.send(from, frame));
         leader.peer = from;
         leader.term = leading.term();
         leader.confirmed = true;
@@ -166,28 +135,17 @@ final class Leaders {
         return news;
     }
 
-    void closed(Peers.Peer peer) {
+    /** Says whether that was the link to a group's leader. */
+    boolean closed(Peers.Peer peer) {
         Leader leader = leaders.get(peer.group);
-        if (leader != null && leader.peer == peer && leader.searches <= 1 && !leader.linkLost) {
-            leader.confirmed = false;
-            leader.linkLost = true;
-            leader.scoutAt = seat.env().nanos() + SCOUT_NANOS;
-            leader.searches = 0;
-            leader.announceAt = seat.env().nanos();
+        if (leader == null || leader.peer != peer || leader.searches > 1 || leader.linkLost) {
+            return false;
         }
-    }
-
-    /** For the member that would lead next: a few at a time, it makes the links that it would then need all at once. */
-    void scout() {
-        long now = seat.env().nanos();
-        leaders.values().stream()
-                .filter(leader -> now - leader.scoutAt >= 0)
-                .sorted(Comparator.comparingLong(leader -> leader.scoutAt - now))
-                .limit(SCOUTS_AT_ONCE)
-                .forEach(leader -> {
-                    ask(leader, leader.searches++ == 0 ? 1 : ALL, new GroupFrame.Scouting());
-                    leader.scoutAt = now + SCOUT_NANOS;
-                });
+        leader.confirmed = false;
+        leader.linkLost = true;
+        leader.searches = 0;
+        leader.announceAt = seat.env().nanos();
+        return true;
     }
 
     /** Only while leading. */
@@ -198,16 +156,14 @@ final class Leaders {
         ownHostsDown = hostsDown;
         for (Leader leader : leaders.values()) {
             leader.confirmed &= now - leader.heardAt < STALE_NANOS;
-            if (now - leader.guessedSince > ANNOUNCE_NANOS) {
-                leader.guessed = null;
-            }
+            leader.kept.expire(now);
             if (now - leader.announceAt < 0 && !(changed && leader.confirmed)) {
                 continue;
             }
             if (leader.confirmed) {
                 peers.send(leader.peer, announcement());
             } else {
-                ask(leader, leader.searches++ > 0 ? ALL : leader.linkLost ? 2 : 1, announcement());
+                ask(leader.peer.group, leader.searches++ > 0 ? ALL : leader.linkLost ? 2 : 1, announcement());
             }
             leader.announceAt = now
                     + (leader.confirmed ? ANNOUNCE_NANOS : Math.min(SEARCH_NANOS * leader.searches, ANNOUNCE_NANOS));
@@ -215,8 +171,8 @@ final class Leaders {
     }
 
     /** The likeliest members first, since each may cost a handshake, and a failed server sets off hundreds of searches. */
-    private void ask(Leader leader, int members, GroupFrame frame) {
-        int group = leader.peer.group;
+    void ask(int group, int members, GroupFrame frame) {
+        Leader leader = Objects.requireNonNull(leaders.get(group));
         Stream.concat(Stream.of(leader.peer.server), seat.topology().members(group).stream())
                 .distinct()
                 .limit(members)

@@ -39,6 +39,7 @@ public final class Member<R> implements Node, Seat<R> {
     private final Tuning tuning;
     private final Peers peers;
     private final Leaders leaders;
+    private final Scout scout;
     private final Succession succession = new Succession();
     private final long[] counters = new long[Counter.values().length];
     private final Service<R> service;
@@ -64,6 +65,7 @@ public final class Member<R> implements Node, Seat<R> {
         this.tuning = tuning;
         this.peers = new Peers(env, this::topology);
         this.leaders = new Leaders(this, peers);
+        this.scout = new Scout(leaders);
         this.service = services.apply(this);
         this.batches = new Batches<>(this, service);
         this.log = logs.create(env, new Fellows(), new Machine());
@@ -118,7 +120,7 @@ public final class Member<R> implements Node, Seat<R> {
                 .filter(member -> !member.equals(server))
                 .forEach(member -> peers.send(peers.peer(member, group), hearing));
         if (followers.indexOf(server) == 0) {
-            leaders.scout();
+            scout.goRound(env.nanos());
         }
     }
 
@@ -148,6 +150,7 @@ public final class Member<R> implements Node, Seat<R> {
                 }
             }
             case GroupFrame.Leading announcement -> {
+                scout.answered(peer.group);
                 if (leaders.announced(peer, announcement) && leading) {
                     service.leaderChanged(peer.group);
                 }
@@ -202,8 +205,8 @@ public final class Member<R> implements Node, Seat<R> {
             service.closed(link);
         } else if (peer.group == group) {
             log.linkClosed(peer.server);
-        } else {
-            leaders.closed(peer);
+        } else if (leaders.closed(peer)) {
+            scout.lostLeader(peer.group, env.nanos());
         }
     }
 

@@ -1,0 +1,43 @@
+package dev.hopmail.core.group;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** For the member that would lead next: a few at a time, it makes the links that it would then need all at once. */
+final class Scout {
+    private static final long INTERVAL_NANOS = 3_000_000_000L;
+    private static final int GROUPS_AT_ONCE = 4;
+
+    private final Leaders leaders;
+    private final Map<Integer, Long> dueAt = new HashMap<>();
+    private final Set<Integer> unanswered = new HashSet<>();
+
+    Scout(Leaders leaders) {
+        this.leaders = leaders;
+    }
+
+    void goRound(long now) {
+        leaders.groups().forEach(group -> dueAt.putIfAbsent(group, now));
+        dueAt.entrySet().stream()
+                .filter(due -> now - due.getValue() >= 0)
+                .sorted(Comparator.comparingLong(due -> due.getValue() - now))
+                .limit(GROUPS_AT_ONCE)
+                .forEach(due -> {
+                    int group = due.getKey();
+                    leaders.ask(group, unanswered.add(group) ? 1 : Leaders.ALL, new GroupFrame.Scouting());
+                    due.setValue(now + INTERVAL_NANOS);
+                });
+    }
+
+    void answered(int group) {
+        unanswered.remove(group);
+    }
+
+    /** A failed server sets off hundreds of handshakes that mail waits for, and these can come after them. */
+    void lostLeader(int group, long now) {
+        dueAt.put(group, now + INTERVAL_NANOS);
+    }
+}

@@ -1,0 +1,84 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.RouteFrame;
+import dev.hopmail.sim.cluster.SimServer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** What a change of leader costs in frames. */
+class FailoverTest {
+    private static List<Frame> watch(Rig rig, Predicate<Frame> which) {
+        List<Frame> seen = new ArrayList<>();
+        rig.network.tap((_, _, frame, _) -> !which.test(frame) || seen.add(frame));
+        return seen;
+    }
+
+    @Test
+    void anHeirAsksEachOtherGroupsLeaderAndItsOtherMembersOnlyAfterSilence() {
+        Rig rig = new Rig();
+        int pairsOfGroups = 4 * 3;
+        rig.runSeconds(20);
+        List<Frame> questions = watch(rig, GroupFrame.Scouting.class::isInstance);
+        rig.runSeconds(3);
+        assertThat(questions).hasSize(pairsOfGroups);
+
+        rig.drop(GroupFrame.Scouting.class::isInstance);
+        rig.runSeconds(3);
+        questions.clear();
+        rig.runSeconds(3);
+        assertThat(questions).hasSize(3 * pairsOfGroups);
+    }
+
+    @Test
+    void aRunOfNewLeadersBringsAFewRepeatsAndNotOneEach() {
+        Rig rig = new Rig(48, 1, Tuning.DEFAULT);
+        rig.create("sender", "host-1");
+        rig.create("receiver", "host-2");
+        rig.on("go", (turn, _) -> turn.send("receiver", "once"));
+        rig.runSeconds(15);
+        List<Frame> transmissions = watch(rig, frame -> Rig.carries(frame, Body.Mail.class));
+        Runnable mend = rig.drop(frame -> Rig.carries(frame, Body.Mail.class));
+        rig.send("sender", "go");
+        rig.runSeconds(0.1);
+
+        List<SimServer> bystanders = new ArrayList<>(rig.cluster.servers());
+        bystanders.removeAll(List.of(rig.leaderOf(rig.depotOf("host-1")), rig.leaderOf(rig.home())));
+        transmissions.clear();
+        bystanders.getFirst().machine().kill();
+        rig.runSeconds(0.19);
+        assertThat(transmissions).hasSize(1);
+
+        mend.run();
+        assertThat(rig.awaitDiary("receiver", 1)).containsExactly("once");
+    }
+
+    @Test
+    void mailDoesNotBounceBetweenAHomeAndAPointerToADepotOutOfReach() {
+        Rig rig = new Rig();
+        rig.create("sender", "host-5");
+        rig.create("receiver", "host-1");
+        rig.on("go", (turn, _) -> turn.send("receiver", "once"));
+        Runnable mend = rig.drop(RouteFrame.Report.class::isInstance);
+        rig.move("receiver", "host-3");
+        rig.onDisksOf(rig.depotOf("host-3"), disk -> disk.fail("input/output error"));
+        rig.runSeconds(4);
+
+        List<Frame> legs = watch(rig, frame -> Rig.carries(frame, Body.Mail.class));
+        rig.send("sender", "go");
+        rig.runSeconds(0.5);
+        assertThat(legs).map(frame -> ((Envelope) frame).legs()).containsExactly(1, 2, 3);
+
+        mend.run();
+        rig.onDisksOf(rig.depotOf("host-3"), disk -> disk.fail(""));
+        assertThat(rig.awaitDiary("receiver", 1)).containsExactly("once");
+    }
+}
