@@ -68,7 +68,7 @@ final class Processes implements AutoCloseable {
                 .testing()
                 .serverArguments("--trace", workspace.trace().toString(), "--http", "off")
                 .serverArguments(server -> join(tuning, seating.listenOnAll() ? listenOnAll(server) : List.of()))
-                .serverArguments(reservation::arguments)
+                .serverArguments(_ -> reservation.arguments())
                 .hostArguments("--drain-timeout", "0s")
                 .hostArguments(host -> join(tuning, BreakerConnector.hostArguments(host, breaker)))
                 .serverJvm(join(deployment.serverHeap(), choices.serverJvm()).toArray(String[]::new))

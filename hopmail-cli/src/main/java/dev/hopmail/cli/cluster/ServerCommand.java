@@ -10,11 +10,14 @@ import dev.hopmail.gateway.Gateway;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.fault.TraceWriter;
 import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.server.LeaderCores;
 import dev.hopmail.runtime.server.ServerProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,6 +61,13 @@ public final class ServerCommand implements Callable<Integer> {
     private List<Integer> leaderCores = new ArrayList<>();
 
     @Option(
+            names = "--depot-cores",
+            paramLabel = "DEPOT=CORE",
+            split = ",",
+            description = "The same for servers that share a machine: a depot's core goes to whichever leads it.")
+    private Map<Integer, Integer> depotCores = new HashMap<>();
+
+    @Option(
             names = "--restartable",
             description = "Says that a service manager restarts it, so that \"hopmail servers restart\" may end it.")
     private boolean restartable;
@@ -96,7 +106,7 @@ public final class ServerCommand implements Callable<Integer> {
                         address,
                         observer,
                         tuning,
-                        leaderCores,
+                        new LeaderCores.Reserved(leaderCores, depotCores),
                         restartable ? exit : null));
 
         if (!"off".equals(http)) {

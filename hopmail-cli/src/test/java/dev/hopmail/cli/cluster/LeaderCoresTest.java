@@ -19,10 +19,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class LeaderCoresTest {
@@ -38,13 +41,14 @@ class LeaderCoresTest {
         assumeTrue(allowed.size() > 1);
     }
 
-    @Test
-    void whoeverLeadsHasTheReservedCoreToItself() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"--leader-cores=", "--depot-cores=2="})
+    void whoeverLeadsHasTheReservedCoreToItself(String option) throws Exception {
         int core = allowed.getFirst();
         ClusterMap map = Planner.local(List.of(1), Ports.free(3), new Layout(1, 3, 1, 0, 0), List.of("Diarist"));
         try (LocalCluster cluster = LocalCluster.of(ClusterFolder.create(folder, map))
                 .testing()
-                .serverArguments("--http", "off", "--leader-cores", Integer.toString(core))
+                .serverArguments("--http", "off", option + core)
                 .build()) {
             cluster.start();
             List<Puppet> servers = new ArrayList<>(cluster.servers());
@@ -58,9 +62,11 @@ class LeaderCoresTest {
 
     @Test
     void coresThatCannotBeReservedAreRefusedAndChangeNothing() {
-        assertThatThrownBy(() -> LeaderCores.reserve(List.of(allowed.getFirst(), 4000)))
+        assertThatThrownBy(() ->
+                        LeaderCores.reserve(new LeaderCores.Reserved(List.of(allowed.getFirst()), Map.of(1, 4000))))
                 .hasMessageContaining("no core 4000");
-        assertThatThrownBy(() -> LeaderCores.reserve(allowed)).hasMessageContaining("at least one core");
+        assertThatThrownBy(() -> LeaderCores.reserve(new LeaderCores.Reserved(allowed, Map.of())))
+                .hasMessageContaining("at least one core");
         assertThat(new Cores().allowed()).isEqualTo(allowed);
     }
 

@@ -1,12 +1,13 @@
 package dev.hopmail.runtime.server;
 
 import dev.hopmail.runtime.Cores;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -14,21 +15,35 @@ import java.util.stream.Stream;
  * waits for it, and then finds its agents gone from the cache. Leaders beyond the reserved cores share the rest.
  */
 public final class LeaderCores {
+    /**
+     * @param anyDepot cores for whichever depots the server leads
+     * @param byDepot a core for each of those depots, which servers on one machine take over with its leadership
+     */
+    public record Reserved(List<Integer> anyDepot, Map<Integer, Integer> byDepot) {
+        public static final Reserved NONE = new Reserved(List.of(), Map.of());
+
+        private List<Integer> all() {
+            return Stream.concat(anyDepot.stream(), byDepot.values().stream()).toList();
+        }
+    }
+
     // Threads come and go, and each starts on the cores of its maker.
-    private static final long REVIEW_NANOS = 500_000_000;
+    private static final long REVIEW_MILLIS = 500;
 
-    private final List<Integer> reserved;
-    private final Set<String> leaders = ConcurrentHashMap.newKeySet();
+    private final Reserved reserved;
+    private final Map<String, Integer> depotsLed = new ConcurrentHashMap<>();
     private final Map<String, Integer> given = new HashMap<>();
+    private final Semaphore changes = new Semaphore(0);
 
-    private LeaderCores(List<Integer> reserved) {
+    private LeaderCores(Reserved reserved) {
         this.reserved = reserved;
     }
 
     /** With no cores, it changes nothing. */
-    public static LeaderCores reserve(List<Integer> reserved) {
-        LeaderCores self = new LeaderCores(reserved.stream().distinct().toList());
-        if (reserved.isEmpty()) {
+    public static LeaderCores reserve(Reserved reserved) {
+        LeaderCores self = new LeaderCores(reserved);
+        List<Integer> wanted = reserved.all();
+        if (wanted.isEmpty()) {
             return self;
         }
         if (!Cores.supported()) {
@@ -36,7 +51,7 @@ public final class LeaderCores {
         }
         Cores cores = new Cores();
         List<Integer> allowed = cores.allowed();
-        for (int core : reserved) {
+        for (int core : wanted) {
             boolean usable = core >= 0 && core < Cores.MOST && cores.moveTo(List.of(core));
             cores.moveTo(allowed);
             if (!usable) {
@@ -44,7 +59,7 @@ public final class LeaderCores {
             }
         }
         List<Integer> shared =
-                allowed.stream().filter(core -> !reserved.contains(core)).toList();
+                allowed.stream().filter(core -> !wanted.contains(core)).toList();
         if (shared.isEmpty()) {
             throw new IllegalArgumentException("leave at least one core unreserved, for all but the depots' leaders");
         }
@@ -52,29 +67,39 @@ public final class LeaderCores {
         return self;
     }
 
-    /** Says whether the depot member on the thread of that name leads. */
-    void note(String thread, boolean leading) {
-        if (leading) {
-            leaders.add(thread);
-        } else {
-            leaders.remove(thread);
+    /** Says whether that depot's member, on the thread of that name, leads. */
+    void note(int depot, String thread, boolean leading) {
+        if (leading != depotsLed.containsKey(thread)) {
+            depotsLed.compute(thread, (_, _) -> leading ? depot : null);
+            changes.release();
         }
     }
 
     private void keep(Cores cores, List<Integer> shared) {
-        List<Integer> all = Stream.concat(shared.stream(), reserved.stream()).toList();
-        for (; ; LockSupport.parkNanos(REVIEW_NANOS)) {
-            given.keySet().retainAll(leaders);
-            for (String leader : leaders) {
-                reserved.stream()
-                        .filter(core -> !given.containsValue(core))
-                        .findFirst()
-                        .ifPresent(core -> given.putIfAbsent(leader, core));
+        try {
+            while (true) {
+                changes.drainPermits();
+                place(cores, shared);
+                var _ = changes.tryAcquire(REVIEW_MILLIS, TimeUnit.MILLISECONDS);
             }
-            // The collector's workers run only while the leaders are paused.
-            cores.moveAll(thread -> given.containsKey(thread)
-                    ? List.of(given.get(thread))
-                    : thread.startsWith("GC Thread#") ? all : shared);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
         }
+    }
+
+    private void place(Cores cores, List<Integer> shared) {
+        given.keySet().retainAll(depotsLed.keySet());
+        depotsLed.forEach((thread, depot) -> Stream.concat(
+                        Stream.ofNullable(reserved.byDepot().get(depot)), reserved.anyDepot().stream())
+                .filter(core -> !given.containsValue(core))
+                .findFirst()
+                .ifPresent(core -> given.putIfAbsent(thread, core)));
+        // The collector's workers run only while this server's leaders are paused.
+        List<Integer> collector = Stream.of(shared, reserved.anyDepot(), given.values())
+                .flatMap(Collection::stream)
+                .toList();
+        cores.moveAll(thread -> given.containsKey(thread)
+                ? List.of(given.get(thread))
+                : thread.startsWith("GC Thread#") ? collector : shared);
     }
 }

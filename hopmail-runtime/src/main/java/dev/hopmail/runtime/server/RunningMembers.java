@@ -59,7 +59,7 @@ final class RunningMembers implements Members {
             case DEPOT -> new Member<>(loop, group.id(), server, topology, log, Depot::new, observer, tuning);
         };
         if (group.kind() == ClusterMap.Kind.DEPOT) {
-            loop.afterFlush(() -> cores.note(thread, member.leading()));
+            loop.afterFlush(() -> cores.note(group.id(), thread, member.leading()));
         }
         running.put(group.id(), new Running(thread, loop, member));
         loop.start(member);
@@ -75,7 +75,7 @@ final class RunningMembers implements Members {
     public void stop(int group) {
         Running stopped = Objects.requireNonNull(running.remove(group));
         stopped.loop().close();
-        cores.note(stopped.thread(), false);
+        cores.note(group, stopped.thread(), false);
         storage.delete(group);
     }
 

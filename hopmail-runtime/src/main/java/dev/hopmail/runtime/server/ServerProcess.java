@@ -11,7 +11,6 @@ import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +37,7 @@ public final class ServerProcess implements AutoCloseable {
             String listen,
             Observer observer,
             Tuning tuning,
-            List<Integer> leaderCores,
+            LeaderCores.Reserved leaderCores,
             @Nullable Runnable exit) {}
 
     private ServerProcess(Network network, FileStorage storage) {

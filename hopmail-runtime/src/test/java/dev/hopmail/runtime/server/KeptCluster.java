@@ -47,7 +47,7 @@ final class KeptCluster implements AutoCloseable {
                             server.address(),
                             Observer.NONE,
                             Tuning.DEFAULT,
-                            List.of(),
+                            LeaderCores.Reserved.NONE,
                             null)));
         }
         client = Hopmail.connect(map.seeds(), folder.credentials(ClusterFolder.ADMIN));

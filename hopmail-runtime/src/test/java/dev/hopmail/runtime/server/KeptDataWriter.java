@@ -94,7 +94,12 @@ class KeptDataWriter {
             Network network = new Network(Credentials.load(folder.credentials(server.name())));
             FileStorage files = FileStorage.open(folder.data(server.name()), new DiskFaults());
             RunningMembers members = new RunningMembers(
-                    server.name(), network, files, Observer.NONE, Tuning.DEFAULT, LeaderCores.reserve(List.of()));
+                    server.name(),
+                    network,
+                    files,
+                    Observer.NONE,
+                    Tuning.DEFAULT,
+                    LeaderCores.reserve(LeaderCores.Reserved.NONE));
             network.listen(server.address());
             for (ClusterMap.Group group : map.groups()) {
                 members.start(group, new Topology(map), eager(files.group(group.id()), wanted));
