@@ -138,12 +138,17 @@ final class Disk {
 
     /** Reads what is on the device, whatever the page cache holds. */
     ByteBuffer readUncached(Path file, long position, int bytes) throws IOException {
-        int skipped = (int) (position % BLOCK_BYTES);
-        ByteBuffer blocks = alignedBuffer(skipped + bytes).limit((int) wholeBlocks((long) skipped + bytes));
         try (FileChannel channel = open(file, StandardOpenOption.READ)) {
-            if (channel.read(blocks, position - skipped) < skipped + bytes) {
-                throw new EOFException("the file ends early");
-            }
+            return readBlocks(channel, position, bytes);
+        }
+    }
+
+    /** For a channel from {@link #open}. */
+    static ByteBuffer readBlocks(FileChannel channel, long position, int bytes) throws IOException {
+        int skipped = (int) (position % BLOCK_BYTES);
+        ByteBuffer blocks = ByteBuffer.allocate((int) wholeBlocks((long) skipped + bytes));
+        if (channel.read(blocks, position - skipped) < skipped + bytes) {
+            throw new EOFException("the file ends early");
         }
         return blocks.slice(skipped, bytes);
     }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -37,9 +38,9 @@ final class SnapshotFile implements AutoCloseable {
     private long position;
     private ByteBuffer window = ByteBuffer.allocate(0);
 
-    SnapshotFile(Path file) throws IOException {
+    SnapshotFile(Disk disk, Path file) throws IOException {
         this.file = file;
-        this.channel = FileChannel.open(file);
+        this.channel = disk.open(file, StandardOpenOption.READ);
         this.size = channel.size();
     }
 
@@ -101,7 +102,7 @@ final class SnapshotFile implements AutoCloseable {
             throw damaged();
         }
         if (window.remaining() < bytes) {
-            window = Disk.read(channel, position, (int) Math.min(size - position, Math.max(bytes, readAhead)));
+            window = Disk.readBlocks(channel, position, (int) Math.min(size - position, Math.max(bytes, readAhead)));
         }
         ByteBuffer taken = window.slice(window.position(), bytes);
         window.position(window.position() + bytes);

@@ -69,7 +69,7 @@ final class SnapshotFiles {
         discardDraft(group);
         disk.delete(replaced(group));
         if (Files.exists(finished(group))) {
-            try (SnapshotFile file = new SnapshotFile(finished(group))) {
+            try (SnapshotFile file = new SnapshotFile(disk, finished(group))) {
                 holding.snapshot = file.description();
                 holding.snapshotBytes = file.size();
             } catch (DamageException e) {
@@ -91,7 +91,7 @@ final class SnapshotFiles {
     }
 
     private Piece readOnce(int group, long index, long position, int maxBytes) throws IOException {
-        try (SnapshotFile file = new SnapshotFile(finished(group))) {
+        try (SnapshotFile file = new SnapshotFile(disk, finished(group))) {
             return file.description().index() == index
                     ? file.piece(position, maxBytes)
                     : new Piece(List.of(), Piece.GONE);

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Reads entries back from the write-ahead log, on any thread. */
 final class WalReader {
     private static final int READ_AHEAD_STEP_BYTES = 256 << 10;
+    private static final int SMALL_ENTRY_BYTES = 8 << 10;
 
     private final Set<Long> readAlready = ConcurrentHashMap.newKeySet();
     private final Disk disk;
@@ -31,7 +32,9 @@ final class WalReader {
         }
         List<Entry> entries = new ArrayList<>();
         try (FileChannel channel = FileChannel.open(segment.file())) {
-            readAhead(segment, channel);
+            if (places.stream().mapToInt(Place::bytes).average().orElseThrow() < SMALL_ENTRY_BYTES) {
+                readAhead(segment, channel);
+            }
             for (Place place : places) {
                 if (place.segment() == segment.number()) {
                     entries.add(read(segment, channel, place).entry());
@@ -48,7 +51,8 @@ final class WalReader {
 
     /**
      * Groups' entries are interleaved, and those of one server mostly fall behind together. One pass over a finished
-     * file is many times quicker than a wait for each entry.
+     * file is many times quicker than a wait for each small entry. Large ones are read quickly enough by themselves,
+     * and they mean a busy disk, which has no time for bytes that nobody wants.
      */
     private void readAhead(Segment segment, FileChannel channel) {
         if (segment.number() < segments.newest() && readAlready.add(segment.number())) {
