@@ -10,6 +10,7 @@ final class Applier {
     private final Storage storage;
     private final StateMachine machine;
     private final int stepBytes;
+    private final ReplayPace pace;
     private final Runnable onApplied;
 
     private long applied;
@@ -23,8 +24,9 @@ final class Applier {
     // The machine holds part of a snapshot.
     private boolean restoring;
 
-    Applier(LocalLog log, Raft.Setup setup, Runnable onApplied) {
+    Applier(LocalLog log, Raft.Setup setup, ReplayPace pace, Runnable onApplied) {
         this.log = log;
+        this.pace = pace;
         this.env = setup.env();
         this.storage = setup.storage();
         this.machine = setup.machine();
@@ -101,7 +103,7 @@ final class Applier {
             apply(entries.get(i));
         }
         onApplied.run();
-        resume();
+        pace.afterEntries(entries.size(), applied, this::resume);
     }
 
     private void apply(Entry entry) {
@@ -112,6 +114,9 @@ final class Applier {
     }
 
     private void restore(Snapshot snapshot, long position) {
+        if (stopped) {
+            return;
+        }
         storage.readSnapshot(snapshot.index(), position, stepBytes, piece -> {
             if (piece.next() == Storage.Piece.GONE) {
                 busy = false;
@@ -119,7 +124,7 @@ final class Applier {
                 return;
             }
             if (piece.next() != Storage.Piece.END) {
-                restore(snapshot, piece.next());
+                pace.afterSnapshotPiece(() -> restore(snapshot, piece.next()));
             }
             piece.chunks().forEach(machine::restore);
             if (piece.next() == Storage.Piece.END) {

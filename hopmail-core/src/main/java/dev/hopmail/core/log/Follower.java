@@ -6,6 +6,7 @@ import dev.hopmail.core.log.LogFrame.PiecesWritten;
 import dev.hopmail.core.log.LogFrame.Reject;
 import dev.hopmail.core.log.LogFrame.SnapshotPiece;
 import dev.hopmail.core.log.LogFrame.TakeOver;
+import java.util.OptionalLong;
 
 /** A voter or learner that hears the leader of its term. */
 final class Follower implements Role {
@@ -18,6 +19,7 @@ final class Follower implements Role {
 
     // The log agrees with this leader's through here, though it may not all be synced.
     private long matched;
+    private long leadersCommit;
     private long round;
     private int attempt = -1;
 
@@ -59,6 +61,7 @@ final class Follower implements Role {
                 || append.attempt() != attempt
                 || replica.now() - ackedAt >= replica.tuning.heartbeatMillis();
         round = Math.max(round, append.round());
+        leadersCommit = Math.max(leadersCommit, append.commit());
         if (!log.holds(append.previousIndex(), append.previousTerm())) {
             long hint = Math.max(log.base(), log.lastAtMost(append.previousIndex(), append.previousTerm()));
             replica.network.send(
@@ -140,6 +143,11 @@ final class Follower implements Role {
     @Override
     public String leader() {
         return leader;
+    }
+
+    @Override
+    public OptionalLong leadersCommit() {
+        return OptionalLong.of(leadersCommit);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.hopmail.core.log;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What a member is doing in its term. Each role holds only what is valid while it lasts. */
@@ -27,6 +28,11 @@ sealed interface Role permits Follower, Candidate, Leader {
     default void applied() {}
 
     default void linkClosed(String member) {}
+
+    /** How far the leader that it follows has committed, which may be past this log's end. */
+    default OptionalLong leadersCommit() {
+        return OptionalLong.empty();
+    }
 
     /** The last index that it does not expect to send to anyone. */
     default long sentThrough() {

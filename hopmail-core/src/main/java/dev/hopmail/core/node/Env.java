@@ -14,6 +14,11 @@ public interface Env extends Executor {
     /** Differs with each start of a process, since boot ids and tokens are drawn from it. */
     RandomGenerator random();
 
+    /** Whether the machine has few cores to spare. */
+    default boolean crowded() {
+        return false;
+    }
+
     /** Runs a task on the node's thread, later. */
     void schedule(long delayNanos, Runnable task);
 

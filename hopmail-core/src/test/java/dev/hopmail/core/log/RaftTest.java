@@ -120,6 +120,39 @@ class RaftTest {
         }
     }
 
+    /** Restarts a follower that has 2,000 entries to replay, a few at a time. */
+    private static TestGroup replayingAt(int member, boolean crowded) {
+        TestGroup group = new TestGroup(1, 3, new LogTuning(100, 650, 512, 4 << 20, 1 << 10));
+        group.members.values().forEach(TestMember::start);
+        IntStream.range(0, 2_000).forEach(_ -> group.commit());
+        group.member(member).kill();
+        group.member(member).crowded = crowded;
+        group.member(member).start();
+        group.await("its first step", () -> !group.member(member).values.isEmpty());
+        return group;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFollowersReplayRestsOnlyOnACrowdedMachine(boolean crowded) {
+        TestGroup group = replayingAt(2, crowded);
+        group.run(300);
+        assertThat(group.member(2).values.size() < 2_000).isEqualTo(crowded);
+        group.awaitAgreement();
+    }
+
+    @Test
+    void aReplayThatRestsStillOvertakesABusyLeader() {
+        TestGroup group = replayingAt(2, true);
+        for (int millis = 0;
+                group.member(2).values.size() < group.leader().values.size() - 50;
+                millis++) {
+            assertThat(millis).isLessThan(5_000);
+            IntStream.range(0, 4).forEach(_ -> group.leader().propose());
+            group.run(1);
+        }
+    }
+
     @Test
     void aCutOffLeaderConfirmsNoReadAndResigns() {
         TestGroup group = TestGroup.running(1, 3);

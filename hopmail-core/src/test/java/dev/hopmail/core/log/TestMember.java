@@ -17,6 +17,7 @@ final class TestMember implements StateMachine {
     MemoryStorage disk;
     ReplicatedLog log;
     boolean leading;
+    boolean crowded;
     int restoredChunks;
     int reads;
     long pausedUntil;
@@ -209,6 +210,11 @@ final class TestMember implements StateMachine {
         @Override
         public long micros() {
             return group.now / 1_000;
+        }
+
+        @Override
+        public boolean crowded() {
+            return crowded;
         }
 
         @Override

@@ -113,6 +113,11 @@ public final class NodeLoop implements Env, AutoCloseable {
     }
 
     @Override
+    public boolean crowded() {
+        return MachineLoad.crowded();
+    }
+
+    @Override
     public void schedule(long delayNanos, Runnable task) {
         // Bounded, so that "never" cannot overflow into the past.
         timers.add(new Timer(nanos() + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 4), timersSet++, task));

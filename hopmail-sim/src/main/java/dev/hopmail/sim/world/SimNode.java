@@ -62,6 +62,12 @@ public final class SimNode implements Env {
         return random;
     }
 
+    /** In every third second, so that work which gives way is seen both to do so and to resume. */
+    @Override
+    public boolean crowded() {
+        return world.now() / World.SECOND % 3 == 0;
+    }
+
     @Override
     public void schedule(long delayNanos, Runnable task) {
         world.after(process.trueDelay(delayNanos), () -> deliver(task));
