@@ -90,7 +90,7 @@ final class Resident {
 
     /** For a parcel. It shares the state's arrays, so this resident must never change again. */
     AgentImage frozenImage() {
-        return image(lanes.image());
+        return image(lanes.frozenImage());
     }
 
     /** For a snapshot, which must encode it at once. */

@@ -2,7 +2,6 @@ package dev.hopmail.core.mail;
 
 import dev.hopmail.core.store.NameTable;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** The last number saved from each recent sender. They travel with the mailbox, or a retry after a hop would act twice. */
@@ -36,11 +35,12 @@ public final class Lanes {
         sweeps = image.sweeps();
     }
 
-    /** Sorted, so that every member encodes a parcel to the same bytes. */
-    public Image image() {
-        Map<String, Long> sorted = new TreeMap<>();
-        last.forEach(_ -> true, sorted::put);
-        return new Image(sorted, floor, sweeps);
+    /**
+     * For lanes that will not change again. Sorted, so that every member encodes a parcel to the same bytes, but only if
+     * it comes to that: usually the leader alone does.
+     */
+    public Image frozenImage() {
+        return new Image(last.asSortedMap(), floor, sweeps);
     }
 
     /** Cheaper than an image, but in no order, and only good until the next change. */

@@ -141,26 +141,33 @@ public final class NameTable {
         }
     }
 
-    /** A view. Its {@code forEach} is quick and follows no fixed order, and all else goes by a sorted copy. */
-    public Map<String, Long> asMap() {
-        return new AbstractMap<>() {
-            @Override
-            public int size() {
-                return size;
-            }
+    /** A view, which sorts a copy each time that it is read. */
+    public Map<String, Long> asSortedMap() {
+        return new View();
+    }
 
+    /** The same, except that its {@code forEach} is quick and follows no fixed order. */
+    public Map<String, Long> asMap() {
+        return new View() {
             @Override
             public void forEach(BiConsumer<? super String, ? super Long> action) {
                 NameTable.this.forEach(_ -> true, action::accept);
             }
-
-            @Override
-            public Set<Map.Entry<String, Long>> entrySet() {
-                Map<String, Long> copy = new TreeMap<>();
-                this.forEach(copy::put);
-                return copy.entrySet();
-            }
         };
+    }
+
+    private class View extends AbstractMap<String, Long> {
+        @Override
+        public int size() {
+            return size;
+        }
+
+        @Override
+        public Set<Map.Entry<String, Long>> entrySet() {
+            Map<String, Long> copy = new TreeMap<>();
+            NameTable.this.forEach(_ -> true, copy::put);
+            return copy.entrySet();
+        }
     }
 
     public int size() {
