@@ -3,13 +3,13 @@ package dev.hopmail.core.depot;
 import dev.hopmail.core.uplink.DepotFrame;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's view of one host: who is seated there, and its session. */
 final class Berth {
     final String host;
-    final Set<Resident> agents = new LinkedHashSet<>();
+    final SequencedSet<Resident> agents = new LinkedHashSet<>();
 
     /** For the agents whose copies it could not keep. */
     final ArrayDeque<DepotRecord.Attach> reloads = new ArrayDeque<>();
@@ -23,8 +23,9 @@ final class Berth {
     /** Not heard since this member started. It may only be booting, so its agents wait, but no more are sent. */
     boolean missing;
 
-    /** Since a drain last emptied it. */
-    int mostAgents;
+    /** While it is being emptied. */
+    @Nullable
+    DrainPace drainPace;
 
     long turnsReceived;
     long turnsPulsed;

@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rescue {
     private static final int MOVES_PER_TICK = 128;
-    private static final int DRAIN_TICKS = 300;
-    private static final int LEAST_DRAIN_PACE = 8;
     private static final int CLOSED_TICKS = 3;
     // A new leader's hosts get time to find it.
     private static final int RECONNECT_TICKS = 50;
@@ -73,18 +71,21 @@ final class Rescue {
                 down.add(berth.host);
             }
             boolean everyone = (berth.down && !outage.unsettled()) || host == null || host.draining();
-            if (everyone || berth.missing) {
+            if ((everyone || berth.missing) && !berth.agents.isEmpty()) {
                 moves -= evacuate(
-                        berth, everyone, berth.down ? moves : Math.min(moves, drainPace(berth)), live, roomHere);
+                        berth, everyone, berth.down ? moves : Math.min(moves, drainMoves(berth)), live, roomHere);
+            } else {
+                berth.drainPace = null;
             }
         }
         hostsDown = down;
     }
 
-    /** A host that still runs can wait, so a full one is emptied over a few seconds, however many depots share a drain. */
-    private static int drainPace(Berth berth) {
-        berth.mostAgents = berth.agents.isEmpty() ? 0 : Math.max(berth.mostAgents, berth.agents.size());
-        return Math.max(LEAST_DRAIN_PACE, berth.mostAgents / DRAIN_TICKS);
+    private int drainMoves(Berth berth) {
+        if (berth.drainPace == null) {
+            berth.drainPace = new DrainPace(seat.env(), berth.agents);
+        }
+        return berth.drainPace.moves();
     }
 
     private boolean hasFailed(Uplinks.@Nullable Uplink uplink, boolean mostSilent) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Payload;
+import dev.hopmail.api.StateKey;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -280,6 +282,22 @@ class HopScenariosTest {
         rig.until(() -> agents.stream().map(rig::hostOf).allMatch(Set.of("host-4", "host-6")::contains));
         rig.runSeconds(1);
         assertThat(rig.copies()).isEqualTo(30);
+    }
+
+    @Test
+    void aDrainBeginsWithTheLargeAgents() {
+        List<String> small = Rig.numbered("a", 30);
+        small.forEach(agent -> rig.create(agent, "host-1"));
+        rig.create("large", "host-1");
+        rig.on("grow", (turn, _) -> turn.set(StateKey.bytes("bulk"), new byte[5 << 20]));
+        rig.await(rig.sender.ask("large", "grow"));
+        rig.cluster.administrator().drain(List.of("host-1"), true);
+        rig.runSeconds(3);
+
+        ToLongFunction<String> leftAt =
+                agent -> rig.inspect(agent).trail().get(1).micros();
+        assertThat(leftAt.applyAsLong("large"))
+                .isEqualTo(small.stream().mapToLong(leftAt).min().orElseThrow());
     }
 
     @Test
