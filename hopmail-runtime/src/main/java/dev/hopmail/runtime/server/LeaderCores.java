@@ -16,6 +16,8 @@ import java.util.stream.Stream;
  */
 public final class LeaderCores {
     /**
+     * The cores to keep.
+     *
      * @param anyDepot cores for whichever depots the server leads
      * @param byDepot a core for each of those depots, which servers on one machine take over with its leadership
      */
