@@ -2,8 +2,10 @@ package dev.hopmail.runtime.disk;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
@@ -146,11 +148,15 @@ final class Disk {
     /** For a channel from {@link #open}. */
     static ByteBuffer readBlocks(FileChannel channel, long position, int bytes) throws IOException {
         int skipped = (int) (position % BLOCK_BYTES);
-        ByteBuffer blocks = ByteBuffer.allocate((int) wholeBlocks((long) skipped + bytes));
-        if (channel.read(blocks, position - skipped) < skipped + bytes) {
-            throw new EOFException("the file ends early");
+        // Given a buffer on the heap, the JDK would use a native one of its own, and those that it outgrows it never
+        // frees.
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment blocks = arena.allocate(wholeBlocks((long) skipped + bytes), BLOCK_BYTES);
+            if (channel.read(blocks.asByteBuffer(), position - skipped) < skipped + bytes) {
+                throw new EOFException("the file ends early");
+            }
+            return ByteBuffer.wrap(blocks.asSlice(skipped, bytes).toArray(ValueLayout.JAVA_BYTE));
         }
-        return blocks.slice(skipped, bytes);
     }
 
     /**
