@@ -60,11 +60,10 @@ was not tried. The three losers are in `experiments/speed/`.
 That TLS certificate checks in Java were the cost of a handshake: they are a sixth of it. That a replay was slow because its
 code was cold: its threads were mostly asleep. That a quicker replay would shorten the recovery from a blackout.
 
-## An open doubt
+## Two of these did harm
 
-One run of `peak-kill.toml` on `5cb4060` fell 6 s behind while the killed server caught up, and syncs took 30 to 70 ms. The next run,
-of `98517b7`, stayed within 1.3 s. The machine was slower in the first even before the kill: a p99 of 22 ms against 16. But reading whole
-log files may starve a disk that already writes 900 MB a second. Alternating runs with and without it would settle that.
+Four compiler threads were taken out again, and only small entries are now read a file at a time.
+[A server comes back under load](returning-server.md) has why.
 
 ## Found on the way
 
