@@ -22,6 +22,8 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [A core for each leader](leader-cores.md) |
 | | [Stragglers after a change of leader](stragglers.md) |
 | | [Many leaders fail over at once](failover.md) |
+| | [A server comes back under load](returning-server.md) |
+| | [The pace of a drain](drain-pace.md) |
 | | [The transport](transport.md) |
 | | [Scale](scale.md) |
 | **Checking** | [The simulator](simulator.md) |

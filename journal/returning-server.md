@@ -1,0 +1,63 @@
+# A server comes back under load
+
+## The problem
+
+`peak-kill.toml` kills a server under `steady.toml`'s load, and restarts it 5 s later. Nobody may wait for 2 s. One run on a busy
+host had waited 6 s, and the changes for [failing over](failover.md) were suspected. Run alternately, the builds before and after
+them were alike: 5.2 and 8.2 s before, 5.2 and 10.3 s after.
+
+Each second's figures showed that the kill itself cost about 1 s. The backlog began with the restart. The returning server reads 4 GB
+of log, restores 1.4 GB of snapshots and replays nine depots at once, and the others read their logs for it. On one machine all that
+comes out of the cores and the disk that carry the mail. Meanwhile the dead server's three reserved cores stood idle, and its depots'
+new leaders had none.
+
+## Options
+
+Single runs with seed 41, on a shared 32-core machine that got slower from row to row. Each row has those in bold above it.
+
+| Change | Recovery from the kill, ms | Worst wait, ms |
+|---|---|---|
+| None (`5cb4060`) | 907 | 5,218 |
+| **A depot's core goes with its leadership; large entries are not read ahead** | 615 | 3,738 |
+| Windows six times wider, for turns and for unanswered mail | 22,315 | The backlog outlasted `settle` |
+| **Snapshots read past the page cache; a follower rests 15 ms between replay steps** | 698 | 1,465 |
+
+Then the finished change ran alternately with `f0731a4`, three times each at half the rate, on a machine of an older generation
+that barely carries that. All five checks held. Medians and ranges, in ms:
+
+| | Before | After (`eff0a78`) |
+|---|---|---|
+| Worst wait | 6,504 (4,489-33,407) | 3,488 (3,199-3,690) |
+| Recovery from the kill | 1,708 (1,540-3,019) | 1,209 (802-1,262) |
+
+## The choice
+
+A follower votes and acknowledges by its log alone, so its replay restores no redundancy, and can give way. It does so only while the
+machine is over 70% busy: on a machine of its own, or after a blackout, waiting would help nobody. The sending of missed entries is
+not paced, since that does restore redundancy. The price is that a returning server is ready to lead later.
+
+## What failed
+
+- The first rule rested whenever the last step had gained on the leader. That allows two steps a rest at most, so a busy leader
+  could outrun it for ever. A test found that. A rest now needs a new low in the lag.
+- The first direct reads went into buffers on the heap. The JDK then leaks its own aligned buffers, about a byte for each byte of a
+  large snapshot. A model that reviewed the change measured that before it was merged.
+- Wider windows, meant to ride out slow syncs. Syncs grew from 60 to 300 ms instead: the disk was short of bandwidth, not of requests.
+
+## Four compilers
+
+The same runs showed that `-XX:CICompilerCount=4`, adopted on two runs of `kills.toml`, slowed every start. The backlog of a cold
+start was worked off in 10 and 16 s without it, and in 23 s twice with it. On a slower day that reached past the 30 s of warm-up, which
+explains one bad run of `steady.toml`. It is gone.
+
+## Also tried, for more room
+
+Shortened runs of `steady.toml`, in the order given. None of these is in the product. `experiments/speed/` has the first, and the wider windows.
+
+| Change | Servers' cores | p99, ms |
+|---|---|---|
+| None; followers apply every 8 ms instead of at once | 17.9; 18.0 | 42; 74 |
+| Leaders paced at 1.8 ms; at 1 ms; and both again | 16.4; 16.8; 15.7; 17.1 | 30; 24; 27; 29 |
+
+With district size 1, `storm.toml` took 19 server cores at a pace of 1, 2 or 3 ms, also when timers could not cut the pace short. Among 25
+depots nearly every message is a packet of its own at any of those.
