@@ -61,3 +61,6 @@ Shortened runs of `steady.toml`, in the order given. None of these is in the pro
 
 With district size 1, `storm.toml` took 19 server cores at a pace of 1, 2 or 3 ms, also when timers could not cut the pace short. Among 25
 depots nearly every message is a packet of its own at any of those.
+
+Narrower windows did not raise the rate under overload either: with 768 turns, and 1,200 or 2,500 unanswered messages, a machine that
+could not carry `steady.toml` committed about 360,000 a second, as it did with 2,048 and 2,500.
