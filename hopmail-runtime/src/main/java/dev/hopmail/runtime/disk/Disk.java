@@ -148,7 +148,7 @@ final class Disk {
     /** For a channel from {@link #open}. */
     static ByteBuffer readBlocks(FileChannel channel, long position, int bytes) throws IOException {
         int skipped = (int) (position % BLOCK_BYTES);
-        // Given a buffer on the heap, the JDK would use a native one of its own, and those that it outgrows it never
+        // Given a buffer on the heap, the JDK would use a native one from its cache, and it leaks those that are unaligned.
         // frees.
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment blocks = arena.allocate(wholeBlocks((long) skipped + bytes), BLOCK_BYTES);
