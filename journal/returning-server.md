@@ -64,3 +64,11 @@ depots nearly every message is a packet of its own at any of those.
 
 Narrower windows did not raise the rate under overload either: with 768 turns, and 1,200 or 2,500 unanswered messages, a machine that
 could not carry `steady.toml` committed about 360,000 a second, as it did with 2,048 and 2,500.
+
+## An open doubt
+
+On an overloaded machine, `servers.toml` with district size 1 had about two depots stall for 22 s, through two kills 12 s apart. Nothing was
+lost. The likely cause is the restart rule: the server that had come back 8 s before the first kill was still unverified in those
+groups, so they needed all three members. That was inferred from the throughput, and not seen in a status. `5cb4060` stalled for 8.6 s in
+`kills.toml` on the same machine, so the kind is older than this change. But reading snapshots directly may slow their transfer on a
+busy disk, and it was not measured by itself.
