@@ -48,7 +48,9 @@ not paced, since that does restore redundancy. The price is that a returning ser
 
 The same runs showed that `-XX:CICompilerCount=4`, adopted on two runs of `kills.toml`, slowed every start. The backlog of a cold
 start was worked off in 10 and 16 s without it, and in 23 s twice with it. On a slower day that reached past the 30 s of warm-up, which
-explains one bad run of `steady.toml`. It is gone.
+probably explains one bad run of `steady.toml`. It is gone. Failing over may have paid for that, or for the rests. In three alternating runs of
+`kills.toml` at half the rate with district size 1, the worst recovery was 792 ms (763-2,456) before all these changes, and 950
+(847-1,092) after.
 
 ## Also tried, for more room
 
