@@ -148,8 +148,7 @@ final class Disk {
     /** For a channel from {@link #open}. */
     static ByteBuffer readBlocks(FileChannel channel, long position, int bytes) throws IOException {
         int skipped = (int) (position % BLOCK_BYTES);
-        // Given a buffer on the heap, the JDK would use a native one from its cache, and it leaks those that are unaligned.
-        // frees.
+        // For a buffer on the heap the JDK would take a native one from its cache, and it leaks unaligned ones.
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment blocks = arena.allocate(wholeBlocks((long) skipped + bytes), BLOCK_BYTES);
             if (channel.read(blocks.asByteBuffer(), position - skipped) < skipped + bytes) {
