@@ -29,7 +29,9 @@ That machine was 81% busy. All five checks held.
 | The same, ms | 41 / 91 / 44 | 34 / 45 / 25 |
 | The drain, ms | 3,623 / 6,361 / 3,564 | 4,305 / 4,164 / 4,309 |
 
-It is better, and it still misses on that machine in two runs of three.
+It is better, and it still misses on that machine in two runs of three. Three shortened runs at full rate, on a machine that was
+overloaded before the drain, say little: `locate`'s p99 went from 135 to 1,002 ms, from 106 to 143 and from 609 to 191. Their drains took
+4.9, 4.3 and 4.5 s.
 
 ## What is left
 

@@ -22,6 +22,9 @@ Single runs with seed 41, on a shared 32-core machine that got slower from row t
 | Windows six times wider, for turns and for unanswered mail | 22,315 | The backlog outlasted `settle` |
 | **Snapshots read past the page cache; a follower rests 15 ms between replay steps** | 698 | 1,465 |
 
+The last row also had two worse runs, both still behind from their cold start when the kill came. With the warm-up cut to 18 s the worst
+wait was 18 s, and together with the wider windows it was 64 s.
+
 Then the finished change ran alternately with `f0731a4`, three times each at half the rate, on a machine of an older generation
 that barely carries that. All five checks held. Medians and ranges, in ms:
 
