@@ -5,6 +5,8 @@ import java.util.List;
 
 /** Brings the state machine up to the commit index, a little at a time so that a replay starves nothing else. */
 final class Applier {
+    private static final int SLICES = 16;
+
     private final LocalLog log;
     private final Env env;
     private final Storage storage;
@@ -99,8 +101,23 @@ final class Applier {
             starved = true;
             return;
         }
-        for (int i = 0; i < entries.size() && applied < Math.min(commit, log.commit()); i++) {
-            apply(entries.get(i));
+        applySlice(entries, 0, commit);
+    }
+
+    /** Cold code can take half a second over one read, and the group's commits may be waiting for this member's answer. */
+    private void applySlice(List<Entry> entries, int from, long commit) {
+        if (stopped) {
+            return;
+        }
+        int next = from;
+        for (long bytes = 0; next < entries.size() && applied < Math.min(commit, log.commit()); next++) {
+            if (bytes > stepBytes / SLICES) {
+                int rest = next;
+                env.execute(() -> applySlice(entries, rest, commit));
+                return;
+            }
+            bytes += entries.get(next).bytes();
+            apply(entries.get(next));
         }
         onApplied.run();
         pace.afterEntries(entries.size(), applied, this::resume);

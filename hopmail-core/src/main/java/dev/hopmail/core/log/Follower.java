@@ -23,6 +23,9 @@ final class Follower implements Role {
     private long round;
     private int attempt = -1;
 
+    private long leastMissing = Long.MAX_VALUE;
+    private long gainedAt;
+
     private boolean ackDue;
     private long ackedAt;
     private long ackedMatch;
@@ -42,8 +45,10 @@ final class Follower implements Role {
         if (frame instanceof Append append) {
             heardAt = replica.now();
             append(append);
+            noteGain();
         } else if (frame instanceof SnapshotPiece piece) {
             heardAt = replica.now();
+            gainedAt = heardAt;
             install(piece);
         } else if (frame instanceof TakeOver) {
             Candidate candidate = Candidate.afterSilence(replica);
@@ -85,6 +90,19 @@ final class Follower implements Role {
         if (!append.entries().isEmpty()) {
             replica.snapshots.abandonReceived();
         }
+    }
+
+    private void noteGain() {
+        long missing = leadersCommit - log.lastIndex();
+        if (missing < leastMissing) {
+            leastMissing = missing;
+            gainedAt = heardAt;
+        }
+    }
+
+    @Override
+    public boolean fetching() {
+        return leastMissing > 0 && replica.now() - gainedAt < 2 * silenceMillis;
     }
 
     private void install(SnapshotPiece piece) {

@@ -50,7 +50,7 @@ final class Replica {
         damage = disk.damage();
         lastTickNanos = env.nanos();
         log = new LocalLog(storage, disk, founders, () -> role().synced());
-        applier = new Applier(log, setup, new ReplayPace(env, () -> role().leadersCommit()), () -> role().applied());
+        applier = new Applier(log, setup, new ReplayPace(env, this::role), () -> role().applied());
         snapshots = new Snapshots(log, applier, setup);
         role = Candidate.after(this, rank(self) == 0 ? 0 : tuning.heartbeatMillis());
     }

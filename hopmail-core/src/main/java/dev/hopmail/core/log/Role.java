@@ -34,6 +34,11 @@ sealed interface Role permits Follower, Candidate, Leader {
         return OptionalLong.empty();
     }
 
+    /** Whether its log lacks committed entries, and is gaining on them. Once it has had them all, never again. */
+    default boolean fetching() {
+        return false;
+    }
+
     /** The last index that it does not expect to send to anyone. */
     default long sentThrough() {
         return Long.MAX_VALUE;
