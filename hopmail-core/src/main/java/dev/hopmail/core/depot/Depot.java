@@ -26,12 +26,14 @@ public final class Depot implements Service<DepotRecord> {
     // Turns and envelopes wait for the end of their burst, so that their agents can be read ahead together.
     private final List<Frame> burst = new ArrayList<>();
     private final List<Uplinks.@Nullable Uplink> sources = new ArrayList<>();
+    private final Cadence cadence;
     private Machine machine;
     private @Nullable DepotLeader leader;
 
     public Depot(Seat<DepotRecord> seat) {
         this.seat = seat;
         this.uplinks = new Uplinks(seat);
+        this.cadence = new Cadence(seat.env(), seat.tuning().batchMicros());
         this.machine = new Machine(seat);
     }
 
@@ -125,6 +127,7 @@ public final class Depot implements Service<DepotRecord> {
         if (leader == null || burst.isEmpty()) {
             return;
         }
+        cadence.count(burst.size());
         machine.lookahead.read(burst);
         for (int i = 0; i < burst.size(); i++) {
             Uplinks.Uplink source = sources.get(i);
@@ -156,9 +159,15 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public void tick() {
         uplinks.tick();
+        cadence.tick();
         if (leader != null) {
             leader.tick();
         }
+    }
+
+    @Override
+    public double stretch() {
+        return cadence.stretch();
     }
 
     @Override

@@ -63,7 +63,7 @@ public final class Member<R> implements Node, Seat<R> {
         this.topology = topology;
         this.observer = observer;
         this.tuning = tuning;
-        this.peers = new Peers(env, this::topology);
+        this.peers = new Peers(env, this::addressOf);
         this.leaders = new Leaders(this, peers);
         this.scout = new Scout(leaders);
         this.service = services.apply(this);
@@ -87,6 +87,11 @@ public final class Member<R> implements Node, Seat<R> {
         }
         log.aimFor(topology.members(group));
         service.topologyChanged();
+    }
+
+    private @Nullable String addressOf(String name) {
+        ClusterMap.Server other = topology.server(name);
+        return other == null ? null : other.address();
     }
 
     private void tick() {
@@ -222,7 +227,7 @@ public final class Member<R> implements Node, Seat<R> {
     /** A leader sets its group's rhythm. A follower only answers it, so any wait there would add to every commit. */
     @Override
     public long paceNanos() {
-        return leading ? tuning.batchMicros() * 1000L : 0;
+        return leading ? (long) (tuning.batchMicros() * 1000.0 * service.stretch()) : 0;
     }
 
     @Override

@@ -1,18 +1,16 @@
 package dev.hopmail.core.group;
 
-import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One member's links to other members: dialled on demand, and used in both directions. */
-final class Peers {
+/** One node's links to its like on other servers: dialled on demand, and used in both directions. */
+public final class Peers {
     private static final long REDIAL_NANOS = 50_000_000;
     private static final long MAX_REDIAL_NANOS = 400_000_000;
     private static final long REPLACE_NANOS = 1_000_000_000;
@@ -20,8 +18,8 @@ final class Peers {
     private static final long UNANSWERED_NANOS = 4_000_000_000L;
     private static final long NEVER = Long.MIN_VALUE;
 
-    /** Another member. */
-    static final class Peer {
+    /** Another node. */
+    public static final class Peer {
         final String server;
         final int group;
         private @Nullable Link link;
@@ -40,23 +38,23 @@ final class Peers {
     private record Key(String server, int group) {}
 
     private final Env env;
-    private final Supplier<Topology> topology;
+    private final Function<String, @Nullable String> addressOf;
     private final Map<Key, Peer> peers = new LinkedHashMap<>();
     private final Map<Link, Peer> byLink = new HashMap<>();
     // As of the last tick: reading the clock for every frame would cost more than the precision is worth.
     private long now;
 
-    Peers(Env env, Supplier<Topology> topology) {
+    public Peers(Env env, Function<String, @Nullable String> addressOf) {
         this.env = env;
-        this.topology = topology;
+        this.addressOf = addressOf;
         this.now = env.nanos();
     }
 
-    Peer peer(String server, int group) {
+    public Peer peer(String server, int group) {
         return peers.computeIfAbsent(new Key(server, group), _ -> new Peer(server, group, now));
     }
 
-    void send(Peer peer, Frame frame) {
+    public void send(Peer peer, Frame frame) {
         Link link = peer.link != null ? peer.link : dial(peer);
         if (link != null) {
             link.send(frame);
@@ -66,24 +64,24 @@ final class Peers {
         }
     }
 
-    long backlogBytes(Peer peer) {
+    public long backlogBytes(Peer peer) {
         return peer.link == null ? 0 : peer.link.backlogBytes();
     }
 
     private @Nullable Link dial(Peer peer) {
-        ClusterMap.Server server = topology.get().server(peer.server);
-        if (server == null || now - peer.redialAt < 0) {
+        String address = addressOf.apply(peer.server);
+        if (address == null || now - peer.redialAt < 0) {
             return null;
         }
-        Link link = env.connect(server.name(), server.address(), peer.group);
+        Link link = env.connect(peer.server, address, peer.group);
         byLink.put(link, peer);
         peer.link = link;
         peer.heardAt = now;
         return link;
     }
 
-    /** Notes a frame from another member, and adopts its link if there is no live one. */
-    Peer heard(Link link) {
+    /** Notes a frame from another node, and adopts its link if there is no live one. */
+    public Peer heard(Link link) {
         Peer peer = byLink.get(link);
         if (peer == null) {
             peer = peer(link.peer().name(), link.peerGroup());
@@ -98,9 +96,8 @@ final class Peers {
         return peer;
     }
 
-    /** The member whose link this was, or null if it was no member's current link. */
-    @Nullable
-    Peer closed(Link link) {
+    /** The node whose link this was, or null if it was nobody's current link. */
+    public @Nullable Peer closed(Link link) {
         Peer peer = byLink.remove(link);
         if (peer == null || !link.equals(peer.link)) {
             return null;
@@ -112,7 +109,7 @@ final class Peers {
         return peer;
     }
 
-    void tick() {
+    public void tick() {
         now = env.nanos();
         for (Peer peer : peers.values()) {
             Link link = peer.link;

@@ -5,6 +5,7 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Tuning;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -54,6 +55,11 @@ public interface Service<R> {
 
     /** Before each batch is cut, while leading. */
     default void flush() {}
+
+    /** How many times {@link Tuning#batchMicros} it would like between bursts. Only while leading. */
+    default double stretch() {
+        return 1;
+    }
 
     /** Another group has a new leader. Only while leading. */
     default void leaderChanged(int group) {}

@@ -10,7 +10,7 @@ import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 
-/** Anything sent over a {@link Link}. Tags: log 1 to 29, calls 30 to 39, peers 40 to 69, uplinks 70 to 109. */
+/** Anything sent over a {@link Link}. Tags: log 1 to 29, calls 30 to 39, peers 40 to 69, uplinks 70 to 109, the roster 110 on, trunks 120. */
 @Union({
     LogFrame.class,
     CallFrame.class,
@@ -19,7 +19,8 @@ import dev.hopmail.core.uplink.HostFrame;
     RouteFrame.class,
     ParcelFrame.class,
     HostFrame.class,
-    DepotFrame.class
+    DepotFrame.class,
+    Carriage.class
 })
 public interface Frame {
     /** Exchanged when a link starts. */

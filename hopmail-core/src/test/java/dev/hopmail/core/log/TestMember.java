@@ -213,8 +213,8 @@ final class TestMember implements StateMachine {
         }
 
         @Override
-        public boolean crowded() {
-            return crowded;
+        public double load() {
+            return crowded ? 1 : 0;
         }
 
         @Override

@@ -59,15 +59,19 @@ final class FrameReader {
         return null;
     }
 
-    /** Decodes a frame. Whatever is wrong with it comes out as a {@link MalformedException}. */
-    static <T> T decode(Codec<T> codec, In frame) {
-        T value;
+    /** Decodes the next value. Whatever is wrong with it comes out as a {@link MalformedException}. */
+    static <T> T read(Codec<T> codec, In in) {
         try {
-            value = codec.read(frame);
+            return codec.read(in);
         } catch (IllegalArgumentException | StackOverflowError e) {
             // A record's constructor refused its values, or the nesting has no end.
             throw new MalformedException(e.toString());
         }
+    }
+
+    /** As {@link #read}, for a value that must fill its frame. */
+    static <T> T decode(Codec<T> codec, In frame) {
+        T value = read(codec, frame);
         if (frame.hasMore()) {
             throw new MalformedException(
                     "bytes are left over after " + value.getClass().getSimpleName());

@@ -2,24 +2,26 @@ package dev.hopmail.runtime.net;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** How busy the machine has been lately, with all its programs. Measured only while somebody asks. */
 final class MachineLoad {
-    private static final double CROWDED = 0.7;
     private static final long SAMPLE_NANOS = 200_000_000;
     private static final OperatingSystemMXBean SYSTEM =
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
-    private static long sampledAt = System.nanoTime() - SAMPLE_NANOS;
-    private static double load;
+    private static final AtomicLong SAMPLED_AT = new AtomicLong(System.nanoTime() - SAMPLE_NANOS);
+    private static volatile double load;
 
     private MachineLoad() {}
 
-    static synchronized boolean crowded() {
-        if (System.nanoTime() - sampledAt >= SAMPLE_NANOS) {
-            sampledAt = System.nanoTime();
+    /** One caller reads the system's counters, and the others do not wait for it. */
+    static double latest() {
+        long sampledAt = SAMPLED_AT.get();
+        long now = System.nanoTime();
+        if (now - sampledAt >= SAMPLE_NANOS && SAMPLED_AT.compareAndSet(sampledAt, now)) {
             load = SYSTEM.getCpuLoad();
         }
-        return load > CROWDED;
+        return load;
     }
 }

@@ -7,6 +7,7 @@ import dev.hopmail.runtime.tls.Credentials;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ public final class Network implements AutoCloseable {
     private final Map<Integer, NodeLoop> routes = new ConcurrentHashMap<>();
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final Set<String> recentWarnings = new HashSet<>();
+    private volatile @Nullable Exchange exchange;
     private long warningsSince = System.nanoTime();
     private volatile Set<Identity> revoked = Set.of();
     private volatile BiConsumer<String, String> onDialFailure = (_, _) -> {};
@@ -86,6 +88,12 @@ public final class Network implements AutoCloseable {
     public int listen(String address) {
         SslContext accepting =
                 tls(SslContextBuilder.forServer(credentials.keyManager()).clientAuth(ClientAuth.REQUIRE));
+        if (exchange == null) {
+            NodeLoop loop = loop("exchange", Exchange.GROUP);
+            Exchange started = new Exchange(this, loop);
+            exchange = started;
+            loop.start(started);
+        }
         Listener listener = new Listener(this, accepting, address);
         listeners.add(listener);
         return listener.port();
@@ -136,6 +144,16 @@ public final class Network implements AutoCloseable {
 
     SslContext dialling() {
         return dialling;
+    }
+
+    /** Null unless it listens. */
+    @Nullable
+    Exchange exchange() {
+        return exchange;
+    }
+
+    Collection<NodeLoop> routes() {
+        return routes.values();
     }
 
     void route(int group, NodeLoop loop) {

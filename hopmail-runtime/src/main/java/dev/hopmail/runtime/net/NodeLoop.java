@@ -48,6 +48,7 @@ public final class NodeLoop implements Env, AutoCloseable {
     private final PriorityQueue<Timer> timers = new PriorityQueue<>();
     private final Set<SocketLink> links = new HashSet<>();
     private final List<SocketLink> dirty = new ArrayList<>();
+    private final Circuits circuits = new Circuits(this);
     private final Object taskLock = new Object();
     private List<Runnable> tasks = new ArrayList<>();
     private List<Runnable> spareTasks = new ArrayList<>();
@@ -113,8 +114,8 @@ public final class NodeLoop implements Env, AutoCloseable {
     }
 
     @Override
-    public boolean crowded() {
-        return MachineLoad.crowded();
+    public double load() {
+        return MachineLoad.latest();
     }
 
     @Override
@@ -146,6 +147,12 @@ public final class NodeLoop implements Env, AutoCloseable {
 
     @Override
     public Link connect(String server, String address, int wantedGroup) {
+        Exchange exchange = network.exchange();
+        if (exchange != null && group >= 0 && wantedGroup >= 0 && wantedGroup != group) {
+            Exchange.Trunk trunk = exchange.trunk(server);
+            trunk.address = address;
+            return circuits.to(trunk, wantedGroup);
+        }
         SocketLink link = Dialler.dial(this, server, address, wantedGroup);
         links.add(link);
         return link;
@@ -154,7 +161,7 @@ public final class NodeLoop implements Env, AutoCloseable {
     private void run() {
         if (node != null) {
             for (burst(); !closing; burst()) {
-                pacer.rest(node.paceNanos(), hasOwnTasks ? 0 : untilNextTimer());
+                pacer.rest(node.paceNanos(), hasOwnTasks);
                 long wait = untilNextTimer();
                 io.run(wait > 0 ? wait : -1);
             }
@@ -177,6 +184,7 @@ public final class NodeLoop implements Env, AutoCloseable {
         runTasks();
         node().flush();
         afterFlush.run();
+        circuits.flush();
         for (int i = 0; i < dirty.size(); i++) {
             dirty.get(i).write();
         }
@@ -251,6 +259,10 @@ public final class NodeLoop implements Env, AutoCloseable {
 
     Node node() {
         return Objects.requireNonNull(node);
+    }
+
+    Circuits circuits() {
+        return circuits;
     }
 
     Network network() {

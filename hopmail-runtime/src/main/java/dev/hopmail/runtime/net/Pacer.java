@@ -14,8 +14,8 @@ final class Pacer {
     private int bursts;
     private boolean busy;
 
-    /** Called as a burst ends. Sleeps for no longer than {@code limitNanos}. */
-    void rest(long paceNanos, long limitNanos) {
+    /** Called as a burst ends. Timers wait for the next one too, or they would set the pace. */
+    void rest(long paceNanos, boolean moreToDo) {
         long now = System.nanoTime();
         bursts++;
         if (now - windowStart > WINDOW_PACES * paceNanos) {
@@ -24,7 +24,7 @@ final class Pacer {
             windowStart = now;
             bursts = 0;
         }
-        long sleep = Math.min(limitNanos, lastEnd + paceNanos - now);
+        long sleep = moreToDo ? 0 : lastEnd + paceNanos - now;
         // A sleep overshoots by the kernel's timer slack, so a very short one is not worth it.
         if (busy && sleep > paceNanos / 5 && paceNanos > 0) {
             LockSupport.parkNanos(sleep);

@@ -31,10 +31,6 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
     // How often a dial that a fault has swallowed tries again, as a repeated SYN would.
     private static final long REDIAL_NANOS = 250_000_000;
 
-    // Among many depots each link is nearly idle, and acknowledgments would be half of all packets.
-    private static final long PATIENCE_NANOS = 30_000_000;
-    private static final int PATIENT_BYTES = 1 << 10;
-
     private enum Phase {
         /** Dialled, and not yet welcomed. What the node sends waits. */
         DIALLING,
@@ -56,7 +52,6 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
     private @Nullable Impairer impairer;
     private boolean knownToNode;
     private boolean dirty;
-    private long writes;
     // Counted in ticks, not by a clock, so that a process waking from a pause does not blame its peers.
     private int secondsSinceRead;
     private int secondsSinceWrite;
@@ -102,26 +97,14 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
         if (phase == Phase.ENDED) {
             return;
         }
-        boolean first = writer.size() == 0;
         int length = writer.add(FRAMES, frame);
         if (length > Frame.MAX_BYTES) {
             refuse("its " + frame.getClass().getSimpleName() + " of " + length + " bytes is too big to send");
         } else if (writer.size() > MAX_BACKLOG_BYTES) {
             refuseBacklog();
-        } else if (!frame.patient() || writer.size() > PATIENT_BYTES) {
+        } else {
             markDirty();
-        } else if (first) {
-            writeEventually();
         }
-    }
-
-    private void writeEventually() {
-        long before = writes;
-        loop.schedule(PATIENCE_NANOS, () -> {
-            if (writes == before) {
-                markDirty();
-            }
-        });
     }
 
     private void markDirty() {
@@ -137,7 +120,6 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
         if (phase != Phase.OPEN || writer.size() == 0) {
             return;
         }
-        writes++;
         writer.drainTo(this::transmit);
         if (backlogBytes() > MAX_BACKLOG_BYTES) {
             refuseBacklog();

@@ -64,8 +64,8 @@ public final class SimNode implements Env {
 
     /** In every third second, so that work which gives way is seen both to do so and to resume. */
     @Override
-    public boolean crowded() {
-        return world.now() / World.SECOND % 3 == 0;
+    public double load() {
+        return world.now() / World.SECOND % 3 == 0 ? 0.9 : 0.1;
     }
 
     @Override
