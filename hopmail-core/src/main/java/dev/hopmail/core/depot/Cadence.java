@@ -1,7 +1,7 @@
 package dev.hopmail.core.depot;
 
 import dev.hopmail.core.group.Seat;
-import dev.hopmail.core.node.Env;
+import java.util.function.DoubleSupplier;
 
 /**
  * How far a leader spaces out its bursts. Each wakes its followers, its hosts and the disk, whatever it carries. So on a
@@ -15,14 +15,14 @@ final class Cadence {
     private static final double FULL_FRAMES = 64;
     private static final double SMOOTHING = 0.1;
 
-    private final Env env;
+    private final DoubleSupplier machineLoad;
     private final double burstsPerTick;
     private int frames;
     private double framesPerBurst;
     private double stretch = 1;
 
-    Cadence(Env env, int batchMicros) {
-        this.env = env;
+    Cadence(DoubleSupplier machineLoad, int batchMicros) {
+        this.machineLoad = machineLoad;
         burstsPerTick = Seat.TICK_NANOS / (1000.0 * Math.max(1, batchMicros));
     }
 
@@ -36,7 +36,8 @@ final class Cadence {
         // A nearly idle leader is not paced at all.
         double wanted = framesPerBurst < 1 || framesPerBurst >= FULL_FRAMES
                 ? 1
-                : Math.min(1 + (env.load() - EASY_LOAD) * STRETCH_PER_LOAD, FULL_FRAMES / framesPerBurst);
+                : Math.min(
+                        1 + (machineLoad.getAsDouble() - EASY_LOAD) * STRETCH_PER_LOAD, FULL_FRAMES / framesPerBurst);
         stretch += (Math.clamp(wanted, 1, MOST_STRETCH) - stretch) * SMOOTHING;
     }
 

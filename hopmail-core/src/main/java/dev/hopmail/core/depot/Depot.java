@@ -33,7 +33,7 @@ public final class Depot implements Service<DepotRecord> {
     public Depot(Seat<DepotRecord> seat) {
         this.seat = seat;
         this.uplinks = new Uplinks(seat);
-        this.cadence = new Cadence(seat.env(), seat.tuning().batchMicros());
+        this.cadence = new Cadence(seat.env()::load, seat.tuning().batchMicros());
         this.machine = new Machine(seat);
     }
 

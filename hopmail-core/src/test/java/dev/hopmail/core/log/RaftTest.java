@@ -141,6 +141,37 @@ class RaftTest {
         group.awaitAgreement();
     }
 
+    /** Restarts a follower that holds 2,000 entries and lacks as many, which reach it slowly. */
+    private static TestGroup fetchingAt(int member) {
+        TestGroup group = new TestGroup(1, 3, new LogTuning(100, 650, 512, 1 << 10, 1 << 10));
+        group.members.values().forEach(TestMember::start);
+        IntStream.range(0, 2_000).forEach(_ -> group.commit());
+        group.member(member).kill();
+        IntStream.range(0, 2_000).forEach(_ -> group.commit());
+        group.delayNanos = 20 * TestGroup.MILLI;
+        group.member(member).start();
+        group.await("its first step", () -> !group.member(member).values.isEmpty());
+        return group;
+    }
+
+    @Test
+    void aFollowerFetchesWhatItLacksBeforeItReplays() {
+        TestGroup group = fetchingAt(2);
+        TestMember back = group.member(2);
+        int firstStep = back.values.size();
+        group.await("nearly the whole log", () -> back.log.status().lastIndex() > 3_500);
+        assertThat(back.values.size()).isLessThan(firstStep + 100);
+        group.awaitAgreement();
+    }
+
+    @Test
+    void aFollowerReplaysAnywayOnceItsFetchingStalls() {
+        TestGroup group = fetchingAt(2);
+        group.cut("s2", group.leader().name);
+        group.await("its replay", () -> group.member(2).values.size() >= 1_990);
+        assertThat(group.member(2).log.status().lastIndex()).isLessThan(3_000);
+    }
+
     @Test
     void aReplayThatRestsStillOvertakesABusyLeader() {
         TestGroup group = replayingAt(2, true);

@@ -88,7 +88,7 @@ final class Circuit implements Link {
                 loop.deliver(this, FrameReader.read(FRAMES, in));
             } catch (MalformedException e) {
                 loop.network().warn(peer().name() + " sent a malformed frame: " + e.getMessage());
-                return;
+                fail();
             }
         }
     }
@@ -96,6 +96,13 @@ final class Circuit implements Link {
     @Override
     public long backlogBytes() {
         return out.size() + key.trunk().backlogBytes;
+    }
+
+    void fail() {
+        if (!ended) {
+            close();
+            loop.node().closed(this);
+        }
     }
 
     @Override

@@ -44,8 +44,7 @@ final class Circuits {
     void lost(Exchange.Trunk trunk) {
         for (Circuit circuit : List.copyOf(open.values())) {
             if (circuit.key.trunk().equals(trunk)) {
-                circuit.close();
-                loop.node().closed(circuit);
+                circuit.fail();
             }
         }
     }

@@ -20,7 +20,9 @@ final class MachineLoad {
         long sampledAt = SAMPLED_AT.get();
         long now = System.nanoTime();
         if (now - sampledAt >= SAMPLE_NANOS && SAMPLED_AT.compareAndSet(sampledAt, now)) {
-            load = SYSTEM.getCpuLoad();
+            double sample = SYSTEM.getCpuLoad();
+            // Negative or not a number if the system cannot tell.
+            load = sample >= 0 ? sample : 0;
         }
         return load;
     }

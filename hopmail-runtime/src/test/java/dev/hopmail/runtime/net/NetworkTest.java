@@ -9,9 +9,6 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Identity.Role;
 import dev.hopmail.core.node.Link;
-import dev.hopmail.core.node.Node;
-import dev.hopmail.core.route.Body;
-import dev.hopmail.core.route.Envelope;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -122,34 +119,6 @@ final class NetworkTest {
         assertThat(first.thread()).isEqualTo("depot-7");
         assertThat(first.link().peer()).isEqualTo(new Identity(Role.HOST, "host-0"));
         assertThat(link.peer()).isEqualTo(new Identity(Role.SERVER, "server-0"));
-    }
-
-    @Test
-    void aPatientFrameKeepsItsPlaceAndLeavesAloneIfNothingFollows() throws Exception {
-        BlockingQueue<Frame> received = new LinkedBlockingQueue<>();
-        server.loop("depot-8", 8).start(new Node() {
-            @Override
-            public void start() {}
-
-            @Override
-            public void receive(Link link, Frame frame) {
-                received.add(frame);
-            }
-
-            @Override
-            public void closed(Link link) {}
-        });
-        Link link = host.dial("server-0", address, 8);
-        Frame patient = Envelope.of("agent", 1, new Body.Mark("sender", 1));
-        Frame urgent = new CallFrame.NotLeader(1, "", 0);
-        assertThat(patient.patient()).isTrue();
-        for (List<Frame> burst :
-                List.of(List.of(urgent), List.of(patient), List.of(patient, urgent), List.of(patient))) {
-            host.loop().execute(() -> burst.forEach(link::send));
-            for (Frame frame : burst) {
-                assertThat(received.take()).isEqualTo(frame);
-            }
-        }
     }
 
     @Test

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 
 /** Brings a run's agents to rest once the load and the faults have stopped, and reads their histories. */
 final class Ending {
-    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private final Client client;
     private final Script script;

@@ -26,7 +26,6 @@ public final class Load implements AutoCloseable {
     private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(1);
 
     private static final Duration LONG_TIMEOUT = Duration.ofSeconds(20);
-    private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final int MAILERS = 4;
     private static final int LANES = 6;
     private static final int RACERS = 2;
@@ -82,7 +81,7 @@ public final class Load implements AutoCloseable {
 
     /** A slow machine may not have answered at each door yet, which would leave a promise unchecked. */
     private void awaitAnswers() {
-        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        long deadline = System.nanoTime() + Ending.PATIENCE.toNanos();
         while (!(recorder.hasAnswers(Via.JAVA) && recorder.hasAnswers(Via.HTTP)) && System.nanoTime() - deadline < 0) {
             Crew.sleep(millis(500));
         }
