@@ -170,7 +170,7 @@ final class Leaders {
         }
     }
 
-    /** The likeliest members first, since each may cost a handshake, and a failed server sets off hundreds of searches. */
+    /** The likeliest members first, since each may cost a handshake, and a failed server sets off many searches. */
     void ask(int group, int members, GroupFrame frame) {
         Leader leader = Objects.requireNonNull(leaders.get(group));
         Stream.concat(Stream.of(leader.peer.server), seat.topology().members(group).stream())

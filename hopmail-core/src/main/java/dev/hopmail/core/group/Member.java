@@ -95,7 +95,7 @@ public final class Member<R> implements Node, Seat<R> {
     }
 
     private void tick() {
-        peers.tick();
+        peers.tick(_ -> {});
         batches.tick();
         service.tick();
         if (leading) {

@@ -6,6 +6,7 @@ import dev.hopmail.core.node.Link;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -109,13 +110,15 @@ public final class Peers {
         return peer;
     }
 
-    public void tick() {
+    /** Gives {@code givenUp} each link that it closes for want of an answer. */
+    public void tick(Consumer<Link> givenUp) {
         now = env.nanos();
         for (Peer peer : peers.values()) {
             Link link = peer.link;
             if (link != null && peer.unansweredSince != NEVER && now - peer.unansweredSince > UNANSWERED_NANOS) {
                 link.close();
                 closed(link);
+                givenUp.accept(link);
             }
         }
     }

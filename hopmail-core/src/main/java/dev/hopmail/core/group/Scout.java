@@ -36,7 +36,7 @@ final class Scout {
         unanswered.remove(group);
     }
 
-    /** A failed server sets off hundreds of handshakes that mail waits for, and these can come after them. */
+    /** A failed server sets off handshakes that mail waits for, and these can come after them. */
     void lostLeader(int group, long now) {
         dueAt.put(group, now + INTERVAL_NANOS);
     }

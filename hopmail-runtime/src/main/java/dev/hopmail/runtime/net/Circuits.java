@@ -19,31 +19,42 @@ final class Circuits {
     private final Map<Circuit.Key, Circuit> open = new HashMap<>();
     private final List<Circuit> urgent = new ArrayList<>();
     private final AtomicLong postedBytes = new AtomicLong();
-    private List<Exchange.Consignment> outgoing = new ArrayList<>();
+    private final List<Trunks> toDispatch = new ArrayList<>(2);
     private boolean reviewDue;
 
     Circuits(NodeLoop loop) {
         this.loop = loop;
     }
 
-    Circuit to(Exchange.Trunk trunk, int group) {
-        return open.computeIfAbsent(new Circuit.Key(trunk, group), key -> new Circuit(loop, this, key));
+    Circuit to(String server, int group) {
+        return open.computeIfAbsent(
+                new Circuit.Key(server, group),
+                key -> new Circuit(loop, Objects.requireNonNull(loop.network().exchange()), key));
     }
 
     /** From any thread. */
-    void post(Exchange.Trunk from, Carriage carriage) {
+    void post(String from, Carriage carriage) {
         if (postedBytes.get() < MOST_POSTED_BYTES) {
             postedBytes.addAndGet(carriage.frames().length);
-            loop.execute(() -> {
-                postedBytes.addAndGet(-carriage.frames().length);
-                to(from, carriage.from()).received(carriage.frames());
-            });
+            loop.execute(() -> take(from, carriage));
         }
     }
 
-    void lost(Exchange.Trunk trunk) {
+    private void take(String from, Carriage carriage) {
+        postedBytes.addAndGet(-carriage.frames().length);
+        if (carriage.frames().length > 0) {
+            to(from, carriage.from()).received(carriage.frames());
+            return;
+        }
+        Circuit toNobody = open.get(new Circuit.Key(from, carriage.from()));
+        if (toNobody != null) {
+            toNobody.fail();
+        }
+    }
+
+    void lost(String server) {
         for (Circuit circuit : List.copyOf(open.values())) {
-            if (circuit.key.trunk().equals(trunk)) {
+            if (circuit.key.server().equals(server)) {
                 circuit.fail();
             }
         }
@@ -74,17 +85,17 @@ final class Circuits {
         }
     }
 
-    void consign(Circuit.Key key, byte[] frames) {
-        outgoing.add(new Exchange.Consignment(key.trunk(), new Carriage(loop.group(), key.group(), frames)));
+    void dispatchSoon(Trunks trunks) {
+        if (!toDispatch.contains(trunks)) {
+            toDispatch.add(trunks);
+        }
     }
 
     /** Ends a burst. */
     void flush() {
         urgent.forEach(Circuit::cut);
         urgent.clear();
-        if (!outgoing.isEmpty()) {
-            Objects.requireNonNull(loop.network().exchange()).dispatch(outgoing);
-            outgoing = new ArrayList<>();
-        }
+        toDispatch.forEach(Trunks::dispatch);
+        toDispatch.clear();
     }
 }

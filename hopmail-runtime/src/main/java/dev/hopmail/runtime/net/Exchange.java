@@ -1,104 +1,53 @@
 package dev.hopmail.runtime.net;
 
-import dev.hopmail.core.group.Peers;
 import dev.hopmail.core.node.Carriage;
-import dev.hopmail.core.node.Frame;
-import dev.hopmail.core.node.Identity;
-import dev.hopmail.core.node.Link;
-import dev.hopmail.core.node.Node;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Carries all that a server's members say to other groups, on one link to each other server. So they share packets and
- * handshakes, and a leader's thread is spared the sockets. Each member sees only its own {@link Circuit}s.
+ * Carries all that a server's members say to other groups, on links that they share. So they share packets and
+ * handshakes too, and a leader's thread is spared the sockets. Each member sees only its own {@link Circuit}s.
+ * Thread-safe.
  */
-final class Exchange implements Node {
-    /** Stands in for a group's number. */
-    static final int GROUP = -2;
+final class Exchange {
+    /** Stands in for a group's number, as does the next. */
+    static final int MAIL = -2;
 
-    private static final long TICK_NANOS = 20_000_000;
+    /** Bulk has links of its own, or on a slow network every group's mail would wait behind it. */
+    static final int FREIGHT = -3;
 
-    /** The way to one server. Any thread may use it. */
-    static final class Trunk {
-        final Identity server;
-        volatile @Nullable String address;
-        volatile long backlogBytes;
+    static final byte[] NO_FRAMES = {};
 
-        private Trunk(String server) {
-            this.server = new Identity(Identity.Role.SERVER, server);
-        }
-    }
-
-    record Consignment(Trunk trunk, Carriage carriage) {}
-
+    final String server;
+    final Trunks mail;
+    final Trunks freight;
     private final Network network;
-    private final NodeLoop loop;
-    private final Map<String, Trunk> trunks = new ConcurrentHashMap<>();
-    private final Trunk own;
-    private final Peers peers;
+    volatile Map<String, String> addresses = Map.of();
 
-    Exchange(Network network, NodeLoop loop) {
+    Exchange(Network network) {
         this.network = network;
-        this.loop = loop;
-        own = trunk(network.credentials().identity().name());
-        peers = new Peers(loop, server -> trunk(server).address);
+        server = network.credentials().identity().name();
+        mail = new Trunks(this, network.loop("exchange", MAIL));
+        freight = new Trunks(this, network.loop("freight", FREIGHT));
     }
 
-    /** From any thread. */
-    Trunk trunk(String server) {
-        return trunks.computeIfAbsent(server, Trunk::new);
+    void open() {
+        mail.open();
+        freight.open();
     }
 
-    /** Takes what one member's burst has sent, on that member's thread. */
-    void dispatch(List<Consignment> consignments) {
-        consignments.removeIf(each -> {
-            if (each.trunk().equals(own)) {
-                hand(own, each.carriage());
-            }
-            return each.trunk().equals(own);
-        });
-        if (!consignments.isEmpty()) {
-            loop.execute(() -> consignments.forEach(each -> peers.send(peer(each.trunk()), each.carriage())));
-        }
-    }
-
-    private Peers.Peer peer(Trunk trunk) {
-        return peers.peer(trunk.server.name(), GROUP);
-    }
-
-    private void hand(Trunk from, Carriage carriage) {
-        NodeLoop member = carriage.to() < 0 ? null : network.routeOf(carriage.to());
+    /** Gives a carriage from that server to its member here. */
+    void hand(String from, Carriage carriage) {
+        NodeLoop member = network.routeOf(carriage.to());
         if (member != null) {
             member.circuits().post(from, carriage);
+        } else if (carriage.frames().length > 0) {
+            mail.consign(from, new Carriage(carriage.to(), carriage.from(), NO_FRAMES));
+            mail.dispatch();
         }
     }
 
-    @Override
-    public void start() {
-        loop.every(TICK_NANOS, () -> {
-            peers.tick();
-            trunks.values().forEach(trunk -> trunk.backlogBytes = peers.backlogBytes(peer(trunk)));
-        });
-    }
-
-    @Override
-    public void receive(Link link, Frame frame) {
-        // Only a server's link can claim a group.
-        if (link.peerGroup() == GROUP && frame instanceof Carriage carriage && carriage.from() >= 0) {
-            peers.heard(link);
-            hand(trunk(link.peer().name()), carriage);
-        }
-    }
-
-    @Override
-    public void closed(Link link) {
-        if (peers.closed(link) != null) {
-            Trunk lost = trunk(link.peer().name());
-            network.routes()
-                    .forEach(member -> member.execute(() -> member.circuits().lost(lost)));
-        }
+    /** What was on its way to that server, or from it, may be lost. */
+    void lost(String other) {
+        network.routes().forEach(loop -> loop.execute(() -> loop.circuits().lost(other)));
     }
 }

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -89,14 +90,18 @@ public final class Network implements AutoCloseable {
         SslContext accepting =
                 tls(SslContextBuilder.forServer(credentials.keyManager()).clientAuth(ClientAuth.REQUIRE));
         if (exchange == null) {
-            NodeLoop loop = loop("exchange", Exchange.GROUP);
-            Exchange started = new Exchange(this, loop);
-            exchange = started;
-            loop.start(started);
+            Exchange made = new Exchange(this);
+            exchange = made;
+            made.open();
         }
         Listener listener = new Listener(this, accepting, address);
         listeners.add(listener);
         return listener.port();
+    }
+
+    /** Tells a server that listens where the others do, by name. Its members can reach other groups only there. */
+    public void locate(Map<String, String> addresses) {
+        Objects.requireNonNull(exchange).addresses = Map.copyOf(addresses);
     }
 
     /** Replaces the set of revoked identities, and ends their links. */

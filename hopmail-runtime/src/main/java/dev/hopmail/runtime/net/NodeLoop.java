@@ -147,11 +147,8 @@ public final class NodeLoop implements Env, AutoCloseable {
 
     @Override
     public Link connect(String server, String address, int wantedGroup) {
-        Exchange exchange = network.exchange();
-        if (exchange != null && group >= 0 && wantedGroup >= 0 && wantedGroup != group) {
-            Exchange.Trunk trunk = exchange.trunk(server);
-            trunk.address = address;
-            return circuits.to(trunk, wantedGroup);
+        if (network.exchange() != null && group >= 0 && wantedGroup >= 0 && wantedGroup != group) {
+            return circuits.to(server, wantedGroup);
         }
         SocketLink link = Dialler.dial(this, server, address, wantedGroup);
         links.add(link);
@@ -166,6 +163,7 @@ public final class NodeLoop implements Env, AutoCloseable {
                 io.run(wait > 0 ? wait : -1);
             }
             runTasks();
+            circuits.flush();
         }
         List.copyOf(links).forEach(SocketLink::close);
         var _ = io.shutdownGracefully(0, 1, TimeUnit.SECONDS);

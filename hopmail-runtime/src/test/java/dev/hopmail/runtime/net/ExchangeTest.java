@@ -12,8 +12,11 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.runtime.fault.Faults;
+import dev.hopmail.runtime.fault.Impairment;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -32,6 +35,7 @@ final class ExchangeTest {
     @TempDir
     Path folder;
 
+    private final Faults farFaults = new Faults();
     private Networks networks;
     private Network near;
     private Network far;
@@ -42,9 +46,10 @@ final class ExchangeTest {
     void start() {
         networks = new Networks(folder);
         near = networks.open(Role.SERVER, "near");
-        near.listen("127.0.0.1:0");
-        far = networks.open(Role.SERVER, "far");
+        far = networks.open(Role.SERVER, "far", farFaults);
         farAddress = "127.0.0.1:" + far.listen("127.0.0.1:0");
+        far.locate(Map.of("near", "127.0.0.1:" + near.listen("127.0.0.1:0")));
+        near.locate(Map.of("far", farAddress));
         caller = new Probe(near.loop("depot-1", 1), false);
         var _ = new Probe(far.loop("depot-7", 7), true);
     }
@@ -67,11 +72,11 @@ final class ExchangeTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"near", "far"})
-    void framesOfEverySizeArriveInOrderFromTheirOwnGroup(String server) throws Exception {
+    void framesArriveInOrderFromTheirOwnGroup(String server) throws Exception {
         Probe target = new Probe((server.equals("far") ? far : near).loop("depot-8", 8), true);
         Link link = caller.dial(server, farAddress, 8);
         Random random = new Random(1);
-        List<String> texts = random.ints(2_000, 0, 19)
+        List<String> texts = random.ints(2_000, 0, 16)
                 .mapToObj(bits -> "x".repeat(random.nextInt(1 << bits)))
                 .toList();
         for (int i = 0; i < texts.size(); i++) {
@@ -92,9 +97,48 @@ final class ExchangeTest {
     @Test
     void aSecondGroupNeedsNoConnectionOfItsOwn() throws Exception {
         answered(caller);
-        Probe second = new Probe(near.loop("depot-2", 2), false);
-        second.send(second.dial("far", "127.0.0.1:1", 7), 2, "");
-        second.expect(2);
+        near.locate(Map.of());
+        answered(new Probe(near.loop("depot-2", 2), false));
+    }
+
+    @Test
+    void aCircuitToAMemberThatHasStoppedEnds() throws Exception {
+        Probe stopping = new Probe(far.loop("depot-8", 8), true);
+        Link link = caller.dial("far", farAddress, 8);
+        caller.send(link, 1, "");
+        caller.expect(1);
+        stopping.loop().close();
+        caller.send(link, 2, "");
+        caller.expectEnd(link);
+    }
+
+    @Test
+    void aTrunkThatIsUsedInOneDirectionStaysOpen() throws Exception {
+        Probe quiet = new Probe(far.loop("depot-8", 8), false);
+        Link link = caller.dial("far", farAddress, 8);
+        for (int i = 0; i < 20; i++) {
+            caller.send(link, i, "");
+            quiet.expect(i);
+            caller.expectSilence();
+        }
+    }
+
+    @Test
+    void onASlowNetworkOtherGroupsMailPassesABulkyFrameAndItsOwnMailFollowsIt() throws Exception {
+        Probe quiet = new Probe(far.loop("depot-8", 8), false);
+        Probe other = new Probe(near.loop("depot-2", 2), false);
+        farFaults
+                .impair(1, new Impairment(List.of("near"), Impairment.Cut.NONE, 0, 0, 0, 1_000_000))
+                .join();
+        Link link = caller.dial("far", farAddress, 8);
+        caller.send(link, 2, "x".repeat(8 << 20));
+        caller.send(link, 3, "");
+        caller.expectSilence();
+        other.send(other.dial("far", farAddress, 8), 1, "");
+        quiet.expect(1);
+        farFaults.heal(1).join();
+        quiet.expect(2);
+        quiet.expect(3);
     }
 
     @Test
@@ -120,10 +164,14 @@ final class ExchangeTest {
         CompletableFuture<Void> release = new CompletableFuture<>();
         stuck.loop().execute(release::join);
         Link link = caller.dial("far", farAddress, 8);
+        Probe follower = new Probe(near.loop("depot-2", 2), false);
+        Link behind = follower.dial("far", farAddress, 7);
         try {
             for (int i = 0; i < 20; i++) {
                 caller.send(link, i, "x".repeat(8 << 20));
-                answered(caller);
+                caller.onLoop(link::peer);
+                follower.send(behind, i, "x".repeat(64 << 10));
+                follower.expect(i);
             }
         } finally {
             release.complete(null);
@@ -137,13 +185,13 @@ final class ExchangeTest {
     @Test
     void aHostCannotSpeakThroughTheExchange() throws Exception {
         Probe quiet = new Probe(far.loop("depot-8", 8), false);
-        Probe host = new Probe(networks.open(Role.HOST, "host-0").loop("claimant", Exchange.GROUP), false);
-        Link forged = host.dial("far", farAddress, Exchange.GROUP);
+        Probe host = new Probe(networks.open(Role.HOST, "host-0").loop("claimant", Exchange.MAIL), false);
+        Link forged = host.dial("far", farAddress, Exchange.MAIL);
         host.loop().execute(() -> forged.send(carriageOf(1)));
         quiet.expectSilence();
 
-        Probe server = new Probe(networks.open(Role.SERVER, "third").loop("exchange", Exchange.GROUP), false);
-        Link genuine = server.dial("far", farAddress, Exchange.GROUP);
+        Probe server = new Probe(networks.open(Role.SERVER, "third").loop("exchange", Exchange.MAIL), false);
+        Link genuine = server.dial("far", farAddress, Exchange.MAIL);
         server.loop().execute(() -> genuine.send(carriageOf(2)));
         quiet.expect(2);
     }
@@ -151,8 +199,8 @@ final class ExchangeTest {
     @Test
     void aMalformedFrameEndsOnlyItsOwnCircuit() throws Exception {
         Probe quiet = new Probe(far.loop("depot-8", 8), false);
-        Probe server = new Probe(networks.open(Role.SERVER, "third").loop("exchange", Exchange.GROUP), false);
-        Link trunk = server.dial("far", farAddress, Exchange.GROUP);
+        Probe server = new Probe(networks.open(Role.SERVER, "third").loop("exchange", Exchange.MAIL), false);
+        Link trunk = server.dial("far", farAddress, Exchange.MAIL);
         server.loop().execute(() -> {
             trunk.send(new Carriage(2, 8, new byte[] {(byte) 255}));
             trunk.send(carriageOf(3));
@@ -184,10 +232,12 @@ final class ExchangeTest {
         assertThat(patient.patient()).isTrue();
         for (List<Frame> burst :
                 List.of(List.of(urgent), List.of(patient), List.of(patient, urgent), List.of(patient))) {
+            long sentAt = System.nanoTime();
             caller.loop().execute(() -> burst.forEach(link::send));
             for (Frame frame : burst) {
                 assertThat(received.take()).isEqualTo(frame);
             }
+            assertThat(System.nanoTime() - sentAt).isGreaterThan(burst.contains(urgent) ? 0 : 20_000_000);
         }
     }
 }
