@@ -85,7 +85,7 @@ public final class Member<R> implements Node, Seat<R> {
         if (group != ClusterMap.ROSTER) {
             leaders.topologyChanged();
         }
-        log.aimFor(topology.members(group));
+        log.aimFor(topology.members(group), topology.map().version());
         service.topologyChanged();
     }
 

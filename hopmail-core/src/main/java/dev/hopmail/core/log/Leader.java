@@ -47,7 +47,7 @@ final class Leader implements Role {
                 peer.heard(vote.boot(), vote.verified(), 0);
             }
         });
-        callRoll(roll.voters(), roll.learners());
+        callRoll();
     }
 
     private void admit(List<String> voters, List<String> learners) {
@@ -59,12 +59,19 @@ final class Leader implements Role {
         others.forEach(member -> peers.computeIfAbsent(member, _ -> new Peer(replica, member)));
     }
 
+    private void callRoll() {
+        callRoll(log.roll().voters(), log.roll().learners(), log.roll().aimVersion());
+    }
+
     /** Appends a roll that names every boot that this leader knows of. */
-    private void callRoll(List<String> voters, List<String> learners) {
+    private void callRoll(List<String> voters, List<String> learners, long aimVersion) {
         admit(voters, learners);
         Map<String, Long> boots = new LinkedHashMap<>();
         boots.put(replica.self, replica.boot);
         peers.forEach((name, peer) -> boots.put(name, peer.boot()));
+        if (aimVersion > 0) {
+            boots.put(Roll.AIM, aimVersion);
+        }
         log.append(new Roll(voters, learners, boots));
     }
 
@@ -80,7 +87,7 @@ final class Leader implements Role {
         }
         peer.receive(frame);
         if (!peer.verified() && peer.boot() != 0 && !log.roll().names(member, peer.boot())) {
-            callRoll(log.roll().voters(), log.roll().learners());
+            callRoll();
         }
         commit();
         runConfirmed();
@@ -245,9 +252,13 @@ final class Leader implements Role {
     }
 
     private void changeMembership() {
+        // An old aim would undo a finished move, and bring back a server that is about to be switched off.
+        if (replica.aimVersion < log.roll().aimVersion()) {
+            return;
+        }
         Membership next = Membership.of(log.roll()).stepToward(replica.aim, replica.self, this::caughtUp);
         if (!next.equals(Membership.of(log.roll()))) {
-            callRoll(next.voters(), next.learners());
+            callRoll(next.voters(), next.learners(), replica.aimVersion);
         } else if (!replica.aim.contains(replica.self)) {
             chooseSuccessor();
         }

@@ -26,6 +26,7 @@ public final class Raft implements ReplicatedLog {
 
     private final Setup setup;
     private List<String> aim;
+    private long aimVersion;
     private @Nullable Replica replica;
 
     private Raft(Setup setup) {
@@ -59,6 +60,7 @@ public final class Raft implements ReplicatedLog {
 
     private void boot(Storage.Recovered disk) {
         replica = new Replica(setup, disk, aim);
+        replica.aimVersion = aimVersion;
         replica.applier.advance();
     }
 
@@ -109,11 +111,13 @@ public final class Raft implements ReplicatedLog {
     }
 
     @Override
-    public void aimFor(List<String> members) {
+    public void aimFor(List<String> members, long version) {
         Invariant.check(!members.isEmpty(), "a group needs a member");
         aim = List.copyOf(members);
+        aimVersion = version;
         if (replica != null) {
             replica.aim = aim;
+            replica.aimVersion = version;
         }
     }
 

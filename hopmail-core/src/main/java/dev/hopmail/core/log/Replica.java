@@ -27,6 +27,7 @@ final class Replica {
     final Snapshots snapshots;
 
     List<String> aim;
+    long aimVersion;
 
     // False until it is certain that this disk lacks nothing that an earlier boot promised.
     boolean verified;

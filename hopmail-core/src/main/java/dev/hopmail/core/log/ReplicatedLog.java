@@ -42,8 +42,11 @@ public interface ReplicatedLog {
     /** Hands leadership to that member, if it is verified and caught up. */
     void transferTo(String member);
 
-    /** Tells every member who should be in the group. The leader moves there by safe steps. */
-    void aimFor(List<String> members);
+    /**
+     * Tells every member who should be in the group. The leader moves there by safe steps, unless the group has already
+     * moved toward an aim of a higher version.
+     */
+    void aimFor(List<String> members, long version);
 
     /** The operator's override: counts this member as verified, on the operator's word that its disk is current. */
     void trustDisk();

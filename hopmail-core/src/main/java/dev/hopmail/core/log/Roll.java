@@ -8,6 +8,13 @@ import java.util.Map;
  * starts each term, and one follows each restart and each change of membership. It is in force from when it is appended.
  */
 public record Roll(List<String> voters, List<String> learners, Map<String, Long> boots) {
+    /** A key in {@code boots} that is no member's name. Its value is the version of the aim that last changed the group. */
+    static final String AIM = "";
+
+    long aimVersion() {
+        return boots.getOrDefault(AIM, 0L);
+    }
+
     boolean names(String member, long boot) {
         Long named = boots.get(member);
         return named != null && named == boot;

@@ -275,6 +275,23 @@ class RaftTest {
     }
 
     @Test
+    void aLeaderWithAnOldAimDoesNotUndoAMove() {
+        TestGroup group = TestGroup.running(1, 3);
+        group.add("s3").start();
+        group.aimFor(List.of("s0", "s1", "s3"));
+        group.awaitAgreement();
+        group.member(1).act(log -> log.aimFor(group.founders, 0));
+        group.run(300);
+        group.leader().act(log -> log.transferTo("s1"));
+        group.await("the new leader", () -> group.member(1).leading);
+        group.run(3_000);
+        assertThat(group.member(1).log.status().voters()).containsExactlyInAnyOrder("s0", "s1", "s3");
+
+        group.aimFor(group.founders);
+        group.awaitAgreement();
+    }
+
+    @Test
     void neitherJoinersNorWipedFoundersFoundASecondGroup() {
         TestGroup group = new TestGroup(1, 3, LogTuning.DEFAULT);
         List.of("s3", "s4", "s5").forEach(group::add);

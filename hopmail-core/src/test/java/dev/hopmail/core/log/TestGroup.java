@@ -41,6 +41,7 @@ final class TestGroup {
     final Map<Class<?>, Integer> framesSent = new HashMap<>();
     final Map<Class<?>, LogFrame> lastSent = new HashMap<>();
     List<String> aim;
+    long aimVersion;
     double loss;
     double disorder;
     long delayNanos = 200_000;
@@ -81,7 +82,8 @@ final class TestGroup {
 
     void aimFor(List<String> next) {
         aim = next;
-        members.values().forEach(member -> member.act(log -> log.aimFor(next)));
+        aimVersion++;
+        members.values().forEach(member -> member.act(log -> log.aimFor(next, aimVersion)));
     }
 
     void after(long nanos, Runnable task) {

@@ -52,7 +52,7 @@ final class TestMember implements StateMachine {
             }
         };
         log = Raft.factory(disk, name, group.founders, group.tuning).create(new Boot(), network, this);
-        log.aimFor(group.aim);
+        log.aimFor(group.aim, group.aimVersion);
         act(ReplicatedLog::start);
     }
 
