@@ -24,6 +24,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Many leaders fail over at once](failover.md) |
 | | [A server comes back under load](returning-server.md) |
 | | [The pace of a drain](drain-pace.md) |
+| | [Links that a server's groups share](shared-links.md) |
 | | [The transport](transport.md) |
 | | [Scale](scale.md) |
 | **Checking** | [The simulator](simulator.md) |

@@ -36,9 +36,8 @@ overloaded before the drain, say little: `locate`'s p99 went from 135 to 1,002 m
 ## What is left
 
 Among 25 depots, each with links of its own, almost every message is a packet. A profile put a third of the servers' time into sockets,
-TLS and wake-ups. One link between each pair of servers would share packets, at the price of handing frames between threads. That was
-not built.
+TLS and wake-ups. [Shared links](shared-links.md) came of that.
 
 ## Wrong guesses
 
-That timers were cutting the leaders' pace short, and that this was why a slower pace saved nothing. Ignoring them changed nothing.
+That timers were cutting the leaders' pace short, and that this was why a slower pace saved nothing. Ignoring them changed nothing, until links were shared.

@@ -103,3 +103,13 @@ pins those three.
 The design asked for a model of membership change and snapshots before they were built. The code came first, and
 `models/membership.cpp` was written from it afterwards. It found no fault within small bounds, and catches five of six
 planted ones; `models/README.md` has the bounds and the miss.
+
+## A leader with an old map
+
+Seed 7791 of commit `3eb0e17` left a depot without a leader for good. A server's replacement had finished, and leadership then went to a member
+that had been down and still had the first map. It moved the group back toward that map, while the roster let the old server be switched
+off. Nothing was lost, and the 20,000 seeds of earlier commits had not met it.
+
+Asking the other members for their maps' versions would not do, since a majority can all have old ones. So the roll carries the version of the
+map that last changed it, and a leader with an older map changes nothing. The version sits among the boot ids, under the empty name, which
+keeps the stored format. One case remains: a move that is cancelled before its first step leaves no version behind.

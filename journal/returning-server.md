@@ -70,10 +70,16 @@ depots nearly every message is a packet of its own at any of those.
 Narrower windows did not raise the rate under overload either: with 768 turns, and 1,200 or 2,500 unanswered messages, a machine that
 could not carry `steady.toml` committed about 360,000 a second, as it did with 2,048 and 2,500.
 
-## An open doubt
+## The stall through two kills
 
-On an overloaded machine, `servers.toml` with district size 1 had about two depots stall for 22 s, through two kills 12 s apart. Nothing was
-lost. The likely cause is the restart rule: the server that had come back 8 s before the first kill was still unverified in those
-groups, so they needed all three members. That was inferred from the throughput, and not seen in a status. `5cb4060` stalled for 8.6 s in
-`kills.toml` on the same machine, so the kind is older than this change. But reading snapshots directly may slow their transfer on a
-busy disk, and it was not measured by itself.
+On an overloaded machine, `servers.toml` with district size 1 had about two depots stall for 22 s. `kills.toml` repeated that, at 26 s, with
+each member logging its state twice a second. A server that had come back 6 s before was still unverified in some groups, so the next
+kill left those without a quorum.
+
+It was slow to fetch what it had missed. One thread both replays and reads the leader's link, and cold code took half a second over
+each step of the replay, between two small reads of the socket. So the work that nobody waited for starved the work that restores
+redundancy. Direct reads of snapshots had been the suspect, wrongly: hardly any snapshot was being sent.
+
+A follower now stops replaying while it lacks committed entries and is gaining on them, and it applies each read in slices. In the next
+run nearly all its groups were verified 3 s after its start, and the four recoveries went from 0.8, 26, 21 and 10 s to 1.4, 1.4, 1.1 and 2.7.
+[Shared links](shared-links.md) took off more.
