@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
@@ -144,5 +145,17 @@ final class Child {
 
     Process process() {
         return process.join();
+    }
+
+    /** One thread takes the signal and stops the others, so on a busy machine they run on until it gets a core. */
+    void awaitStop() {
+        Path status = Path.of("/proc", Long.toString(process().pid()), "status");
+        try {
+            while (!Files.readString(status, StandardCharsets.ISO_8859_1).matches("(?s).*\nState:\t[TtZ].*")) {
+                LockSupport.parkNanos(1_000_000);
+            }
+        } catch (IOException _) {
+            // It has ended.
+        }
     }
 }

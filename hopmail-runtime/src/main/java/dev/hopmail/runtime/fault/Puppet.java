@@ -105,6 +105,7 @@ public final class Puppet implements Impairable, AutoCloseable {
     public synchronized void pause() {
         if (running() && !paused) {
             child().signal("STOP");
+            child().awaitStop();
             paused = true;
         }
     }
