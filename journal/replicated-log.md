@@ -112,4 +112,5 @@ off. Nothing was lost, and the 20,000 seeds of earlier commits had not met it.
 
 Asking the other members for their maps' versions would not do, since a majority can all have old ones. So the roll carries the version of the
 map that last changed it, and a leader with an older map changes nothing. The version sits among the boot ids, under the empty name, which
-keeps the stored format. One case remains: a move that is cancelled before its first step leaves no version behind.
+keeps the stored format. Two cases leave no version behind, and remain: a move that is cancelled before its first step, and one that an
+earlier release finished.

@@ -31,7 +31,7 @@ threads, and all of a server's replication would meet in one. The loser is `expe
 A depot's leader stretches its pace from 1 ms at half load to 2.5 ms at 80%, and only until a burst has 64 frames. So a leader of
 `steady.toml`, whose bursts are full, is not slowed. The stretch is gradual, since a step at one load would fall inside a drain.
 
-The change then ran alternately with `ac40eeb`, three times each, with district size 1. Each row had a 32-core machine of its own, and
+The change then ran alternately with `ac40eeb`, three times each, with district size 1. Each workload had a 32-core machine of its own, and
 the five checks held in every run. These are medians and ranges.
 
 | | Commit | Before | After |
@@ -41,8 +41,9 @@ the five checks held in every run. These are medians and ranges.
 | `storm.toml` at half the rate: p50, ms | `3eb0e17` | 70 (40-93) | 19 (15-22) |
 | Its `locate`'s p99 before the drain, and in it, by seed | | 192, 256; 193, 196; 219, 452 | 68, 64; 49, 105; 24, 1,103 |
 | Its drain, ms | | 4,628; 4,620; 5,911 | 4,309; 4,358; 5,554 |
+| `chase.toml`: other agents' p99, ms | `416c80b` | 49 (33-154) | 20 (19-65) |
 
-The first row includes [fetching before a replay](returning-server.md#the-stall-through-two-kills). The storm's machine lost up to four
+The first workload includes [fetching before a replay](returning-server.md#the-stall-through-two-kills). The storm's machine lost up to four
 cores to its neighbours, so its tails say little. In the default layout, `servers.toml` did not change beyond its spread: the worst
 recovery from a kill was 606 (513-1,103) ms before and 683 (432-742) after.
 
