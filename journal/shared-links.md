@@ -51,6 +51,9 @@ Small deployments pay a little for the extra threads. One run of `sparse.toml` e
 the old build had 12.2, 11.2, 16.1 and 19.3, and the new 30.7, 13.0, 14.6 and 12.0, as the machine's speed drifted. An unpaced exchange
 gained nothing there. None of this has run on the fleet, where a server has one depot's leader and so little to share.
 
+One doubt is open. In the default layout at half the rate, with builds running beside it, a drain raised `locate`'s p99 2.0 to 3.4 times. Older
+code did as badly on a busy day, but a pace that stretches as the drain loads the machine may add to it. That was not measured by itself.
+
 ## What failed
 
 The first version had one link. A reviewing model sent 3 MiB of one group's parcels through a 10 Mbit/s proxy, and another group's
