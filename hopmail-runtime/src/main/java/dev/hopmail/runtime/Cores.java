@@ -16,12 +16,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Which cores this process's threads run on. Linux only. */
 public final class Cores {
+    /** How long a thread has run, and how long it has been ready to run without a core. */
+    public record Time(long runningNanos, long waitingNanos) {}
+
     public static final int MOST = 4096;
 
     private static final Path THREADS = Path.of("/proc/self/task");
@@ -58,10 +64,24 @@ public final class Cores {
 
     /** Moves each thread to the cores for its name, which Linux cuts to 15 bytes. What it starts will inherit them. */
     public void moveAll(Function<String, ? extends Collection<Integer>> coresByName) {
+        readAll("comm", (thread, name) -> move(thread, coresByName.apply(name)));
+    }
+
+    /** By thread. Empty if the kernel keeps no such statistics. */
+    public Map<Integer, Time> times() {
+        Map<Integer, Time> times = new HashMap<>();
+        readAll("schedstat", (thread, line) -> {
+            String[] fields = line.split(" ", -1);
+            times.put(thread, new Time(Long.parseLong(fields[0]), Long.parseLong(fields[1])));
+        });
+        return times;
+    }
+
+    private static void readAll(String file, BiConsumer<Integer, String> reader) {
         for (File thread : Objects.requireNonNull(THREADS.toFile().listFiles())) {
             try {
-                String name = Files.readString(thread.toPath().resolve("comm"), StandardCharsets.ISO_8859_1);
-                move(Integer.parseInt(thread.getName()), coresByName.apply(name.strip()));
+                String text = Files.readString(thread.toPath().resolve(file), StandardCharsets.ISO_8859_1);
+                reader.accept(Integer.parseInt(thread.getName()), text.strip());
             } catch (IOException _) {
                 // The thread has ended.
             }

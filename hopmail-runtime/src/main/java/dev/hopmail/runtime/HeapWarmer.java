@@ -3,11 +3,11 @@ package dev.hopmail.runtime;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
 import java.util.BitSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -65,14 +65,15 @@ public final class HeapWarmer {
 
     /** G1 takes its young regions from the top of the heap, and all others from the bottom. */
     private void keepAhead() throws Throwable {
-        long youngBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .getVMOption("MaxNewSize")
-                .getValue());
+        MemoryPoolMXBean eden = ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getName().equals("G1 Eden Space"))
+                .findFirst()
+                .orElseThrow();
         for (Runtime jvm = Runtime.getRuntime(); ; Thread.sleep(LOOK_MILLIS)) {
             long top = jvm.totalMemory();
             long used = top - jvm.freeMemory();
             map(0, Math.min(top, used + used / 8 + LEAD_BYTES));
-            map(Math.max(top / 2, top - youngBytes), top);
+            map(Math.max(top / 2, top - eden.getUsage().getCommitted()), top);
         }
     }
 

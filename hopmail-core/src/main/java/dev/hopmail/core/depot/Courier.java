@@ -53,7 +53,9 @@ final class Courier {
             strand.tracker = progress;
             watched.add(progress);
             fresh++;
-        } else if (strand.size() == 0) {
+        }
+        if (strand.size() == 0) {
+            progress.done = true;
             age(progress);
         }
         if (progress.backlogged || strand.backlogged()) {
@@ -220,7 +222,7 @@ final class Courier {
                 checks > 0 && resends < RESENDS_PER_TICK;
                 checks--) {
             Progress progress = watched.remove();
-            if (progress.strand.size() == 0 || progress.sender.duty == null) {
+            if (progress.done || progress.sender.duty == null) {
                 age(progress);
                 continue;
             }

@@ -159,8 +159,8 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public void tick() {
         uplinks.tick();
-        cadence.tick();
         if (leader != null) {
+            cadence.tick();
             leader.tick();
         }
     }

@@ -99,9 +99,11 @@ final class Lookahead {
 
     private static long readDetails(@Nullable Resident agent, @Nullable Object item) {
         if (agent != null && item instanceof Envelope envelope) {
-            return envelope.body() instanceof Body.Mail mail
-                    ? agent.lanes.peek(mail.letter().sender())
-                    : agent.outbox.peek();
+            return switch (envelope.body()) {
+                case Body.Mail mail -> agent.lanes.peek(mail.letter().sender());
+                case Body.Response response -> agent.outbox.peek(response.receiver());
+                default -> 0;
+            };
         }
         if (agent == null || !(item instanceof HostFrame.Turned turn)) {
             return 0;
@@ -112,7 +114,9 @@ final class Lookahead {
         Express.Handed handed = agent.duty == null ? null : agent.duty.handed.peek();
         sum += handed == null ? 0 : handed.mail.letter().sender().length();
         for (int i = 0; i < turn.actions().size(); i++) {
-            sum += turn.actions().get(i) instanceof Action.Patch patch ? agent.memory.peek(patch) : 0;
+            Action action = turn.actions().get(i);
+            sum += action instanceof Action.Patch patch ? agent.memory.peek(patch) : 0;
+            sum += action instanceof Action.Send send ? agent.outbox.peek(send.receiver()) : 0;
         }
         return sum;
     }

@@ -24,6 +24,9 @@ final class Progress implements Strand.Tracker {
     /** The waits that a full mailbox has asked for since it last took anything. */
     int refusals;
 
+    /** Its strand is empty, and will not be used again. */
+    boolean done;
+
     boolean fresh = true;
     long deadline;
     /** The receiver has asked for a wait. */

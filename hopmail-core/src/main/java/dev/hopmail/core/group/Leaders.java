@@ -2,6 +2,7 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Link;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +20,6 @@ final class Leaders {
     private static final long EARLY_NANOS = 600_000_000;
     private static final long STALE_NANOS = 2_500_000_000L;
     private static final long SEARCH_NANOS = 150_000_000;
-    // Past this, frames are dropped. Their senders repeat them, more slowly.
-    private static final long BACKLOG_BYTES = 96 << 20;
 
     static final int ALL = Integer.MAX_VALUE;
 
@@ -90,7 +89,7 @@ final class Leaders {
 
     void send(int group, Frame frame) {
         Leader leader = leaders.get(group);
-        if (leader != null && peers.backlogBytes(leader.peer) < BACKLOG_BYTES) {
+        if (leader != null && peers.backlogBytes(leader.peer) < Link.MOST_BACKLOG_BYTES) {
             peers.send(leader.peer, frame);
             if (!leader.confirmed) {
                 leader.kept.keep(frame, seat.env().nanos());

@@ -86,7 +86,7 @@ final class Candidate implements Role {
         // With an empty log and a membership that has since changed, the group exists elsewhere.
         boolean foundedElsewhere = log.lastIndex() == 0
                 && !replica.verified
-                && !Set.copyOf(replica.aim).equals(Set.copyOf(replica.founders));
+                && !Set.copyOf(replica.aim.members()).equals(Set.copyOf(replica.founders));
         if (foundedElsewhere || !log.roll().voters().contains(replica.self)) {
             return "a leader, to bring " + replica.self + " into the group";
         }

@@ -253,19 +253,19 @@ final class Leader implements Role {
 
     private void changeMembership() {
         // An old aim would undo a finished move, and bring back a server that is about to be switched off.
-        if (replica.aimVersion < log.roll().aimVersion()) {
+        if (replica.aim.version() < log.roll().aimVersion()) {
             return;
         }
-        Membership next = Membership.of(log.roll()).stepToward(replica.aim, replica.self, this::caughtUp);
+        Membership next = Membership.of(log.roll()).stepToward(replica.aim.members(), replica.self, this::caughtUp);
         if (!next.equals(Membership.of(log.roll()))) {
-            callRoll(next.voters(), next.learners(), replica.aimVersion);
-        } else if (!replica.aim.contains(replica.self)) {
+            callRoll(next.voters(), next.learners(), replica.aim.version());
+        } else if (!replica.aim.members().contains(replica.self)) {
             chooseSuccessor();
         }
     }
 
     private void chooseSuccessor() {
-        replica.aim.stream()
+        replica.aim.members().stream()
                 .filter(member ->
                         peers.containsKey(member) && log.roll().voters().contains(member) && caughtUp(member))
                 .findFirst()

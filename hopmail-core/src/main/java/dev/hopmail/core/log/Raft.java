@@ -25,13 +25,12 @@ public final class Raft implements ReplicatedLog {
             LogTuning tuning) {}
 
     private final Setup setup;
-    private List<String> aim;
-    private long aimVersion;
+    private Aim aim;
     private @Nullable Replica replica;
 
     private Raft(Setup setup) {
         this.setup = setup;
-        this.aim = setup.founders();
+        this.aim = new Aim(setup.founders(), 0);
     }
 
     /**
@@ -60,7 +59,6 @@ public final class Raft implements ReplicatedLog {
 
     private void boot(Storage.Recovered disk) {
         replica = new Replica(setup, disk, aim);
-        replica.aimVersion = aimVersion;
         replica.applier.advance();
     }
 
@@ -113,11 +111,9 @@ public final class Raft implements ReplicatedLog {
     @Override
     public void aimFor(List<String> members, long version) {
         Invariant.check(!members.isEmpty(), "a group needs a member");
-        aim = List.copyOf(members);
-        aimVersion = version;
+        aim = new Aim(List.copyOf(members), version);
         if (replica != null) {
             replica.aim = aim;
-            replica.aimVersion = version;
         }
     }
 

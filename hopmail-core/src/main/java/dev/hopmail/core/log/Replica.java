@@ -26,8 +26,7 @@ final class Replica {
     final Applier applier;
     final Snapshots snapshots;
 
-    List<String> aim;
-    long aimVersion;
+    Aim aim;
 
     // False until it is certain that this disk lacks nothing that an earlier boot promised.
     boolean verified;
@@ -38,7 +37,7 @@ final class Replica {
     private long now;
     private long lastTickNanos;
 
-    Replica(Raft.Setup setup, Storage.Recovered disk, List<String> aim) {
+    Replica(Raft.Setup setup, Storage.Recovered disk, Aim aim) {
         env = setup.env();
         network = setup.network();
         machine = setup.machine();
@@ -71,8 +70,8 @@ final class Replica {
 
     /** A member's place in the order of preference for leading, from 0. */
     int rank(String member) {
-        int rank = aim.indexOf(member);
-        return rank < 0 ? aim.size() : rank;
+        int rank = aim.members().indexOf(member);
+        return rank < 0 ? aim.members().size() : rank;
     }
 
     /** Numbered across peers, since a member may leave and join again within one term. */

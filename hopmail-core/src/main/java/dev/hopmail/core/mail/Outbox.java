@@ -78,11 +78,10 @@ public final class Outbox {
         return several().get(receiver);
     }
 
-    /** Brings what an acknowledgment will probably read into the cache. The result means nothing. */
-    public long peek() {
-        return slot != Slab.NONE && slab.get(slot) instanceof Strand lone
-                ? lone.receiver().length() + lone.size()
-                : 0;
+    /** Brings that receiver's strand into the cache. The result means nothing. */
+    public long peek(String receiver) {
+        Strand strand = strand(receiver);
+        return strand == null ? 0 : strand.size();
     }
 
     public boolean isEmpty() {

@@ -32,4 +32,9 @@ public interface Frame {
     default boolean patient() {
         return false;
     }
+
+    /** Whether it is part of a bulk transfer, which mail must not wait behind. */
+    default boolean freight() {
+        return false;
+    }
 }

@@ -13,7 +13,12 @@ public sealed interface ParcelFrame extends Frame {
      * @param hop on the first piece of a hop that was asked for, for observers
      */
     @Tag(50)
-    record Piece(long number, int index, int count, byte[] bytes, Observer.@Nullable Hop hop) implements ParcelFrame {}
+    record Piece(long number, int index, int count, byte[] bytes, Observer.@Nullable Hop hop) implements ParcelFrame {
+        @Override
+        public boolean freight() {
+            return true;
+        }
+    }
 
     /** The target has committed this many pieces, or the whole parcel. */
     @Tag(51)

@@ -53,7 +53,8 @@ public final class NameIndex<T> extends AbstractCollection<T> {
     public @Nullable T guess(String name) {
         int hash = hash(name);
         int mask = hashes.length - 1;
-        return items.get((hashes[hash & mask] == hash ? hash : hash + 1) & mask);
+        int slot = (hashes[hash & mask] == hash ? hash : hash + 1) & mask;
+        return hashes[slot] == hash ? items.get(slot) : null;
     }
 
     /** Adds an item unless its name is taken. */

@@ -19,11 +19,14 @@ public final class NameTable {
     private long[] slots;
     // Each name is its length, then its characters. A removed name stays until the next rebuild.
     private char[] text;
+    // Kept here, so that finding a slot need not wait for the array's length.
+    private int mask;
     private int textEnd;
     private int size;
 
     public NameTable(int expected) {
         slots = new long[2 * capacityFor(expected)];
+        mask = slots.length - 1;
         text = new char[12 * Math.max(expected, MIN_SLOTS / 2)];
     }
 
@@ -32,11 +35,11 @@ public final class NameTable {
     }
 
     private int start(int hash) {
-        return (hash << 1) & (slots.length - 1);
+        return (hash << 1) & mask;
     }
 
     private int after(int slot) {
-        return (slot + 2) & (slots.length - 1);
+        return (slot + 2) & mask;
     }
 
     /** The name's slot, or the empty one where it would go. */
@@ -92,7 +95,6 @@ public final class NameTable {
         if (slots[hole + 1] == ABSENT) {
             return;
         }
-        int mask = slots.length - 1;
         for (int slot = after(hole); slots[slot + 1] != ABSENT; slot = after(slot)) {
             if (Probing.fillsHole(start((int) (slots[slot] >> 32)), slot, hole, mask)) {
                 slots[hole] = slots[slot];
@@ -114,6 +116,7 @@ public final class NameTable {
             live += oldSlots[i + 1] == ABSENT ? 0 : oldText[(int) oldSlots[i]] + 1;
         }
         slots = new long[2 * capacityFor(size + 1)];
+        mask = slots.length - 1;
         text = new char[2 * (live + moreText) + 64];
         textEnd = 0;
         for (int i = 0; i < oldSlots.length; i += 2) {

@@ -8,7 +8,6 @@ import dev.hopmail.core.node.Carriage;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
-import dev.hopmail.core.parcel.ParcelFrame;
 
 /**
  * A link between members of different groups, by way of their servers' {@link Exchange}s. Parcels' pieces keep their
@@ -61,7 +60,7 @@ final class Circuit implements Link {
         if (ended) {
             return;
         }
-        if (frame instanceof ParcelFrame.Piece) {
+        if (frame.freight()) {
             consign(exchange.freight, FRAMES.encode(frame));
             return;
         }

@@ -1,6 +1,7 @@
 package dev.hopmail.runtime.net;
 
 import dev.hopmail.core.node.Carriage;
+import dev.hopmail.core.node.Link;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,9 +12,6 @@ import java.util.concurrent.atomic.AtomicLong;
 /** One member's {@link Circuit}s. Each end makes its half at the first frame, so they need no greeting. */
 final class Circuits {
     private static final long REVIEW_NANOS = 10_000_000;
-
-    // A trunk cannot wait for one slow member, so past this its frames are dropped. Their senders repeat them.
-    private static final long MOST_POSTED_BYTES = 96 << 20;
 
     private final NodeLoop loop;
     private final Map<Circuit.Key, Circuit> open = new HashMap<>();
@@ -32,9 +30,9 @@ final class Circuits {
                 key -> new Circuit(loop, Objects.requireNonNull(loop.network().exchange()), key));
     }
 
-    /** From any thread. */
+    /** From any thread. A trunk cannot wait for one slow member, so what that has no room for is dropped. */
     void post(String from, Carriage carriage) {
-        if (postedBytes.get() < MOST_POSTED_BYTES) {
+        if (postedBytes.get() < Link.MOST_BACKLOG_BYTES) {
             postedBytes.addAndGet(carriage.frames().length);
             loop.execute(() -> take(from, carriage));
         }

@@ -18,9 +18,6 @@ final class Trunks implements Node {
     private static final long TICK_NANOS = 20_000_000;
     private static final long RECEIPT_NANOS = 1_000_000_000;
 
-    // Below what would make a link close. Past it frames are dropped, and their senders repeat them.
-    private static final long MOST_BACKLOG_BYTES = 96 << 20;
-
     // Keeps a link that is used in one direction from being taken for dead.
     private static final Carriage RECEIPT = new Carriage(Link.STEWARD, Link.STEWARD, Exchange.NO_FRAMES);
 
@@ -57,7 +54,7 @@ final class Trunks implements Node {
     void consign(String server, Carriage carriage) {
         if (server.equals(exchange.server)) {
             exchange.hand(server, carriage);
-        } else if (backlogBytes(server) < MOST_BACKLOG_BYTES) {
+        } else if (backlogBytes(server) < Link.MOST_BACKLOG_BYTES) {
             Trunk trunk = trunks.computeIfAbsent(server, Trunk::new);
             trunk.queuedBytes.addAndGet(carriage.frames().length);
             queue.add(new Consignment(trunk, carriage));

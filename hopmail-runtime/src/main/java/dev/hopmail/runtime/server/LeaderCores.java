@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * Gives depots' leaders a core each, and keeps the server's other threads off those. A leader that shares its core
- * waits for it, and then finds its agents gone from the cache. Leaders beyond the reserved cores share the rest.
+ * waits for it, and then finds its agents gone from the cache. Leaders beyond the reserved cores share the rest. A
+ * reserved core is often idle, so while the rest are too few, all threads share all cores.
  */
 public final class LeaderCores {
     /**
@@ -78,10 +79,17 @@ public final class LeaderCores {
     }
 
     private void keep(Cores cores, List<Integer> shared) {
+        List<Integer> all =
+                Stream.concat(shared.stream(), reserved.all().stream()).toList();
+        Crowding crowding = new Crowding(System.nanoTime());
         try {
             while (true) {
                 changes.drainPermits();
-                place(cores, shared);
+                if (crowding.review(cores.times(), System.nanoTime())) {
+                    cores.moveAll(_ -> all);
+                } else {
+                    place(cores, shared);
+                }
                 var _ = changes.tryAcquire(REVIEW_MILLIS, TimeUnit.MILLISECONDS);
             }
         } catch (InterruptedException _) {
