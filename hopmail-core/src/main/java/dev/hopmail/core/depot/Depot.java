@@ -5,9 +5,11 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.Seat;
 import dev.hopmail.core.group.Service;
+import dev.hopmail.core.node.Cadence;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
@@ -33,7 +35,10 @@ public final class Depot implements Service<DepotRecord> {
     public Depot(Seat<DepotRecord> seat) {
         this.seat = seat;
         this.uplinks = new Uplinks(seat);
-        this.cadence = new Cadence(seat.env()::load, seat.tuning().batchMicros());
+        this.cadence = new Cadence(
+                seat.env()::load,
+                seat.tuning().batchMicros() * 1000L,
+                seat.env().nanos());
         this.machine = new Machine(seat);
     }
 
@@ -160,14 +165,13 @@ public final class Depot implements Service<DepotRecord> {
     public void tick() {
         uplinks.tick();
         if (leader != null) {
-            cadence.tick();
             leader.tick();
         }
     }
 
     @Override
-    public double stretch() {
-        return cadence.stretch();
+    public long paceNanos(Tuning tuning) {
+        return cadence.paceNanos(seat.env().nanos());
     }
 
     @Override

@@ -227,7 +227,7 @@ public final class Member<R> implements Node, Seat<R> {
     /** A leader sets its group's rhythm. A follower only answers it, so any wait there would add to every commit. */
     @Override
     public long paceNanos() {
-        return leading ? (long) (tuning.batchMicros() * 1000.0 * service.stretch()) : 0;
+        return leading ? service.paceNanos(tuning) : 0;
     }
 
     @Override

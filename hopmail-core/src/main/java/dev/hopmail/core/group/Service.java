@@ -56,9 +56,9 @@ public interface Service<R> {
     /** Before each batch is cut, while leading. */
     default void flush() {}
 
-    /** How many times {@link Tuning#batchMicros} it would like between bursts. Only while leading. */
-    default double stretch() {
-        return 1;
+    /** The time that it would like between bursts. Only while leading. */
+    default long paceNanos(Tuning tuning) {
+        return tuning.batchMicros() * 1000L;
     }
 
     /** Another group has a new leader. Only while leading. */

@@ -4,6 +4,7 @@ import dev.hopmail.api.Connector;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.node.Cadence;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Invariant;
@@ -32,11 +33,14 @@ import org.jspecify.annotations.Nullable;
 public final class Host implements Node {
     private static final int TURN_WINDOW = 2_048;
     private static final long BACKLOG_BYTES = 8 << 20;
+    // A little under its leader's, so that timers and mail share a burst and neither waits a whole beat.
+    private static final long PACE_NANOS = 700_000;
 
     private final Env env;
     private final Tether tether;
     private final Scheduler scheduler;
     private final Performer performer;
+    private final Cadence cadence;
     private final Long2ObjectHashMap<Guest> guests = new Long2ObjectHashMap<>();
     private final Map<Long, List<byte[]>> loading = new HashMap<>();
     private final Slab inboxes = new Slab();
@@ -67,6 +71,7 @@ public final class Host implements Node {
         this.scheduler = new Scheduler(new Workshop(env, name, code, connectors), handlers, new Front(), tuning);
         this.tether = new Tether(env, seeds, code, this::lost, scheduler::codeReady);
         this.performer = new Performer(env, connectors, this::send);
+        this.cadence = new Cadence(env::load, PACE_NANOS, env.nanos());
     }
 
     /** Completes when its first session begins. */
@@ -197,6 +202,7 @@ public final class Host implements Node {
     private void send(HostFrame frame) {
         if (uplink != null && inSession) {
             uplink.send(frame);
+            cadence.count(1);
             turnsSent += frame instanceof HostFrame.Turned turn ? turn.weight() : 0;
         }
     }
@@ -221,10 +227,9 @@ public final class Host implements Node {
         }
     }
 
-    /** A little under its leader's, so that timers and mail share a burst and neither waits a whole beat. */
     @Override
     public long paceNanos() {
-        return 700_000;
+        return cadence.paceNanos(env.nanos());
     }
 
     private final class Front implements Scheduler.Desk {
