@@ -141,6 +141,23 @@ class RaftTest {
         group.awaitAgreement();
     }
 
+    @Test
+    void otherWorkRunsBetweenTheSlicesOfOneRead() {
+        TestGroup group = new TestGroup(1, 3, new LogTuning(100, 650, 16 << 10, 4 << 20, 1 << 10));
+        group.members.values().forEach(TestMember::start);
+        IntStream.range(0, 2_000).forEach(_ -> group.commit());
+        TestMember back = group.member(2);
+        back.kill();
+        back.start();
+        // A read holds about 300 entries. Each wait ends with the task that applied some.
+        while (back.values.size() < 1_500) {
+            int before = back.values.size();
+            group.await("its next slice", () -> back.values.size() > before);
+            assertThat(back.values.size() - before).isLessThan(50);
+        }
+        group.awaitAgreement();
+    }
+
     /** Restarts a follower that holds 2,000 entries and lacks as many, which reach it slowly. */
     private static TestGroup fetchingAt(int member) {
         TestGroup group = new TestGroup(1, 3, new LogTuning(100, 650, 512, 1 << 10, 1 << 10));

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +20,12 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FileStorageTest {
@@ -81,6 +86,60 @@ class FileStorageTest {
             List<Entry> read = log.thread.await(found -> log.storage.read(11, 1, found));
             assertThat(Arrays.equals(read.getFirst().data(), large)).isTrue();
         }
+    }
+
+    @Test
+    void entriesThatReplaceOthersAreReadInPlaceOfThoseReadAhead() throws IOException {
+        try (FileStorage files = open()) {
+            TestLog log = new TestLog(files, 1).nextTerm();
+            List<Entry> expected = new ArrayList<>();
+            for (int from : new int[] {1, 41, 11}) {
+                expected.subList(from - 1, expected.size()).clear();
+                for (int index = from; index < from + 60; index++) {
+                    long previousTerm =
+                            expected.isEmpty() ? 0 : expected.getLast().term();
+                    expected.add(new Entry(
+                            log.term,
+                            false,
+                            (log.term + "/" + index).repeat(500).getBytes(UTF_8)));
+                    log.storage.append(index, previousTerm, expected.getLast());
+                    log.sync();
+                }
+                assertThat(readAll(log)).usingRecursiveComparison().isEqualTo(expected);
+                log.nextTerm();
+            }
+        }
+    }
+
+    private static List<Entry> readAll(TestLog log) {
+        List<Entry> all = new ArrayList<>();
+        List<Entry> read;
+        do {
+            read = log.thread.await(found -> log.storage.read(all.size() + 1, 3_000, found));
+        } while (all.addAll(read));
+        return all;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 1", "10000, 0"})
+    void aFinishedFileIsReadAheadOnceAndOnlyForSmallEntries(int entryBytes, int passes) throws IOException {
+        Path recorded = folder.resolve("reads.jfr");
+        try (FileStorage files = open();
+                Recording recording = new Recording()) {
+            TestLog log = new TestLog(files, 1).nextTerm();
+            for (int index = 1; index <= 100; index++) {
+                log.storage.append(index, index == 1 ? 0 : 1, new Entry(1, false, new byte[entryBytes]));
+                log.sync();
+            }
+            recording.enable("jdk.FileRead").withoutThreshold().with("throttle", "off");
+            recording.start();
+            assertThat(readAll(log)).hasSize(100);
+            recording.dump(recorded);
+        }
+        String first = files(".log").getFirst().toString();
+        assertThat(RecordingFile.readAllEvents(recorded))
+                .filteredOn(read -> first.equals(read.getString("path")) && read.getBoolean("endOfFile"))
+                .hasSize(passes);
     }
 
     @Test

@@ -183,6 +183,29 @@ final class ExchangeTest {
     }
 
     @Test
+    void aTrunkToAStalledServerDropsWhatItHasNoRoomForAndThenCarriesOn() throws Exception {
+        Probe quiet = new Probe(far.loop("depot-8", 8), false);
+        answered(caller);
+        farFaults
+                .impair(1, new Impairment(List.of("near"), Impairment.Cut.HOLD, 0, 0, 0, 0))
+                .join();
+        Trunks trunks = near.exchange().mail;
+        // Between groups that have no members here, so that nobody has to take them in afterwards.
+        Carriage filler = new Carriage(2, 9, new byte[1 << 20]);
+        for (long offered = 0; offered < 2 * Link.MOST_BACKLOG_BYTES; offered += filler.frames().length) {
+            trunks.consign("far", filler);
+            trunks.dispatch();
+            assertThat(trunks.backlogBytes("far")).isLessThan(Link.MOST_BACKLOG_BYTES + (8 << 20));
+        }
+        farFaults.heal(1).join();
+        while (trunks.backlogBytes("far") > 0) {
+            Thread.sleep(10);
+        }
+        caller.send(caller.dial("far", farAddress, 8), 2, "");
+        quiet.expect(2);
+    }
+
+    @Test
     void aHostCannotSpeakThroughTheExchange() throws Exception {
         Probe quiet = new Probe(far.loop("depot-8", 8), false);
         Probe host = new Probe(networks.open(Role.HOST, "host-0").loop("claimant", Exchange.MAIL), false);
