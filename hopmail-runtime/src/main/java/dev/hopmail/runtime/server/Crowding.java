@@ -30,8 +30,9 @@ final class Crowding {
         waiting *= kept;
         threads.forEach((thread, time) -> {
             Cores.Time earlier = before.getOrDefault(thread, time);
-            running += weight * (time.runningNanos() - earlier.runningNanos());
-            waiting += weight * (time.waitingNanos() - earlier.waitingNanos());
+            // A new thread may have an ended one's number.
+            running += weight * Math.max(0, time.runningNanos() - earlier.runningNanos());
+            waiting += weight * Math.max(0, time.waitingNanos() - earlier.waitingNanos());
         });
         before = threads;
         sampledAt = nanos;
