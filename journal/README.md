@@ -25,6 +25,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [A server comes back under load](returning-server.md) |
 | | [The pace of a drain](drain-pace.md) |
 | | [Links that a server's groups share](shared-links.md) |
+| | [Why a slow machine fell behind](backlog.md) |
 | | [The transport](transport.md) |
 | | [Scale](scale.md) |
 | **Checking** | [The simulator](simulator.md) |

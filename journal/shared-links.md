@@ -51,8 +51,9 @@ Small deployments pay a little for the extra threads. One run of `sparse.toml` e
 the old build had 12.2, 11.2, 16.1 and 19.3, and the new 30.7, 13.0, 14.6 and 12.0, as the machine's speed drifted. An unpaced exchange
 gained nothing there. None of this has run on the fleet, where a server has one depot's leader and so little to share.
 
-One doubt is open. In the default layout at half the rate, with builds running beside it, a drain raised `locate`'s p99 2.0 to 3.4 times. Older
+One doubt was left. In the default layout at half the rate, with builds running beside it, a drain raised `locate`'s p99 2.0 to 3.4 times. Older
 code did as badly on a busy day, but a pace that stretches as the drain loads the machine may add to it. That was not measured by itself.
+With [a gentler stretch](backlog.md#the-choice) and nothing running beside it, the ratio was 1.6 in three runs.
 
 ## What failed
 
@@ -69,4 +70,4 @@ and that nobody heard of a member that had stopped.
 | No uncommon traps in C2, since a failover sets nine cores compiling | The worst recovery was 1,176 ms against 1,232, and the start was slower |
 
 Under overload, nearly every unacknowledged letter outlives a young collection, and the collector takes six cores instead of two. That is
-why a backlog is slow to clear. It is not solved.
+why a backlog is slow to clear. [A later entry](backlog.md) takes that up.

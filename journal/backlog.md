@@ -1,0 +1,63 @@
+# Why a slow machine fell behind
+
+## The problem
+
+On a busy machine, `steady.toml` committed 334,000 of its 400,000 messages a second, and p99 was 26 s. Even at 0.75 of the rate it fell behind.
+The collector took 27% of the servers' time. A class histogram of the old generation's garbage showed why: it held 670,000 strands of mail, of
+nine objects each, and only 37,000 agents. Collections came every 160 ms, and each promoted all mail in flight. So more waiting meant longer
+pauses, and those meant more waiting. Two other things fed that loop:
+
+- The 20 unreserved cores were full, while the leaders' 12 were 40% idle. The collector's workers waited for cores, and a pause took 15 to 21 ms instead of 10.
+- For the first 8 s of load, the 24 hosts spent five cores on compiling.
+
+## Options
+
+Each row is one pair of shortened runs of half the workload, side by side on 16 cores each of a busy machine, so both met the same
+neighbours. Such pairs still differed by up to twice in p99 for no reason. Times are in ms.
+
+| Option | Rate | p99 without | With | Also |
+|---|---|---|---|---|
+| A young generation of 768 MB, for 128 | 0.9 | Fell behind | 2,750 | Pauses of 26 once a second, for 22 five times a second |
+| Copying survivors twice, at 256 MB | 0.9 | 2,773 | 1,759 | 2% less CPU. Not taken, since it lost [when quiet](collector.md#young-pauses) |
+| Cards of 128 bytes | 0.65 | 133 | 217 | |
+| No reserved cores | 0.85 | 2,597 | 146 | At 0.65, 127 and 159 |
+| Leaders on their cores at a high priority, and all else anywhere | 0.9 | 283 | 1,201 | Against no reserved cores |
+| Leaders at a high priority, anywhere; two pairs | 1.05 | 296; 624 | 507; 875 | |
+| The collector at a high priority | 0.65 | 173 | 154 | 194 and 105 with the compilers lowered too. It needs privileges, or all else lowered |
+| Hosts paced at 1.75 ms, for 0.7 | 0.5 | 39 | 25 | Hosts took 2.6 cores, for 3.3 |
+| Hosts with the quick compiler only | 0.65 | 5,857 | 968 | They took 4.2 cores, for 3.3 |
+| Servers with less inlining | 1.05 | 529 | 335 | No CPU saved, and `kills.toml` recovered in 697 for 647 |
+| Three times the mail in flight | 1.2 | 4,608 | 12,075 | |
+| More prefetching at allocation | 1.2 | 454 | 2,039 | |
+
+Hosts with less inlining were tried on the whole workload. Their compilers took two cores instead of five, and the hosts as much CPU as before afterwards.
+
+## The choice
+
+- Collections are about 400 ms apart, so the young generation follows the rate. G1 has no flag for that, but `GCPauseIntervalMillis` has the effect.
+- A server gives up its reserved cores while its threads wait for 70% as long as they run, and takes them back at 30% (`server/Crowding`).
+- Hosts share the leaders' [stretching pace](shared-links.md#the-choice). It now begins at 30% load and rises more gently, so that a drain changes it less.
+- Large hosts inline less. The read-ahead also fetches an outbox's strand, which was not measured by itself.
+
+`steady.toml` at 0.8 of its rate then ran alternately with `617a51f`, on a 32-core machine of its own. The first old run lost 1.6 cores to its neighbours.
+
+| | Before | After (`2cda82b`) |
+|---|---|---|
+| p99 | 60,522 / 326 / 89 | 58 / 57 / 49 |
+| p99.9 | 70,844 / 553 / 131 | 121 / 110 / 75 |
+| Cores of servers and hosts, where it kept up | 24.8, 24.4 | 22.9, 23.0, 23.1 |
+
+`crash.toml` did not change: bystanders' p99 was 9.1 before and 9.2 after.
+
+The price is not yet known on a quiet machine, where [smaller and more frequent collections won](leader-cores.md#the-choice) by 3 to 7 ms of p99.
+A tight heap also suffers sooner. In a reviewing model's synthetic test, one of three times its live data had full collections, where the old flags had none.
+
+## What is left
+
+At 400,000 a second on the busy machine, each leader runs for 70% of the time and waits for a core for 22%, while a sixth of the cores are idle.
+Nearly a quarter of the servers' time is the read-ahead, which is waiting for memory.
+
+## Wrong guesses
+
+- That the best young generation on a quiet machine would do on a busy one.
+- That priorities would give leaders the idle sixth.
