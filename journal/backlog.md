@@ -49,8 +49,28 @@ Hosts with less inlining were tried on the whole workload. Their compilers took 
 
 `crash.toml` did not change: bystanders' p99 was 9.1 before and 9.2 after.
 
-The price is not yet known on a quiet machine, where [smaller and more frequent collections won](leader-cores.md#the-choice) by 3 to 7 ms of p99.
-A tight heap also suffers sooner. In a reviewing model's synthetic test, one of three times its live data had full collections, where the old flags had none.
+On a quiet machine, where [smaller and more frequent collections had won](leader-cores.md#the-choice), one run of `steady.toml` showed no price: p99
+was 17.7, against 18.1 on `0dbe900`. A tight heap does suffer sooner. In a reviewing model's synthetic test, one of three times its live data had full collections, where the old flags had none.
+
+## Near saturation on a quiet machine
+
+`chains.toml` at 675,000 a second, on `74d6ec5` with [a few properties](../experiments/speed/near-saturation.patch), in three alternating runs each.
+
+| Option | p99 | Hosts' cores |
+|---|---|---|
+| **As it is** | 1,068 / 31 / 52 | 2.8 / 2.6 / 2.7 |
+| Reserved cores never given up | 488 / 28 / 36 | 3.3 / 2.6 / 3.0 |
+| The same, and slow handlers never sent to workers | 30 / 57 / 30 | 2.6 / 2.6 / 2.6 |
+
+So a cold start can leave both in their dearer state for half a minute. Neither option reaches the bound, and each gives up a protection, so neither
+was taken. In single shortened runs at 756,000, windows of 1,500, 2,500 and 6,000 strands passed 719,000, 749,000 and 789,000 a second, at medians of 19, 24 and 28 ms.
+
+Two mistakes in JVM flags turned up on the way:
+
+- `InitialRAMPercentage` lifts the JVM's own cap on the heap, so servers on a 125 GiB machine had references of 8 bytes. With 4 again, two side-by-side pairs
+  of `chains.toml` at 405,000 a second had a p99 of 15.5 and 14.1, against 17.5 and 18.3, and 1 to 3% less CPU. One pair in turn, at 703,000, went the other way: 117 against 29.
+- The bench's own collector stopped its clients for 200 ms once or twice a run, which counted against Hopmail. With a young collection every 2 s, outside
+  senders' p99.9 on `steady.toml` went from 162 to 25, in one run each.
 
 ## What is left
 
