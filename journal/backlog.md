@@ -49,6 +49,9 @@ Hosts with less inlining were tried on the whole workload. Their compilers took 
 
 `crash.toml` did not change: bystanders' p99 was 9.1 before and 9.2 after.
 
+On the busiest day, `95cbf3c` carried all of `steady.toml`, at a p99 of 0.8 s. Other misses remained. With district size 1 at half the rate, a drain raised
+`locate`'s p99 2.7 and 2.3 times, and `servers.toml` ended at a p99 of 28 and 27. A draft drained `storm.toml` in 5.1 s, and took 0.104 cores a host on `sparse.toml`.
+
 On a quiet machine, where [smaller and more frequent collections had won](leader-cores.md#the-choice), one run of `steady.toml` showed no price: p99
 was 17.7, against 18.1 on `0dbe900`. A tight heap does suffer sooner. In a reviewing model's synthetic test, one of three times its live data had full collections, where the old flags had none.
 
