@@ -51,6 +51,7 @@ Hosts with less inlining were tried on the whole workload. Their compilers took 
 
 On the busiest day, `95cbf3c` carried all of `steady.toml`, at a p99 of 0.8 s. Other misses remained. With district size 1 at half the rate, a drain raised
 `locate`'s p99 2.7 and 2.3 times, and `servers.toml` ended at a p99 of 28 and 27. A draft drained `storm.toml` in 5.1 s, and took 0.104 cores a host on `sparse.toml`.
+On a family 25 machine, `95cbf3c` missed once in three runs of `chase.toml` with district size 1: other agents' p99 was 25.9.
 
 On a quiet machine, where [smaller and more frequent collections had won](leader-cores.md#the-choice), one run of `steady.toml` showed no price: p99
 was 17.7, against 18.1 on `0dbe900`. A tight heap does suffer sooner. In a reviewing model's synthetic test, one of three times its live data had full collections, where the old flags had none.
@@ -62,11 +63,15 @@ was 17.7, against 18.1 on `0dbe900`. A tight heap does suffer sooner. In a revie
 | Option | p99 | Hosts' cores |
 |---|---|---|
 | **As it is** | 1,068 / 31 / 52 | 2.8 / 2.6 / 2.7 |
-| Reserved cores never given up | 488 / 28 / 36 | 3.3 / 2.6 / 3.0 |
-| The same, and slow handlers never sent to workers | 30 / 57 / 30 | 2.6 / 2.6 / 2.6 |
+| Reserved cores never given up (`x.c=1000`) | 488 / 28 / 36 | 3.3 / 2.6 / 3.0 |
+| The same, and slow handlers kept on the host's thread (`x.s=3`, `x.q=100000`) | 30 / 57 / 30 | 2.6 / 2.6 / 2.6 |
 
-So a cold start can leave both in their dearer state for half a minute. Neither option reaches the bound, and each gives up a protection, so neither
+So a cold start probably leaves both in their dearer state for half a minute. Neither option reaches the bound, and each gives up a protection, so neither
 was taken. In single shortened runs at 756,000, windows of 1,500, 2,500 and 6,000 strands passed 719,000, 749,000 and 789,000 a second, at medians of 19, 24 and 28 ms.
+
+With only 15 s of warm-up, single runs at 675,000 mostly still had the cold start's backlog. Their p99 was 702 and 512 as it is, 241 on `95cbf3c`,
+43 with `--share-cores`, and 1,669 with leaders paced at 0.5 ms. With the cores never given up it was 24, and 406 with 5 ms of handlers in a burst as well. Those 5 ms,
+with the cores taken back at 50%, gave 233.
 
 Two mistakes in JVM flags turned up on the way:
 
@@ -84,3 +89,4 @@ Nearly a quarter of the servers' time is the read-ahead, which is waiting for me
 
 - That the best young generation on a quiet machine would do on a busy one.
 - That priorities would give leaders the idle sixth.
+- That the window of 2,500 strands capped `chains.toml`, since its leaders were a fifth idle. One of 6,000 gave only 5% more.
