@@ -128,7 +128,7 @@ public final class ClientNode implements Node, Client {
         return submit(() -> calls.start(calls.to(new Attempt.Leader(group), request)));
     }
 
-    /** Calls one server's member of a group, or its {@link Link#STEWARD}. */
+    /** Calls one server's member of a group, or its {@link Link#SUPERVISOR}. */
     public CompletableFuture<Answer> callMember(String server, int group, Request request) {
         return submit(() -> calls.start(calls.to(new Attempt.OneMember(server, group), request)));
     }

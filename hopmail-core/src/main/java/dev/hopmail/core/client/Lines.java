@@ -74,7 +74,7 @@ final class Lines {
     }
 
     Line steward() {
-        return line("", new Key(seeds.get(seed), Link.STEWARD));
+        return line("", new Key(seeds.get(seed), Link.SUPERVISOR));
     }
 
     /** Null if the map has no such server. */
@@ -148,7 +148,7 @@ final class Lines {
     }
 
     private void tryAnother(Line line) {
-        if (line.group == Link.STEWARD) {
+        if (line.group == Link.SUPERVISOR) {
             seed = line.key.address().equals(seeds.get(seed)) ? (seed + 1) % seeds.size() : seed;
         } else if (topology != null && line.server.equals(leaders.get(line.group))) {
             List<String> members = topology.members(line.group);

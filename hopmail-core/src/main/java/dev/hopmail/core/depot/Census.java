@@ -5,9 +5,9 @@ import dev.hopmail.client.Location;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
-import dev.hopmail.core.mail.Strand;
+import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.uplink.Action;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,15 +28,15 @@ final class Census {
     }
 
     private static AgentInfo.Phase phase(Resident agent) {
-        Berth berth = agent.duty == null ? null : agent.duty.berth;
+        HostSession session = agent.session == null ? null : AgentSession.of(agent).host;
         if (agent.health.isPaused()) {
             return AgentInfo.Phase.PAUSED;
         } else if (agent.mailbox.closed()) {
             return AgentInfo.Phase.RETIRING;
-        } else if (agent.duty == null) {
+        } else if (agent.session == null) {
             // It has left during a listing.
             return AgentInfo.Phase.HOPPING;
-        } else if (berth == null || !berth.inSession()) {
+        } else if (session == null || !session.inSession()) {
             return AgentInfo.Phase.UNSEATED;
         }
         return agent.wantedHost.isEmpty() ? AgentInfo.Phase.RUNNING : AgentInfo.Phase.HOPPING;
@@ -120,7 +120,7 @@ final class Census {
         private long lanes;
 
         void add(Resident agent) {
-            if (agent.duty == null) {
+            if (agent.session == null) {
                 return;
             }
             mailbox += agent.mailbox.size();
@@ -152,23 +152,23 @@ final class Census {
                                 + effect.act().device()));
             }
         }
-        for (Strand strand : agent.outbox.strands()) {
-            if (Progress.awaitsUnknownName(strand)) {
+        for (ReceiverQueue queue : agent.outbox.queues()) {
+            if (Transmission.awaitsUnknownName(queue)) {
                 alerts.add(new DepotStatus.Alert(
                         "unknown-receiver",
                         agent.name,
-                        "its mail waits for " + strand.receiver() + ", which does not exist"));
-            } else if (strand.backlogged() && agent.mailbox.halfFull()) {
+                        "its mail waits for " + queue.receiver() + ", which does not exist"));
+            } else if (queue.backlogged() && agent.mailbox.halfFull()) {
                 alerts.add(new DepotStatus.Alert(
                         "jammed",
                         agent.name,
-                        "its mailbox is refusing mail, and " + strand.size() + " of its messages wait for "
-                                + strand.receiver()
+                        "its mailbox is refusing mail, and " + queue.size() + " of its messages wait for "
+                                + queue.receiver()
                                 + "; agents that are jammed on each other stay so until one is retired,"
                                 + " or gets code that catches OutboxFullException"));
-            } else if (strand.backlogged()) {
+            } else if (queue.backlogged()) {
                 alerts.add(new DepotStatus.Alert(
-                        "backlog", agent.name, strand.size() + " of its messages wait for " + strand.receiver()));
+                        "backlog", agent.name, queue.size() + " of its messages wait for " + queue.receiver()));
             }
         }
         if (agent.mailbox.full()) {
@@ -176,33 +176,38 @@ final class Census {
         }
     }
 
-    static DepotStatus status(Seat<DepotRecord> seat, DepotState state, Seating seating, Tally tally, Totals totals) {
+    static DepotStatus status(
+            GroupContext<DepotRecord> context,
+            DepotState state,
+            HostSessions hosts,
+            Distributions distributions,
+            Totals totals) {
         List<DepotStatus.Alert> alerts = new ArrayList<>();
-        List<DepotStatus.HostStatus> hosts = new ArrayList<>();
-        for (ClusterMap.Host host : seat.topology().district(seat.group())) {
-            Berth berth = seating.berth(host.name());
-            long offset = berth.uplink == null ? 0 : berth.uplink.clockOffsetMicros;
-            hosts.add(new DepotStatus.HostStatus(host.name(), berth.inSession(), berth.agents.size(), offset));
-            if (berth.down && !berth.agents.isEmpty()) {
+        List<DepotStatus.HostStatus> described = new ArrayList<>();
+        for (ClusterMap.Host host : context.topology().district(context.group())) {
+            HostSession session = hosts.session(host.name());
+            long offset = session.uplink == null ? 0 : session.uplink.clockOffsetMicros;
+            described.add(new DepotStatus.HostStatus(host.name(), session.inSession(), session.agents.size(), offset));
+            if (session.down && !session.agents.isEmpty()) {
                 alerts.add(new DepotStatus.Alert(
-                        "unseated", host.name(), berth.agents.size() + " agents wait for a live host"));
-            } else if (berth.inSession() && Math.abs(offset) > SKEW_MICROS) {
+                        "unseated", host.name(), session.agents.size() + " agents wait for a live host"));
+            } else if (session.inSession() && Math.abs(offset) > SKEW_MICROS) {
                 alerts.add(new DepotStatus.Alert(
                         "clock-skew", host.name(), "its clock is " + offset / 1_000_000 + " s from its depot's"));
             }
         }
         totals.alerts.values().forEach(alerts::addAll);
         return new DepotStatus(
-                hosts,
+                described,
                 totals.mailbox,
                 totals.outbox,
                 totals.effects,
                 totals.lanes,
                 state.pointers.size(),
                 state.outbound.parcels().size(),
-                tally.legs(),
-                tally.latency(),
-                tally.flows(),
+                distributions.legs(),
+                distributions.latency(),
+                distributions.flows(),
                 alerts);
     }
 }

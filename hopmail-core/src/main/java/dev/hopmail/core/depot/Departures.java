@@ -5,7 +5,7 @@ import dev.hopmail.api.HopFailure;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.uplink.Action;
@@ -19,22 +19,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides each hop that was asked for: go now, wait for arrears, credit or the home, or fail. */
 final class Departures {
-    private final Seat<DepotRecord> seat;
-    private final Seating seating;
+    private final GroupContext<DepotRecord> context;
+    private final HostSessions hosts;
     private final Reports reports;
     private final Shipper shipper;
     private final Set<Resident> waiting = new LinkedHashSet<>();
 
-    Departures(Seat<DepotRecord> seat, Seating seating, Reports reports, Shipper shipper) {
-        this.seat = seat;
-        this.seating = seating;
+    Departures(GroupContext<DepotRecord> context, HostSessions hosts, Reports reports, Shipper shipper) {
+        this.context = context;
+        this.hosts = hosts;
         this.reports = reports;
         this.shipper = shipper;
     }
 
     /** Looks at a committed request, if there is one. */
     void review(Resident agent) {
-        if (!agent.wantedHost.isEmpty() && !agent.duty().leaving && !decide(agent, agent.wantedHost)) {
+        if (!agent.wantedHost.isEmpty() && !AgentSession.of(agent).leaving && !decide(agent, agent.wantedHost)) {
             waiting.add(agent);
         }
     }
@@ -46,9 +46,9 @@ final class Departures {
             return;
         }
         if (turn.input().kind() == Input.Kind.ARRIVAL) {
-            agent.duty().arrears.askedOnArrival();
+            AgentSession.of(agent).hopDelay.askedOnArrival();
         }
-        if (!agent.duty().leaving
+        if (!AgentSession.of(agent).leaving
                 && actions.stream().noneMatch(action -> action instanceof Action.Act act && act.atMostOnce())) {
             decide(agent, hop.host());
         }
@@ -56,24 +56,24 @@ final class Departures {
 
     /** Proposes the departure or the failure, unless the hop has to wait. */
     private boolean decide(Resident agent, String hostName) {
-        ClusterMap.Host host = seat.topology().host(hostName);
+        ClusterMap.Host host = context.topology().host(hostName);
         String obstacle = host == null ? "no host has that name" : obstacle(host);
         if (host == null || obstacle != null) {
-            seat.count(Counter.HOPS_FAILED);
-            agent.duty().leaving = true;
+            context.count(Counter.HOPS_FAILED);
+            AgentSession.of(agent).leaving = true;
             HopFailure failure = new HopFailure(hostName, Objects.requireNonNull(obstacle));
-            seat.propose(new DepotRecord.FailHop(agent.name, agent.incarnation, failure));
+            context.propose(new DepotRecord.FailHop(agent.name, agent.incarnation, failure));
             return true;
         }
         if (agent.effects.awaitsItsHost()
-                || agent.duty().arrears.holdBack(agent, seat.env().nanos())
+                || AgentSession.of(agent).hopDelay.holdBack(agent, context.env().nanos())
                 || !hasCredit(agent, host)) {
             return false;
         }
         // The brake that ends a chase: the chain grows no longer until the home has caught up.
-        if (host.depot() != seat.group()
+        if (host.depot() != context.group()
                 && reports.atChainLimit(agent)
-                && seat.reachable(seat.topology().homeOf(agent.name))) {
+                && context.reachable(context.topology().homeOf(agent.name))) {
             reports.ensure(agent);
             return false;
         }
@@ -89,53 +89,53 @@ final class Departures {
         } else if (isDown(host)) {
             return "it is down";
         }
-        return seat.reachable(host.depot()) ? null : "its depot is out of reach";
+        return context.reachable(host.depot()) ? null : "its depot is out of reach";
     }
 
     boolean isDown(ClusterMap.Host host) {
-        return host.depot() == seat.group()
-                ? seating.berth(host.name()).shunned()
-                : seat.reportedDown(host.depot(), host.name());
+        return host.depot() == context.group()
+                ? hosts.session(host.name()).shunned()
+                : context.reportedDown(host.depot(), host.name());
     }
 
     boolean hasCredit(Resident agent, ClusterMap.Host host) {
-        return host.depot() == seat.group() || shipper.hasCredit(host.depot(), agent.weight());
+        return host.depot() == context.group() || shipper.hasCredit(host.depot(), agent.weight());
     }
 
     void depart(Resident agent, ClusterMap.Host host, Arrival.Cause cause) {
-        Duty duty = agent.duty();
-        duty.leaving = true;
+        AgentSession stay = AgentSession.of(agent);
+        stay.leaving = true;
         if (cause == Arrival.Cause.HOPPED) {
-            seat.observer()
+            context.observer()
                     .hopReached(
                             Observer.HopStep.REQUESTED,
                             new Observer.Hop(
                                     agent.name,
                                     agent.incarnation + 1,
                                     agent.host,
-                                    seat.group(),
+                                    context.group(),
                                     host.name(),
                                     host.depot()));
         }
-        int chain = duty.homeKnows ? 1 : agent.chain + 1;
-        seat.propose(new DepotRecord.Depart(agent.name, agent.incarnation, host.depot(), host.name(), cause, chain));
+        int chain = stay.homeKnows ? 1 : agent.chain + 1;
+        context.propose(new DepotRecord.Depart(agent.name, agent.incarnation, host.depot(), host.name(), cause, chain));
     }
 
     void tick() {
-        waiting.removeIf(agent -> agent.duty == null
-                || agent.duty.leaving
+        waiting.removeIf(agent -> agent.session == null
+                || AgentSession.of(agent).leaving
                 || agent.wantedHost.isEmpty()
                 || decide(agent, agent.wantedHost));
     }
 
     /** Tells the observer of a step at the target, if the agent is here by a hop that was asked for. */
-    static void observe(Seat<DepotRecord> seat, Observer.HopStep step, Resident agent) {
+    static void observe(GroupContext<DepotRecord> context, Observer.HopStep step, Resident agent) {
         List<AgentInfo.Hop> trail = agent.trail();
         int size = trail.size();
         if (size > 1 && trail.getLast().cause() == Arrival.Cause.HOPPED) {
-            ClusterMap.Host from = seat.topology().host(trail.get(size - 2).host());
+            ClusterMap.Host from = context.topology().host(trail.get(size - 2).host());
             if (from != null) {
-                seat.observer()
+                context.observer()
                         .hopReached(
                                 step,
                                 new Observer.Hop(
@@ -144,7 +144,7 @@ final class Departures {
                                         from.name(),
                                         from.depot(),
                                         agent.host,
-                                        seat.group()));
+                                        context.group()));
             }
         }
     }

@@ -3,7 +3,7 @@ package dev.hopmail.core.depot;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.group.Chunks;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.node.Cadence;
 import dev.hopmail.core.node.Frame;
@@ -22,24 +22,24 @@ import org.jspecify.annotations.Nullable;
 
 /** One member's depot: the replicated state, its links to the district's hosts and, while it leads, the leader's work. */
 public final class Depot implements Service<DepotRecord> {
-    private final Seat<DepotRecord> seat;
+    private final GroupContext<DepotRecord> context;
     private final Uplinks uplinks;
-    private final Tally tally = new Tally();
+    private final Distributions distributions = new Distributions();
     // Turns and envelopes wait for the end of their burst, so that their agents can be read ahead together.
     private final List<Frame> burst = new ArrayList<>();
     private final List<Uplinks.@Nullable Uplink> sources = new ArrayList<>();
     private final Cadence cadence;
-    private Machine machine;
+    private DepotMachine machine;
     private @Nullable DepotLeader leader;
 
-    public Depot(Seat<DepotRecord> seat) {
-        this.seat = seat;
-        this.uplinks = new Uplinks(seat);
+    public Depot(GroupContext<DepotRecord> context) {
+        this.context = context;
+        this.uplinks = new Uplinks(context);
         this.cadence = new Cadence(
-                seat.env()::load,
-                seat.tuning().batchMicros() * 1000L,
-                seat.env().nanos());
-        this.machine = new Machine(seat);
+                context.env()::load,
+                context.tuning().batchMicros() * 1000L,
+                context.env().nanos());
+        this.machine = new DepotMachine(context);
     }
 
     @Override
@@ -69,7 +69,7 @@ public final class Depot implements Service<DepotRecord> {
 
     @Override
     public void clear() {
-        machine = new Machine(seat);
+        machine = new DepotMachine(context);
     }
 
     @Override
@@ -79,7 +79,7 @@ public final class Depot implements Service<DepotRecord> {
 
     @Override
     public void lead() {
-        leader = new DepotLeader(seat, machine.rules.state, uplinks, tally);
+        leader = new DepotLeader(context, machine.rules.state, uplinks, distributions);
         machine.rules.events = leader;
         leader.start();
     }
@@ -171,7 +171,7 @@ public final class Depot implements Service<DepotRecord> {
 
     @Override
     public long paceNanos(Tuning tuning) {
-        return cadence.paceNanos(seat.env().nanos());
+        return cadence.paceNanos(context.env().nanos());
     }
 
     @Override

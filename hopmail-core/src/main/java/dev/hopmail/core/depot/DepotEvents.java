@@ -2,7 +2,7 @@ package dev.hopmail.core.depot;
 
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.mail.Entry;
-import dev.hopmail.core.mail.Strand;
+import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
@@ -51,9 +51,9 @@ interface DepotEvents {
     default void saved(Resident agent, Entry entry) {}
 
     /** A strand of its outbox grew or shrank. */
-    default void outboxChanged(Resident agent, Strand strand) {}
+    default void outboxChanged(Resident agent, ReceiverQueue queue) {}
 
-    default void vouched(Resident agent, Strand strand, long seq, long sweeps) {}
+    default void vouched(Resident agent, ReceiverQueue queue, long seq, long sweeps) {}
 
     /** Mail was judged. */
     default void judged(Resident agent, Envelope envelope, Body.Mail mail, Body.Verdict verdict) {}

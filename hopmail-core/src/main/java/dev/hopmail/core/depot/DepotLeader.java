@@ -12,9 +12,9 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
-import dev.hopmail.core.mail.Strand;
+import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -41,16 +41,16 @@ final class DepotLeader implements DepotEvents {
     private static final int POINTER_REVIEW_TICKS = 10;
     private static final int POINTERS_PER_REVIEW = 1_024;
 
-    private final Seat<DepotRecord> seat;
+    private final GroupContext<DepotRecord> context;
     private final DepotState state;
     private final Uplinks uplinks;
-    private final Tally tally;
+    private final Distributions distributions;
     private final Desk desk;
     private final Router router;
-    private final Courier courier;
-    private final Express express;
+    private final OutboxSender outboxes;
+    private final EarlyDelivery earlyDelivery;
     private final Mailroom mailroom;
-    private final Seating seating;
+    private final HostSessions hosts;
     private final Shipper shipper;
     private final Reports reports;
     private final Departures departures;
@@ -59,48 +59,48 @@ final class DepotLeader implements DepotEvents {
     private final Inquiries inquiries;
     private final Sweeper sweeper;
     private final Slab slab = new Slab();
-    private final Rounds rounds;
+    private final AgentScan rounds;
     private long ticks;
 
-    DepotLeader(Seat<DepotRecord> seat, DepotState state, Uplinks uplinks, Tally tally) {
-        this.seat = seat;
+    DepotLeader(GroupContext<DepotRecord> context, DepotState state, Uplinks uplinks, Distributions distributions) {
+        this.context = context;
         this.state = state;
         this.uplinks = uplinks;
-        this.tally = tally;
-        desk = new Desk(seat);
-        router = new Router(seat, state, this::deliver);
-        courier = new Courier(seat, router);
-        express = new Express(seat);
-        mailroom = new Mailroom(seat, router, express);
-        seating = new Seating(seat, state, express, courier::loaded);
-        shipper = new Shipper(seat, state.outbound, id -> seat.proposeLazily(new DepotRecord.Landed(id)));
-        reports = new Reports(seat, state);
-        departures = new Departures(seat, seating, reports, shipper);
-        rescue = new Rescue(seat, uplinks, seating, departures);
-        releases = new Releases(seat);
-        inquiries = new Inquiries(seat, router, desk, departures);
-        sweeper = new Sweeper(seat, state, router, reports::retired);
-        rounds = new Rounds(seat.env(), state);
+        this.distributions = distributions;
+        desk = new Desk(context);
+        router = new Router(context, state, this::deliver);
+        outboxes = new OutboxSender(context, router);
+        earlyDelivery = new EarlyDelivery(context);
+        mailroom = new Mailroom(context, router, earlyDelivery);
+        hosts = new HostSessions(context, state, earlyDelivery, outboxes::loaded);
+        shipper = new Shipper(context, state.outbound, id -> context.proposeLazily(new DepotRecord.Landed(id)));
+        reports = new Reports(context, state);
+        departures = new Departures(context, hosts, reports, shipper);
+        rescue = new Rescue(context, uplinks, hosts, departures);
+        releases = new Releases(context);
+        inquiries = new Inquiries(context, router, desk, departures);
+        sweeper = new Sweeper(context, state, router, reports::retired);
+        rounds = new AgentScan(context.env(), state);
     }
 
     void start() {
         state.agents().forEach(this::landed);
         for (Resident agent : state.agents()) {
             if (!agent.ended) {
-                seating.seat(agent);
+                hosts.seat(agent);
                 reports.rest(agent);
             }
         }
         for (Resident agent : state.agents()) {
-            courier.adopt(agent);
+            outboxes.adopt(agent);
             departures.review(agent);
         }
-        uplinks.all().stream().filter(uplink -> uplink.open).forEach(seating::welcome);
+        uplinks.all().stream().filter(uplink -> uplink.open).forEach(hosts::welcome);
     }
 
     void stop() {
         rounds.stop();
-        state.agents().forEach(agent -> agent.duty = null);
+        state.agents().forEach(agent -> agent.session = null);
     }
 
     void call(Link link, long id, Identity caller, Request request) {
@@ -113,13 +113,13 @@ final class DepotLeader implements DepotEvents {
             }
             case ServerRequest.ListAgents query -> {
                 Census.Page page = new Census.Page(query);
-                seat.confirm(() -> rounds.walk(
+                context.confirm(() -> rounds.walk(
                         page::offer,
                         () -> link.send(
-                                CallFrame.Return.of(id, new ServerAnswer.Agents(page.describeAll(seat.group()))))));
+                                CallFrame.Return.of(id, new ServerAnswer.Agents(page.describeAll(context.group()))))));
             }
             case ServerRequest.GetAudit _ ->
-                seat.confirm(
+                context.confirm(
                         () -> link.send(CallFrame.Return.of(id, new ServerAnswer.Audit(List.copyOf(state.audit)))));
             default ->
                 link.send(CallFrame.Return.of(
@@ -149,13 +149,13 @@ final class DepotLeader implements DepotEvents {
     private void takePiece(int source, ParcelFrame.Piece piece) {
         int have = state.inbound.have(new Parcel.Id(source, piece.number()));
         if (have == ParcelFrame.Have.ALL || piece.index() < have) {
-            seat.send(source, new ParcelFrame.Have(piece.number(), have));
+            context.send(source, new ParcelFrame.Have(piece.number(), have));
             return;
         }
         if (piece.hop() != null) {
-            seat.observer().hopReached(Observer.HopStep.PARCEL_PARTLY_SENT, piece.hop());
+            context.observer().hopReached(Observer.HopStep.PARCEL_PARTLY_SENT, piece.hop());
         }
-        seat.propose(new DepotRecord.Receive(source, piece));
+        context.propose(new DepotRecord.Receive(source, piece));
     }
 
     private void deliver(Resident agent, Envelope envelope) {
@@ -164,12 +164,12 @@ final class DepotLeader implements DepotEvents {
         }
         switch (envelope.body()) {
             case Body.Mail mail -> mailroom.mail(agent, envelope, mail);
-            case Body.Response response -> courier.respond(agent, envelope, response);
+            case Body.Response response -> outboxes.respond(agent, envelope, response);
             case Body.AskMark ask -> mailroom.askMark(agent, ask);
             case Body.Mark mark -> mailroom.mark(agent, envelope, mark);
             case Body.Query query -> {
                 if (query.op() instanceof AgentRequest.Post post) {
-                    Previews.offer(seat, agent, post);
+                    EarlyPosts.offer(context, agent, post);
                 }
                 inquiries.take(agent, envelope, query);
             }
@@ -178,44 +178,44 @@ final class DepotLeader implements DepotEvents {
 
     /** A host speaks only for the agents that are seated on it. */
     void fromHost(Uplinks.Uplink uplink, HostFrame frame) {
-        Berth berth = seating.welcome(uplink);
+        HostSession session = hosts.welcome(uplink);
         switch (frame) {
-            case HostFrame.Beat _ -> uplink.link.send(seating.pulse());
+            case HostFrame.Beat _ -> uplink.link.send(hosts.pulse());
             case HostFrame.Offer offer -> {
-                if (offer.term() == seat.term()) {
-                    seat.afterCommit(() -> seating.reconcile(berth, uplink, offer, releases::restart));
+                if (offer.term() == context.term()) {
+                    context.afterCommit(() -> hosts.reconcile(session, uplink, offer, releases::restart));
                 }
             }
-            case HostFrame.Turned turn -> takeTurn(berth, turn);
+            case HostFrame.Turned turn -> takeTurn(session, turn);
             case HostFrame.Failed failure -> {
-                if (seating.seatedAt(berth, failure.attachment()) != null) {
-                    seat.propose(new DepotRecord.Fail(failure));
+                if (hosts.seatedAt(session, failure.attachment()) != null) {
+                    context.propose(new DepotRecord.Fail(failure));
                 }
             }
             case HostFrame.Starting starting -> {
-                if (seating.seatedAt(berth, starting.attachment()) != null) {
-                    seat.propose(new DepotRecord.Start(starting));
+                if (hosts.seatedAt(session, starting.attachment()) != null) {
+                    context.propose(new DepotRecord.Start(starting));
                 }
             }
             case HostFrame.Performed attempt -> {
                 Resident agent = state.agent(attempt.agent());
-                if (agent != null && agent.duty().berth == berth) {
+                if (agent != null && AgentSession.of(agent).host == session) {
                     releases.performed(agent, attempt);
                 }
             }
         }
     }
 
-    private void takeTurn(Berth berth, HostFrame.Turned turn) {
-        Resident agent = seating.seatedAt(berth, turn.attachment());
+    private void takeTurn(HostSession session, HostFrame.Turned turn) {
+        Resident agent = hosts.seatedAt(session, turn.attachment());
         if (agent == null) {
             turnFenced();
         } else {
-            seat.propose(express.recordFor(agent, turn));
+            context.propose(earlyDelivery.recordFor(agent, turn));
             departures.turnProposed(agent, turn);
         }
-        if (berth.ready) {
-            seating.turnReceived(berth, turn.weight());
+        if (session.ready) {
+            hosts.turnReceived(session, turn.weight());
         }
     }
 
@@ -225,25 +225,25 @@ final class DepotLeader implements DepotEvents {
 
     /** Holds the district's timers back while it is overloaded. */
     void reviewLoad() {
-        seating.hold(seat.overloaded() || courier.overloaded(seating.holding()));
+        hosts.hold(context.overloaded() || outboxes.overloaded(hosts.holding()));
     }
 
     void leaderChanged(int group) {
         shipper.leaderChanged(group);
-        courier.leaderChanged();
+        outboxes.leaderChanged();
     }
 
     void tick() {
         router.tick();
-        express.tick();
-        seating.tick();
-        courier.tick();
+        earlyDelivery.tick();
+        hosts.tick();
+        outboxes.tick();
 
         shipper.tick();
         reports.tick();
         departures.tick();
         rescue.tick();
-        if (!seating.holding()) {
+        if (!hosts.holding()) {
             sweeper.tick();
         }
         if (++ticks % POINTER_REVIEW_TICKS == 0) {
@@ -258,27 +258,27 @@ final class DepotLeader implements DepotEvents {
     DepotStatus statusAtOnce() {
         Census.Totals totals = new Census.Totals();
         state.agents().forEach(totals::add);
-        return Census.status(seat, state, seating, tally, totals);
+        return Census.status(context, state, hosts, distributions, totals);
     }
 
     void status(Consumer<@Nullable DepotStatus> answer) {
         Census.Totals totals = new Census.Totals();
-        rounds.walk(totals::add, () -> answer.accept(Census.status(seat, state, seating, tally, totals)));
+        rounds.walk(totals::add, () -> answer.accept(Census.status(context, state, hosts, distributions, totals)));
     }
 
     @Override
     public void landed(Resident agent) {
-        agent.duty = new Duty(agent.incarnation, seat.env().nanos(), slab);
+        agent.session = new AgentSession(agent.incarnation, context.env().nanos(), slab);
     }
 
     @Override
     public void seated(Resident agent) {
-        if (agent.incarnation == agent.duty().firstIncarnation) {
-            Departures.observe(seat, Observer.HopStep.PARCEL_COMMITTED, agent);
+        if (agent.incarnation == AgentSession.of(agent).firstIncarnation) {
+            Departures.observe(context, Observer.HopStep.PARCEL_COMMITTED, agent);
         }
-        agent.duty().leaving = false;
-        seating.seat(agent);
-        Departures.observe(seat, Observer.HopStep.BEFORE_LOAD, agent);
+        AgentSession.of(agent).leaving = false;
+        hosts.seat(agent);
+        Departures.observe(context, Observer.HopStep.BEFORE_LOAD, agent);
         reports.seated(agent);
         releases.restart(agent);
         departures.review(agent);
@@ -287,9 +287,9 @@ final class DepotLeader implements DepotEvents {
 
     @Override
     public void pieceTaken(int source, long number, @Nullable Resident landed) {
-        seat.send(source, new ParcelFrame.Have(number, state.inbound.have(new Parcel.Id(source, number))));
+        context.send(source, new ParcelFrame.Have(number, state.inbound.have(new Parcel.Id(source, number))));
         if (landed != null) {
-            courier.adopt(landed);
+            outboxes.adopt(landed);
             router.landed(landed);
             sweeper.landed(landed);
         }
@@ -297,33 +297,34 @@ final class DepotLeader implements DepotEvents {
 
     @Override
     public void unseating(Resident agent) {
-        seating.unseat(agent);
+        hosts.unseat(agent);
     }
 
     @Override
     public void attached(Resident agent) {
-        seating.load(agent);
+        hosts.load(agent);
     }
 
     @Override
     public void detaching(Resident agent) {
-        seating.evict(agent);
+        hosts.evict(agent);
     }
 
     @Override
     public void departed(Resident agent, String fromHost, DepotRecord.Depart depart, @Nullable Parcel parcel) {
         Observer.Hop hop = null;
         if (depart.cause() == Arrival.Cause.HOPPED) {
-            hop = new Observer.Hop(agent.name, agent.incarnation, fromHost, seat.group(), agent.host, depart.depot());
-            seat.observer().hopReached(Observer.HopStep.COMMITTED, hop);
+            hop = new Observer.Hop(
+                    agent.name, agent.incarnation, fromHost, context.group(), agent.host, depart.depot());
+            context.observer().hopReached(Observer.HopStep.COMMITTED, hop);
         } else if (depart.cause() == Arrival.Cause.RECOVERED) {
-            seat.count(Counter.AGENTS_RECOVERED);
+            context.count(Counter.AGENTS_RECOVERED);
         }
-        seat.count(Counter.HOPS);
-        ClusterMap.Host host = seat.topology().host(agent.host);
-        tally.hopped(host == null ? "" : host.region());
+        context.count(Counter.HOPS);
+        ClusterMap.Host host = context.topology().host(agent.host);
+        distributions.hopped(host == null ? "" : host.region());
         if (parcel != null) {
-            seat.count(Counter.HOPS_BETWEEN_DEPOTS);
+            context.count(Counter.HOPS_BETWEEN_DEPOTS);
             shipper.ship(parcel, hop);
             router.learn(agent.name, new Place(depart.depot(), agent.incarnation));
             buried(agent);
@@ -332,31 +333,31 @@ final class DepotLeader implements DepotEvents {
 
     @Override
     public void buried(Resident agent) {
-        List<Inquiries.Waiter> waiters = agent.duty().waiters;
-        agent.duty = null;
+        List<Inquiries.Waiter> waiters = AgentSession.of(agent).waiters;
+        agent.session = null;
         inquiries.follow(waiters);
     }
 
     @Override
     public void stayed(Resident agent) {
-        agent.duty().leaving = false;
+        AgentSession.of(agent).leaving = false;
         departures.review(agent);
         inquiries.review(agent);
     }
 
     @Override
     public void turned(Resident agent, Input input, @Nullable Entry consumed) {
-        seat.count(Counter.TURNS);
-        Express.Handed handed = express.settle(agent, input);
+        context.count(Counter.TURNS);
+        EarlyDelivery.Handed handed = earlyDelivery.settle(agent, input);
         if (consumed != null) {
-            seating.consumed(agent);
+            hosts.consumed(agent);
         } else if (handed != null) {
-            seat.count(Counter.MESSAGES_EXPRESS);
+            context.count(Counter.MESSAGES_EXPRESS);
             judged(agent, handed.envelope, handed.mail, Body.Verdict.SAVED);
         }
         if ((handed != null ? handed.mail.letter() : consumed) instanceof Entry.Letter letter) {
-            seat.count(Counter.MESSAGES_APPLIED);
-            tally.applied(seat.env().micros() - letter.sentMicros());
+            context.count(Counter.MESSAGES_APPLIED);
+            distributions.applied(context.env().micros() - letter.sentMicros());
         }
         releases.turned(agent);
         departures.review(agent);
@@ -365,47 +366,47 @@ final class DepotLeader implements DepotEvents {
 
     @Override
     public void turnFenced() {
-        seat.count(Counter.TURNS_FENCED);
+        context.count(Counter.TURNS_FENCED);
     }
 
     @Override
     public void failed(Resident agent) {
-        seat.count(Counter.TURNS_FAILED);
-        seating.retry(agent);
+        context.count(Counter.TURNS_FAILED);
+        hosts.retry(agent);
         inquiries.review(agent);
     }
 
     @Override
     public void started(Resident agent) {
-        Seating.tell(agent, new DepotFrame.Go(agent.attachment, agent.health.careful()));
+        HostSessions.tell(agent, new DepotFrame.Go(agent.attachment, agent.health.careful()));
     }
 
     @Override
     public void saved(Resident agent, Entry entry) {
-        seating.saved(agent, entry);
+        hosts.saved(agent, entry);
     }
 
     @Override
-    public void outboxChanged(Resident agent, Strand strand) {
-        courier.changed(agent, strand);
+    public void outboxChanged(Resident agent, ReceiverQueue queue) {
+        outboxes.changed(agent, queue);
     }
 
     @Override
-    public void vouched(Resident agent, Strand strand, long seq, long sweeps) {
-        courier.vouched(strand, seq, sweeps);
+    public void vouched(Resident agent, ReceiverQueue queue, long seq, long sweeps) {
+        outboxes.vouched(queue, seq, sweeps);
     }
 
     @Override
     public void judged(Resident agent, Envelope envelope, Body.Mail mail, Body.Verdict verdict) {
         if (verdict == Body.Verdict.SAVED) {
-            tally.landed(envelope.legs());
+            distributions.landed(envelope.legs());
         }
         mailroom.respond(agent, mail, verdict);
     }
 
     @Override
     public void laneForgotten() {
-        seat.count(Counter.LANES_FORGOTTEN);
+        context.count(Counter.LANES_FORGOTTEN);
     }
 
     @Override
@@ -416,7 +417,7 @@ final class DepotLeader implements DepotEvents {
             inquiries.answer(agent, ticket, answer);
         }
         if (answer instanceof AgentAnswer.Posted) {
-            tally.landed(envelope.legs());
+            distributions.landed(envelope.legs());
         } else {
             departures.review(agent);
             inquiries.review(agent);

@@ -9,7 +9,7 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Desk;
@@ -27,13 +27,13 @@ final class Inquiries {
     /** A call that waits. A read waits until the mailbox has given up {@code taken} entries. */
     record Waiter(Envelope envelope, Body.Query query, long taken) {}
 
-    private final Seat<DepotRecord> seat;
+    private final GroupContext<DepotRecord> context;
     private final Router router;
     private final Desk desk;
     private final Departures departures;
 
-    Inquiries(Seat<DepotRecord> seat, Router router, Desk desk, Departures departures) {
-        this.seat = seat;
+    Inquiries(GroupContext<DepotRecord> context, Router router, Desk desk, Departures departures) {
+        this.context = context;
         this.router = router;
         this.desk = desk;
         this.departures = departures;
@@ -45,23 +45,23 @@ final class Inquiries {
             answer(agent, query.ticket(), refusal);
         } else if (query.op() instanceof AgentRequest.Look || query.op() instanceof AgentRequest.AwaitReply) {
             // A deposed leader's state is committed, but it may be old.
-            seat.confirm(() -> {
-                if (agent.duty == null) {
+            context.confirm(() -> {
+                if (agent.session == null) {
                     router.route(envelope);
                 } else {
                     await(agent, envelope);
                 }
             });
         } else {
-            seat.propose(new DepotRecord.Accept(envelope));
+            context.propose(new DepotRecord.Accept(envelope));
         }
     }
 
     private @Nullable Answer refusal(Resident agent, AgentRequest.Op op) {
-        if (op instanceof AgentRequest.Post post && (agent.fullFor("@" + post.sender()) || seat.overloaded())) {
+        if (op instanceof AgentRequest.Post post && (agent.fullFor("@" + post.sender()) || context.overloaded())) {
             OutsideLane lane = agent.outside.get(post.sender());
             if (lane != null && post.number() > lane.last()) {
-                seat.count(Counter.MESSAGES_REFUSED);
+                context.count(Counter.MESSAGES_REFUSED);
                 return agent.fullFor("@" + post.sender())
                         ? ClientRules.full(agent)
                         : new ServerAnswer.Refused(Problem.OVERLOADED, "its depot is overloaded");
@@ -70,7 +70,7 @@ final class Inquiries {
         if (op instanceof AgentRequest.Command command
                 && command.verb() == AgentRequest.Verb.MOVE
                 && !agent.orders.contains(command.token())) {
-            ClusterMap.Host host = seat.topology().host(command.argument());
+            ClusterMap.Host host = context.topology().host(command.argument());
             if (host == null) {
                 return new ServerAnswer.Refused(Problem.UNKNOWN_HOST, "no host is named " + command.argument());
             }
@@ -91,7 +91,7 @@ final class Inquiries {
         Waiter waiter =
                 new Waiter(envelope, (Body.Query) envelope.body(), agent.mailbox.taken() + agent.mailbox.size());
         if (!settle(agent, waiter)) {
-            List<Waiter> waiters = agent.duty().waiters;
+            List<Waiter> waiters = AgentSession.of(agent).waiters;
             // A repeat keeps the first call's place, or a read would never catch up with a busy mailbox.
             if (waiters.stream()
                     .noneMatch(other ->
@@ -105,7 +105,7 @@ final class Inquiries {
     }
 
     void review(Resident agent) {
-        List<Waiter> waiters = agent.duty().waiters;
+        List<Waiter> waiters = AgentSession.of(agent).waiters;
         if (!waiters.isEmpty()) {
             waiters.removeIf(waiter -> settle(agent, waiter));
         }
@@ -131,13 +131,13 @@ final class Inquiries {
     }
 
     private @Nullable Answer look(Resident agent, AgentRequest.View view, long taken) {
-        Location location = Census.location(agent, seat.group());
+        Location location = Census.location(agent, context.group());
         if (view == AgentRequest.View.SETTLED_STATE && agent.mailbox.size() > 0 && agent.mailbox.taken() < taken) {
             return agent.health.isPaused() ? paused(agent) : null;
         }
         return switch (view) {
             case LOCATION -> new AgentAnswer.Located(location);
-            case INFO -> new AgentAnswer.Info(Census.describe(agent, seat.group(), true));
+            case INFO -> new AgentAnswer.Info(Census.describe(agent, context.group(), true));
             case STATE, SETTLED_STATE -> new AgentAnswer.State(new AgentState(location, agent.memory.values()));
         };
     }
@@ -168,7 +168,7 @@ final class Inquiries {
             return null;
         }
         return agent.host.equals(host)
-                ? new AgentAnswer.Located(Census.location(agent, seat.group()))
+                ? new AgentAnswer.Located(Census.location(agent, context.group()))
                 : new ServerAnswer.Refused(
                         Problem.CONFLICT,
                         agent.name + " is on " + agent.host + ": the move to " + host + " failed, or it has hopped on");

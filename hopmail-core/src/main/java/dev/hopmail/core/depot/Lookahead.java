@@ -86,11 +86,11 @@ final class Lookahead {
         if (item instanceof HostFrame.Turned) {
             sum += agent.memory.bytes() + agent.lanes.size();
         }
-        Duty duty = agent.duty;
-        if (duty != null) {
-            sum += duty.handed.size() + agent.effects.size() + agent.lanes.size();
+        Resident.LeaderData session = agent.session;
+        if (session != null) {
+            sum += agent.effects.size() + agent.lanes.size();
         }
-        return duty != null || item instanceof Envelope ? sum + agent.name.length() : sum;
+        return session != null || item instanceof Envelope ? sum + agent.name.length() : sum;
     }
 
     private static long readInbox(@Nullable Resident receiver) {
@@ -111,8 +111,7 @@ final class Lookahead {
         long sum = turn.input().kind() == Input.Kind.ENTRY
                 ? agent.lanes.peek(turn.input().key())
                 : agent.memory.peekTimer();
-        Express.Handed handed = agent.duty == null ? null : agent.duty.handed.peek();
-        sum += handed == null ? 0 : handed.mail.letter().sender().length();
+        sum += agent.session == null ? 0 : agent.session.peek();
         for (int i = 0; i < turn.actions().size(); i++) {
             Action action = turn.actions().get(i);
             sum += action instanceof Action.Patch patch ? agent.memory.peek(patch) : 0;

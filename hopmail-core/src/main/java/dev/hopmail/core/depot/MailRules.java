@@ -3,7 +3,7 @@ package dev.hopmail.core.depot;
 import dev.hopmail.api.Undeliverable;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
-import dev.hopmail.core.mail.Strand;
+import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 
@@ -60,19 +60,19 @@ final class MailRules {
     }
 
     private void settle(Resident sender, Body.Response response) {
-        Strand strand = sender.outbox.strand(response.receiver());
-        if (strand == null) {
+        ReceiverQueue queue = sender.outbox.queueFor(response.receiver());
+        if (queue == null) {
             return;
         }
         switch (response.verdict()) {
-            case SAVED -> sender.outbox.settle(strand, response.seq());
-            case RETIRED -> giveBack(sender, strand, response.seq(), "it has retired");
-            case NAME_TAKEN -> giveBack(sender, strand, response.seq(), "that name has been used");
-            case BAD_SPAWN -> giveBack(sender, strand, response.seq(), "its type or host is unknown");
+            case SAVED -> sender.outbox.settle(queue, response.seq());
+            case RETIRED -> giveBack(sender, queue, response.seq(), "it has retired");
+            case NAME_TAKEN -> giveBack(sender, queue, response.seq(), "that name has been used");
+            case BAD_SPAWN -> giveBack(sender, queue, response.seq(), "its type or host is unknown");
             case DOUBT -> {
                 // Being committed is what makes this a vouching: the mail was unacknowledged after that count was read.
-                if (strand.indexOf(response.seq()) >= 0) {
-                    rules.events.vouched(sender, strand, response.seq(), response.detail());
+                if (queue.indexOf(response.seq()) >= 0) {
+                    rules.events.vouched(sender, queue, response.seq(), response.detail());
                 }
                 return;
             }
@@ -80,14 +80,14 @@ final class MailRules {
                 return;
             }
         }
-        rules.events.outboxChanged(sender, strand);
+        rules.events.outboxChanged(sender, queue);
         rules.endIfDrained(sender);
     }
 
-    private void giveBack(Resident sender, Strand strand, long seq, String reason) {
-        for (Outbox.Outgoing outgoing : sender.outbox.recall(strand, seq)) {
+    private void giveBack(Resident sender, ReceiverQueue queue, long seq, String reason) {
+        for (Outbox.Outgoing outgoing : sender.outbox.recall(queue, seq)) {
             Undeliverable undeliverable =
-                    new Undeliverable(strand.receiver(), outgoing.letter().payload(), reason);
+                    new Undeliverable(queue.receiver(), outgoing.letter().payload(), reason);
             rules.save(sender, new Entry.Returned(sender.mailbox.nextNumber(), undeliverable));
         }
     }

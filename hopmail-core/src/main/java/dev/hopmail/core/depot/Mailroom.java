@@ -1,7 +1,7 @@
 package dev.hopmail.core.depot;
 
 import dev.hopmail.core.call.Counter;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.route.Body;
@@ -11,13 +11,13 @@ import dev.hopmail.core.route.Envelope;
 final class Mailroom {
     private static final long DOUBT_NANOS = 5_000_000_000L;
 
-    private final Seat<DepotRecord> seat;
+    private final GroupContext<DepotRecord> context;
     private final Router router;
-    private final Express express;
+    private final EarlyDelivery earlyDelivery;
 
-    Mailroom(Seat<DepotRecord> seat, Router router, Express express) {
-        this.seat = seat;
-        this.express = express;
+    Mailroom(GroupContext<DepotRecord> context, Router router, EarlyDelivery earlyDelivery) {
+        this.context = context;
+        this.earlyDelivery = earlyDelivery;
         this.router = router;
     }
 
@@ -25,22 +25,22 @@ final class Mailroom {
         // A reply is likely, and this spares it a lookup.
         router.learn(mail.letter().sender(), mail.origin());
         if (mail.letter().seq() <= agent.lanes.last(mail.letter().sender())) {
-            seat.count(Counter.MESSAGES_DUPLICATE);
+            context.count(Counter.MESSAGES_DUPLICATE);
             respond(agent, mail, Body.Verdict.SAVED);
-        } else if ((agent.fullFor(mail.letter().sender()) && !agent.mailbox.closed()) || seat.overloaded()) {
+        } else if ((agent.fullFor(mail.letter().sender()) && !agent.mailbox.closed()) || context.overloaded()) {
             // A closed mailbox returns mail even when full, or retiring could not end two agents' deadlock.
-            seat.count(Counter.MESSAGES_REFUSED);
+            context.count(Counter.MESSAGES_REFUSED);
             respond(agent, mail, Body.Verdict.FULL);
-        } else if (!express.hand(agent, envelope, mail)) {
-            seat.propose(new DepotRecord.Accept(envelope));
+        } else if (!earlyDelivery.hand(agent, envelope, mail)) {
+            context.propose(new DepotRecord.Accept(envelope));
         }
     }
 
     void respond(Resident agent, Body.Mail mail, Body.Verdict verdict) {
         long detail = verdict == Body.Verdict.GAP ? mail.round() : 0;
         if (verdict == Body.Verdict.DOUBT) {
-            seat.count(Counter.MESSAGES_DOUBTED);
-            agent.duty().doubtUntil = seat.env().nanos() + DOUBT_NANOS;
+            context.count(Counter.MESSAGES_DOUBTED);
+            AgentSession.of(agent).doubtUntil = context.env().nanos() + DOUBT_NANOS;
             detail = agent.lanes.sweeps();
         }
         Entry.Letter letter = mail.letter();
@@ -59,9 +59,12 @@ final class Mailroom {
         long last = agent.lanes.last(mark.sender());
         // A lane that has been used since the question would raise the floor to the present, and put fresh mail in
         // doubt.
-        boolean idle = last < Sweeper.idleBefore(seat) || agent.ended;
-        if (last != Lanes.NONE && last <= mark.mark() && idle && seat.env().nanos() - agent.duty().doubtUntil >= 0) {
-            seat.proposeLazily(new DepotRecord.Accept(envelope));
+        boolean idle = last < Sweeper.idleBefore(context) || agent.ended;
+        if (last != Lanes.NONE
+                && last <= mark.mark()
+                && idle
+                && context.env().nanos() - AgentSession.of(agent).doubtUntil >= 0) {
+            context.proposeLazily(new DepotRecord.Accept(envelope));
         }
     }
 }

@@ -2,7 +2,7 @@ package dev.hopmail.core.depot;
 
 import dev.hopmail.api.Outcome;
 import dev.hopmail.core.call.Counter;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 
@@ -10,54 +10,54 @@ import dev.hopmail.core.uplink.HostFrame;
 final class Releases {
     private static final long RETRY_NANOS = 250_000_000;
 
-    private final Seat<DepotRecord> seat;
+    private final GroupContext<DepotRecord> context;
 
-    Releases(Seat<DepotRecord> seat) {
-        this.seat = seat;
+    Releases(GroupContext<DepotRecord> context) {
+        this.context = context;
     }
 
     /** Starts over, for a new host or a new session. */
     void restart(Resident agent) {
-        agent.duty().performing.clear();
+        AgentSession.of(agent).performing.clear();
         review(agent);
     }
 
     /** After a turn, which matters only if it recorded an effect. */
     void turned(Resident agent) {
-        if (agent.effects.recorded() != agent.duty().effectsSeen) {
+        if (agent.effects.recorded() != AgentSession.of(agent).effectsSeen) {
             review(agent);
         }
     }
 
     private void review(Resident agent) {
-        Duty duty = agent.duty();
-        duty.effectsSeen = agent.effects.recorded();
-        if (agent.effects.size() == 0 || duty.berth == null || !duty.berth.inSession()) {
+        AgentSession stay = AgentSession.of(agent);
+        stay.effectsSeen = agent.effects.recorded();
+        if (agent.effects.size() == 0 || stay.host == null || !stay.host.inSession()) {
             return;
         }
         for (Effects.Pending effect : agent.effects.heads()) {
-            if (effect.unknown() || !duty.performing.add(effect.number())) {
+            if (effect.unknown() || !stay.performing.add(effect.number())) {
                 continue;
             }
             long deadline = effect.act().deadlineMicros();
             if (!effect.needsRelease()) {
                 perform(agent, effect, effect.act().atMostOnce());
-            } else if (deadline != 0 && seat.env().micros() > deadline) {
-                seat.propose(new DepotRecord.EndEffect(new HostFrame.Performed(
+            } else if (deadline != 0 && context.env().micros() > deadline) {
+                context.propose(new DepotRecord.EndEffect(new HostFrame.Performed(
                         agent.name,
                         agent.incarnation,
                         effect.number(),
                         Outcome.Status.EXPIRED,
                         "its deadline passed")));
             } else {
-                seat.propose(new DepotRecord.Release(agent.name, agent.incarnation, effect.number()));
+                context.propose(new DepotRecord.Release(agent.name, agent.incarnation, effect.number()));
             }
         }
     }
 
     /** For an effect that must not be retried, only its release's commit leads here without {@code recall}. */
     void perform(Resident agent, Effects.Pending effect, boolean recall) {
-        Seating.tell(
+        HostSessions.tell(
                 agent, new DepotFrame.Perform(agent.name, agent.incarnation, effect.number(), effect.act(), recall));
     }
 
@@ -67,19 +67,19 @@ final class Releases {
             return;
         }
         if (attempt.status() != Outcome.Status.UNKNOWN || effect.act().atMostOnce()) {
-            seat.propose(new DepotRecord.EndEffect(attempt));
+            context.propose(new DepotRecord.EndEffect(attempt));
             return;
         }
-        seat.env().schedule(RETRY_NANOS, () -> {
-            if (agent.duty != null && agent.duty.performing.remove(attempt.number())) {
+        context.env().schedule(RETRY_NANOS, () -> {
+            if (agent.session != null && AgentSession.of(agent).performing.remove(attempt.number())) {
                 review(agent);
             }
         });
     }
 
     void ended(Resident agent, long number) {
-        seat.count(Counter.EFFECTS_FINISHED);
-        agent.duty().performing.remove(number);
+        context.count(Counter.EFFECTS_FINISHED);
+        AgentSession.of(agent).performing.remove(number);
         review(agent);
     }
 }

@@ -4,7 +4,7 @@ import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.Counter;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.route.RouteFrame;
 import java.util.ArrayDeque;
@@ -26,20 +26,20 @@ final class Reports {
 
     private record Sent(Location location, long retryAt) {}
 
-    private final Seat<DepotRecord> seat;
+    private final GroupContext<DepotRecord> context;
     private final DepotState state;
     private final ArrayDeque<Resting> resting = new ArrayDeque<>();
     /** Unacknowledged, one for each agent, in the order of their retries. */
     private final Map<String, Sent> sent = new LinkedHashMap<>();
 
-    Reports(Seat<DepotRecord> seat, DepotState state) {
-        this.seat = seat;
+    Reports(GroupContext<DepotRecord> context, DepotState state) {
+        this.context = context;
         this.state = state;
     }
 
     void seated(Resident agent) {
         if (agent.incarnation == 1) {
-            agent.duty().homeKnows = true;
+            AgentSession.of(agent).homeKnows = true;
         } else if (atChainLimit(agent) || agent.trail().getLast().cause() == Arrival.Cause.RECOVERED) {
             report(agent);
         } else {
@@ -50,37 +50,39 @@ final class Reports {
     /** Reports the agent if it is still on this host after a rest. */
     void rest(Resident agent) {
         resting.add(new Resting(
-                agent, agent.incarnation, seat.env().nanos() + seat.tuning().restMillis() * 1_000_000L));
+                agent,
+                agent.incarnation,
+                context.env().nanos() + context.tuning().restMillis() * 1_000_000L));
     }
 
     boolean atChainLimit(Resident agent) {
-        return agent.chain >= seat.tuning().chainLimit() && !agent.duty().homeKnows;
+        return agent.chain >= context.tuning().chainLimit() && !AgentSession.of(agent).homeKnows;
     }
 
     /** Reports the agent unless its home has been told of this stay. */
     void ensure(Resident agent) {
-        Duty duty = agent.duty();
-        Sent earlier = duty.homeKnows ? null : sent.get(agent.name);
-        if (!duty.homeKnows && (earlier == null || earlier.location().incarnation() < duty.firstIncarnation)) {
+        AgentSession stay = AgentSession.of(agent);
+        Sent earlier = stay.homeKnows ? null : sent.get(agent.name);
+        if (!stay.homeKnows && (earlier == null || earlier.location().incarnation() < stay.firstIncarnation)) {
             report(agent);
         }
     }
 
     private void report(Resident agent) {
-        Departures.observe(seat, Observer.HopStep.BEFORE_HOME_TOLD, agent);
-        send(agent.name, new Location(agent.host, seat.group(), agent.incarnation));
+        Departures.observe(context, Observer.HopStep.BEFORE_HOME_TOLD, agent);
+        send(agent.name, new Location(agent.host, context.group(), agent.incarnation));
     }
 
     private void send(String agent, Location location) {
         sent.remove(agent);
-        sent.put(agent, new Sent(location, seat.env().nanos() + RETRY_NANOS));
-        seat.send(seat.topology().homeOf(agent), new RouteFrame.Report(agent, location));
+        sent.put(agent, new Sent(location, context.env().nanos() + RETRY_NANOS));
+        context.send(context.topology().homeOf(agent), new RouteFrame.Report(agent, location));
     }
 
     void retired(Resident agent) {
         List<Lane> lanes = new ArrayList<>();
         agent.outside.forEach((sender, lane) -> lanes.add(new Lane(sender, agent.name, lane.epoch(), lane.last())));
-        seat.send(seat.topology().homeOf(agent.name), new RouteFrame.Retired(agent.name, lanes));
+        context.send(context.topology().homeOf(agent.name), new RouteFrame.Retired(agent.name, lanes));
     }
 
     /** Takes a home's acknowledgment, and gives the resident that it concerns, if any. */
@@ -93,32 +95,33 @@ final class Reports {
         }
         DepotItem.Pointer pointer = state.pointers.get(name);
         if (pointer != null && pointer.next().incarnation() <= recorded.incarnation() && expired(pointer)) {
-            seat.count(Counter.POINTERS_EXPIRED);
-            seat.proposeLazily(new DepotRecord.Expire(name, pointer.next().incarnation()));
+            context.count(Counter.POINTERS_EXPIRED);
+            context.proposeLazily(new DepotRecord.Expire(name, pointer.next().incarnation()));
         }
         Resident agent = state.agent(name);
         if (agent != null && recorded.incarnation() == RouteFrame.Recorded.RETIRED) {
-            seat.proposeLazily(new DepotRecord.Bury(name));
-        } else if (agent != null && recorded.incarnation() >= agent.duty().firstIncarnation) {
-            agent.duty().homeKnows = true;
+            context.proposeLazily(new DepotRecord.Bury(name));
+        } else if (agent != null && recorded.incarnation() >= AgentSession.of(agent).firstIncarnation) {
+            AgentSession.of(agent).homeKnows = true;
         }
         return agent;
     }
 
     /** Also true of a pointer from the far future, which a clock that jumped would otherwise leave for ever. */
     private boolean expired(DepotItem.Pointer pointer) {
-        return Math.abs(seat.env().micros() - pointer.micros()) >= seat.tuning().pointerTtlMillis() * 1000L;
+        return Math.abs(context.env().micros() - pointer.micros())
+                >= context.tuning().pointerTtlMillis() * 1000L;
     }
 
     void tick() {
-        long now = seat.env().nanos();
+        long now = context.env().nanos();
         for (int i = 0;
                 i < REPORTS_PER_TICK
                         && !resting.isEmpty()
                         && now - resting.getFirst().due() >= 0;
                 i++) {
             Resting rested = resting.remove();
-            if (rested.agent().duty != null && rested.agent().incarnation == rested.incarnation()) {
+            if (rested.agent().session != null && rested.agent().incarnation == rested.incarnation()) {
                 report(rested.agent());
             }
         }

@@ -3,7 +3,7 @@ package dev.hopmail.core.depot;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,18 +22,18 @@ final class Rescue {
     private static final int MISSING_TICKS = 150;
     private static final int HOST_DRAWS = 16;
 
-    private final Seat<DepotRecord> seat;
+    private final GroupContext<DepotRecord> context;
     private final Uplinks uplinks;
-    private final Seating seating;
+    private final HostSessions hosts;
     private final Departures departures;
     private final Outage outage = new Outage();
     private List<String> hostsDown = List.of();
     private long ticks;
 
-    Rescue(Seat<DepotRecord> seat, Uplinks uplinks, Seating seating, Departures departures) {
-        this.seat = seat;
+    Rescue(GroupContext<DepotRecord> context, Uplinks uplinks, HostSessions hosts, Departures departures) {
+        this.context = context;
         this.uplinks = uplinks;
-        this.seating = seating;
+        this.hosts = hosts;
         this.departures = departures;
     }
 
@@ -43,12 +43,12 @@ final class Rescue {
 
     void tick() {
         ticks++;
-        List<ClusterMap.Host> district = seat.topology().district(seat.group());
+        List<ClusterMap.Host> district = context.topology().district(context.group());
         // When most fall silent together the fault is likelier this member's, and another may be about to take over.
         boolean mostSilent = district.size() > 1 && 2 * uplinks.heardLately() <= district.size();
         List<ClusterMap.Host> live = new ArrayList<>();
         for (ClusterMap.Host host : district) {
-            if (seating.berth(host.name()).inSession() && !host.draining()) {
+            if (hosts.session(host.name()).inSession() && !host.draining()) {
                 live.add(host);
             }
         }
@@ -56,36 +56,36 @@ final class Rescue {
         if (roomHere && !outage.unsettled()) {
             outage.over();
         } else {
-            List<ClusterMap.Host> fleet = seat.topology().map().hosts();
+            List<ClusterMap.Host> fleet = context.topology().map().hosts();
             outage.observe((int) fleet.stream().filter(departures::isDown).count(), fleet.size());
         }
         List<String> down = new ArrayList<>();
         int moves = MOVES_PER_TICK;
-        for (Berth berth : List.copyOf(seating.berths())) {
-            if (!berth.down && hasFailed(uplinks.of(berth.host), mostSilent)) {
-                declareDown(berth);
+        for (HostSession session : List.copyOf(hosts.sessions())) {
+            if (!session.down && hasFailed(uplinks.of(session.host), mostSilent)) {
+                declareDown(session);
             }
-            ClusterMap.Host host = seat.topology().host(berth.host);
-            berth.missing = uplinks.of(berth.host) == null && uplinks.ticks() > MISSING_TICKS;
-            if (berth.shunned() && host != null) {
-                down.add(berth.host);
+            ClusterMap.Host host = context.topology().host(session.host);
+            session.missing = uplinks.of(session.host) == null && uplinks.ticks() > MISSING_TICKS;
+            if (session.shunned() && host != null) {
+                down.add(session.host);
             }
-            boolean everyone = (berth.down && !outage.unsettled()) || host == null || host.draining();
-            if ((everyone || berth.missing) && !berth.agents.isEmpty()) {
+            boolean everyone = (session.down && !outage.unsettled()) || host == null || host.draining();
+            if ((everyone || session.missing) && !session.agents.isEmpty()) {
                 moves -= evacuate(
-                        berth, everyone, berth.down ? moves : Math.min(moves, drainMoves(berth)), live, roomHere);
+                        session, everyone, session.down ? moves : Math.min(moves, drainMoves(session)), live, roomHere);
             } else {
-                berth.drainPace = null;
+                session.drainPace = null;
             }
         }
         hostsDown = down;
     }
 
-    private int drainMoves(Berth berth) {
-        if (berth.drainPace == null) {
-            berth.drainPace = new DrainPace(seat.env(), berth.agents);
+    private int drainMoves(HostSession session) {
+        if (session.drainPace == null) {
+            session.drainPace = new DrainPace(context.env(), session.agents);
         }
-        return berth.drainPace.moves();
+        return session.drainPace.moves();
     }
 
     private boolean hasFailed(Uplinks.@Nullable Uplink uplink, boolean mostSilent) {
@@ -95,30 +95,31 @@ final class Rescue {
         if (!uplink.open) {
             return uplink.silentTicks > CLOSED_TICKS && ticks > RECONNECT_TICKS;
         }
-        long least = seat.tuning().hostSilenceMillis() * 1_000_000L / Seat.TICK_NANOS;
+        long least = context.tuning().hostSilenceMillis() * 1_000_000L / GroupContext.TICK_NANOS;
         long most = least * 3 / 2;
         return uplink.silentTicks > (mostSilent ? most : Math.clamp(3L * uplink.longestSilence, least, most))
                 && ticks > RECONNECT_TICKS;
     }
 
-    private void declareDown(Berth berth) {
-        seat.count(Counter.HOSTS_FAILED);
-        berth.down = true;
-        Uplinks.Uplink uplink = uplinks.of(berth.host);
+    private void declareDown(HostSession session) {
+        context.count(Counter.HOSTS_FAILED);
+        session.down = true;
+        Uplinks.Uplink uplink = uplinks.of(session.host);
         if (uplink != null) {
             uplinks.close(uplink);
         }
     }
 
     /** Moves {@code everyone}, or else only those that have hopped here and never run. */
-    private int evacuate(Berth berth, boolean everyone, int limit, List<ClusterMap.Host> live, boolean roomHere) {
+    private int evacuate(
+            HostSession session, boolean everyone, int limit, List<ClusterMap.Host> live, boolean roomHere) {
         int tried = 0;
-        for (Resident agent : berth.agents) {
+        for (Resident agent : session.agents) {
             if (tried == limit) {
                 break;
             }
-            if (agent.duty().leaving
-                    || (!berth.down && agent.effects.awaitsItsHost())
+            if (AgentSession.of(agent).leaving
+                    || (!session.down && agent.effects.awaitsItsHost())
                     || !(everyone || justHopped(agent))) {
                 continue;
             }
@@ -126,11 +127,11 @@ final class Rescue {
             ClusterMap.Host host = roomHere && !live.isEmpty() ? null : elsewhere(agent);
             if (host == null
                     && !live.isEmpty()
-                    && (roomHere || berth.down || seat.topology().depots().size() == 1 || ticks % 100 == 0)) {
+                    && (roomHere || session.down || context.topology().depots().size() == 1 || ticks % 100 == 0)) {
                 host = lessLoaded(live);
             }
             if (host != null) {
-                departures.depart(agent, host, cause(agent, berth));
+                departures.depart(agent, host, cause(agent, session));
             }
         }
         return tried;
@@ -140,29 +141,29 @@ final class Rescue {
         return agent.arrival != null && agent.arrival.cause() == Arrival.Cause.HOPPED;
     }
 
-    private static Arrival.Cause cause(Resident agent, Berth berth) {
+    private static Arrival.Cause cause(Resident agent, HostSession session) {
         if (justHopped(agent)) {
             return Arrival.Cause.DIVERTED;
         }
-        return berth.down ? Arrival.Cause.RECOVERED : Arrival.Cause.DRAINED;
+        return session.down ? Arrival.Cause.RECOVERED : Arrival.Cause.DRAINED;
     }
 
     private ClusterMap.Host lessLoaded(List<ClusterMap.Host> live) {
-        ClusterMap.Host one = live.get(seat.env().random().nextInt(live.size()));
-        ClusterMap.Host other = live.get(seat.env().random().nextInt(live.size()));
-        return seating.berth(one.name()).agents.size()
-                        <= seating.berth(other.name()).agents.size()
+        ClusterMap.Host one = live.get(context.env().random().nextInt(live.size()));
+        ClusterMap.Host other = live.get(context.env().random().nextInt(live.size()));
+        return hosts.session(one.name()).agents.size()
+                        <= hosts.session(other.name()).agents.size()
                 ? one
                 : other;
     }
 
     /** Any host of the fleet that seems fit, and whose depot has credit. */
     private ClusterMap.@Nullable Host elsewhere(Resident agent) {
-        List<ClusterMap.Host> hosts = seat.topology().map().hosts();
+        List<ClusterMap.Host> hosts = context.topology().map().hosts();
         for (int draw = 0; draw < HOST_DRAWS && !hosts.isEmpty(); draw++) {
-            ClusterMap.Host host = hosts.get(seat.env().random().nextInt(hosts.size()));
-            boolean here = host.depot() == seat.group();
-            if ((!here || seating.berth(host.name()).inSession())
+            ClusterMap.Host host = hosts.get(context.env().random().nextInt(hosts.size()));
+            boolean here = host.depot() == context.group();
+            if ((!here || this.hosts.session(host.name()).inSession())
                     && departures.obstacle(host) == null
                     && departures.hasCredit(agent, host)) {
                 return host;

@@ -8,7 +8,7 @@ import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Mailbox;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
-import dev.hopmail.core.mail.Strand;
+import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.Memory;
@@ -17,11 +17,16 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An agent that lives in this depot. Change one only through {@link DepotState#edit}. */
 final class Resident {
+
+    /** What only the leader knows of a resident. It hangs here to spare each frame a lookup. */
+    public interface LeaderData {
+        /** Brings what a turn will need into the cache. The result means nothing. */
+        long peek();
+    }
 
     private static final int ORDERS = 32;
 
@@ -61,9 +66,9 @@ final class Resident {
 
     /** The last snapshot that has it. Not replicated. */
     int snapshot;
-    /** Present exactly while it is resident and this member leads. */
+    /** Present exactly while it is resident and this member leads. Not replicated. */
     @Nullable
-    Duty duty;
+    LeaderData session;
 
     Resident(AgentImage image, Slab slab) {
         name = image.name();
@@ -142,10 +147,6 @@ final class Resident {
                 health.careful());
     }
 
-    Duty duty() {
-        return Objects.requireNonNull(duty);
-    }
-
     List<AgentInfo.Hop> trail() {
         return Trail.unpack(trail);
     }
@@ -169,8 +170,8 @@ final class Resident {
         if (mailbox.full() || !mailbox.halfFull()) {
             return mailbox.full();
         }
-        Strand back = outbox.strand(sender);
-        return (back == null || !back.backlogged()) && outbox.strands().stream().anyMatch(Strand::backlogged);
+        ReceiverQueue back = outbox.queueFor(sender);
+        return (back == null || !back.backlogged()) && outbox.queues().stream().anyMatch(ReceiverQueue::backlogged);
     }
 
     /** Whether a turn could consume this now. */

@@ -2,7 +2,7 @@ package dev.hopmail.core.depot;
 
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.Counter;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.Hints;
@@ -14,23 +14,23 @@ import java.util.function.BiConsumer;
 final class Router {
     private static final int MAX_FORWARDS = 2;
 
-    private final Seat<DepotRecord> seat;
+    private final GroupContext<DepotRecord> context;
     private final DepotState state;
     private final BiConsumer<Resident, Envelope> deliver;
     private final Hints hints;
     private final Holding awaitingParcels = new Holding();
 
-    Router(Seat<DepotRecord> seat, DepotState state, BiConsumer<Resident, Envelope> deliver) {
-        this.seat = seat;
+    Router(GroupContext<DepotRecord> context, DepotState state, BiConsumer<Resident, Envelope> deliver) {
+        this.context = context;
         this.state = state;
         this.deliver = deliver;
         // Hints last a quarter as long as pointers, at most. One that is several hops old is slower than the home.
         this.hints = new Hints(
-                seat.tuning().pointerTtlMillis() * 125_000L, seat.env().nanos());
+                context.tuning().pointerTtlMillis() * 125_000L, context.env().nanos());
     }
 
     Place placeOf(Resident agent) {
-        return new Place(seat.group(), agent.incarnation);
+        return new Place(context.group(), agent.incarnation);
     }
 
     void learn(String agent, Place place) {
@@ -45,24 +45,24 @@ final class Router {
      */
     boolean send(String agent, Body body, boolean distrustHint) {
         Place hint = hints.get(agent);
-        if (hint == null || hint.depot() == seat.group()) {
+        if (hint == null || hint.depot() == context.group()) {
             route(Envelope.of(agent, 0, body));
             return hint != null || homeReachable(agent);
         }
         if (distrustHint && homeReachable(agent)) {
             sendHome(Envelope.of(agent, 0, body));
         } else {
-            seat.send(hint.depot(), Envelope.hinted(agent, hint, body));
+            context.send(hint.depot(), Envelope.hinted(agent, hint, body));
         }
-        return seat.reachable(hint.depot());
+        return context.reachable(hint.depot());
     }
 
     /** Sends an answer to where its question came from. */
     void reply(String agent, Place place, Body body) {
-        if (place.depot() == seat.group()) {
+        if (place.depot() == context.group()) {
             route(Envelope.of(agent, place.incarnation(), body));
         } else {
-            seat.send(place.depot(), Envelope.hinted(agent, place, body));
+            context.send(place.depot(), Envelope.hinted(agent, place, body));
         }
     }
 
@@ -80,7 +80,7 @@ final class Router {
             sendHome(envelope);
         } else {
             // Whoever sent it here knows of an incarnation that has yet to land.
-            awaitingParcels.hold(envelope, seat.env().nanos());
+            awaitingParcels.hold(envelope, context.env().nanos());
         }
     }
 
@@ -89,25 +89,25 @@ final class Router {
         // A home that has just sent it here would only do so again, for as long as the next depot is out of reach.
         boolean homeKnowsNoBetter = envelope.via() == Envelope.Via.HOME;
         boolean pointerFails =
-                envelope.forwards() >= MAX_FORWARDS || (!seat.reachable(next.depot()) && !homeKnowsNoBetter);
+                envelope.forwards() >= MAX_FORWARDS || (!context.reachable(next.depot()) && !homeKnowsNoBetter);
         if (pointerFails && homeReachable(envelope.to())) {
             sendHome(envelope);
         } else if (envelope.legs() < Envelope.MAX_LEGS) {
             if (envelope.body() instanceof Body.Mail) {
-                seat.count(Counter.POINTERS_FOLLOWED);
+                context.count(Counter.POINTERS_FOLLOWED);
             }
-            seat.send(next.depot(), envelope.byPointer(next.incarnation()));
+            context.send(next.depot(), envelope.byPointer(next.incarnation()));
         }
     }
 
     void sendHome(Envelope envelope) {
         if (envelope.legs() < Envelope.MAX_LEGS) {
-            seat.send(seat.topology().homeOf(envelope.to()), envelope.toHome());
+            context.send(context.topology().homeOf(envelope.to()), envelope.toHome());
         }
     }
 
     boolean homeReachable(String agent) {
-        return seat.reachable(seat.topology().homeOf(agent));
+        return context.reachable(context.topology().homeOf(agent));
     }
 
     void landed(Resident agent) {
@@ -116,7 +116,7 @@ final class Router {
     }
 
     void tick() {
-        long now = seat.env().nanos();
+        long now = context.env().nanos();
         hints.tick(now);
         for (Envelope envelope : awaitingParcels.expire(now)) {
             // The agent may have retired here. What the home itself sent is left to its sender's retry.

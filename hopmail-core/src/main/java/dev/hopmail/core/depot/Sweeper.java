@@ -1,6 +1,6 @@
 package dev.hopmail.core.depot;
 
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.route.Body;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -11,7 +11,7 @@ final class Sweeper {
 
     private record Question(Resident agent, String sender) {}
 
-    private final Seat<DepotRecord> seat;
+    private final GroupContext<DepotRecord> context;
     private final DepotState state;
     private final Router router;
     private final Consumer<Resident> onSweptClean;
@@ -21,25 +21,25 @@ final class Sweeper {
     private long nextRound;
 
     /** {@code onSweptClean} hears, once a round, of each ended agent that has no lanes left. */
-    Sweeper(Seat<DepotRecord> seat, DepotState state, Router router, Consumer<Resident> onSweptClean) {
-        this.seat = seat;
+    Sweeper(GroupContext<DepotRecord> context, DepotState state, Router router, Consumer<Resident> onSweptClean) {
+        this.context = context;
         this.state = state;
         this.router = router;
         this.onSweptClean = onSweptClean;
-        this.nextRound = seat.env().nanos();
+        this.nextRound = context.env().nanos();
     }
 
-    static long idleBefore(Seat<?> seat) {
-        return seat.env().micros() - seat.tuning().laneIdleMillis() * 1000L;
+    static long idleBefore(GroupContext<?> context) {
+        return context.env().micros() - context.tuning().laneIdleMillis() * 1000L;
     }
 
     void tick() {
-        long now = seat.env().nanos();
+        long now = context.env().nanos();
         if (round.isEmpty() && now - nextRound >= 0) {
-            long roundNanos = seat.tuning().laneIdleMillis() * 500_000L;
+            long roundNanos = context.tuning().laneIdleMillis() * 500_000L;
             nextRound = now + roundNanos;
             round.addAll(state.agents());
-            visitsPerTick = (int) (round.size() * Seat.TICK_NANOS / roundNanos) + 1;
+            visitsPerTick = (int) (round.size() * GroupContext.TICK_NANOS / roundNanos) + 1;
         }
         for (int visits = 0;
                 visits < visitsPerTick && !round.isEmpty() && questions.size() < QUESTIONS_PER_TICK;
@@ -49,7 +49,7 @@ final class Sweeper {
         for (int asked = 0; asked < QUESTIONS_PER_TICK && !questions.isEmpty(); asked++) {
             Question question = questions.remove();
             Resident agent = question.agent();
-            if (agent.duty != null) {
+            if (agent.session != null) {
                 router.send(question.sender(), new Body.AskMark(agent.name, router.placeOf(agent)), agent.ended);
             }
         }
@@ -64,13 +64,14 @@ final class Sweeper {
     }
 
     private void visit(Resident agent) {
-        if (agent.duty == null) {
+        if (agent.session == null) {
             return;
         }
         if (agent.ended && agent.lanes.size() == 0) {
             onSweptClean.accept(agent);
         }
         agent.lanes.forEachIdle(
-                agent.ended ? Long.MAX_VALUE : idleBefore(seat), sender -> questions.add(new Question(agent, sender)));
+                agent.ended ? Long.MAX_VALUE : idleBefore(context),
+                sender -> questions.add(new Question(agent, sender)));
     }
 }

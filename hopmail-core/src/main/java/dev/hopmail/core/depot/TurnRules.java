@@ -2,12 +2,12 @@ package dev.hopmail.core.depot;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
-import dev.hopmail.core.mail.Strand;
+import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
@@ -21,12 +21,12 @@ final class TurnRules {
 
     private final Rules rules;
     private final DepotState state;
-    private final Seat<DepotRecord> seat;
+    private final GroupContext<DepotRecord> context;
 
-    TurnRules(Rules rules, Seat<DepotRecord> seat) {
+    TurnRules(Rules rules, GroupContext<DepotRecord> context) {
         this.rules = rules;
         this.state = rules.state;
-        this.seat = seat;
+        this.context = context;
     }
 
     void commit(HostFrame.Turned turn, DepotRecord.@Nullable SaveAndCommit unsaved) {
@@ -73,8 +73,8 @@ final class TurnRules {
             agent.health = agent.health.afterTurn(turn.input(), input.kind() == Input.Kind.ENTRY || idle);
             forgetFailureIfGone(agent);
         }
-        if (seat.elected()) {
-            seat.observer().turnCommitted(agent.name, agent.incarnation, agent.turns, agent.host, note);
+        if (context.elected()) {
+            context.observer().turnCommitted(agent.name, agent.incarnation, agent.turns, agent.host, note);
         }
         rules.events.turned(agent, input, consumed);
         rules.endIfDrained(agent);
@@ -106,11 +106,11 @@ final class TurnRules {
         }
         Map<String, Integer> sends = null;
         for (Action action : turn.actions()) {
-            Strand strand = action instanceof Action.Send send ? agent.outbox.strand(send.receiver()) : null;
-            if (strand != null && strand.backlogged()) {
+            ReceiverQueue queue = action instanceof Action.Send send ? agent.outbox.queueFor(send.receiver()) : null;
+            if (queue != null && queue.backlogged()) {
                 sends = sends == null ? new HashMap<>() : sends;
-                if (strand.size() + sends.merge(strand.receiver(), 1, Integer::sum) > Limits.OUTBOX_MESSAGES
-                        || strand.bytes() >= Limits.QUEUE_BYTES) {
+                if (queue.size() + sends.merge(queue.receiver(), 1, Integer::sum) > Limits.OUTBOX_MESSAGES
+                        || queue.bytes() >= Limits.QUEUE_BYTES) {
                     return true;
                 }
             }
@@ -141,7 +141,7 @@ final class TurnRules {
         if (receiver != null
                 && !receiver.mailbox.closed()
                 && !rules.fullFor(receiver, sender.name)
-                && sender.outbox.strand(send.receiver()) == null) {
+                && sender.outbox.queueFor(send.receiver()) == null) {
             // Never transmitted, so it can have no repeats and needs no lane.
             state.edit(receiver);
             rules.save(receiver, letter);

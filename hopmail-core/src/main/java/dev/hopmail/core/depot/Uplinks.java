@@ -2,7 +2,7 @@ package dev.hopmail.core.depot;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * its hosts at once. Silence is counted in ticks, so a pause of this process is not blamed on the hosts.
  */
 final class Uplinks {
-    private static final int HEARD_TICKS = (int) (2 * HostFrame.Beat.INTERVAL_NANOS / Seat.TICK_NANOS);
+    private static final int HEARD_TICKS = (int) (2 * HostFrame.Beat.INTERVAL_NANOS / GroupContext.TICK_NANOS);
 
     /** One host's link, kept after it has closed. */
     static final class Uplink {
@@ -37,12 +37,12 @@ final class Uplinks {
         }
     }
 
-    private final Seat<DepotRecord> seat;
+    private final GroupContext<DepotRecord> context;
     private final Map<String, Uplink> byHost = new LinkedHashMap<>();
     private long ticks;
 
-    Uplinks(Seat<DepotRecord> seat) {
-        this.seat = seat;
+    Uplinks(GroupContext<DepotRecord> context) {
+        this.context = context;
     }
 
     /** Notes a frame. Null if its link is not a current one from a host of this district. */
@@ -51,8 +51,8 @@ final class Uplinks {
         String name = link.peer().name();
         Uplink uplink = byHost.get(name);
         if (uplink == null || !uplink.link.equals(link)) {
-            ClusterMap.Host host = seat.topology().host(name);
-            if (host == null || host.depot() != seat.group() || !(frame instanceof HostFrame.Beat)) {
+            ClusterMap.Host host = context.topology().host(name);
+            if (host == null || host.depot() != context.group() || !(frame instanceof HostFrame.Beat)) {
                 link.close();
                 return null;
             }
@@ -66,9 +66,9 @@ final class Uplinks {
         uplink.silentTicks = 0;
         if (frame instanceof HostFrame.Beat beat) {
             uplink.longestSilence = Math.max(0, uplink.longestSilence - 1);
-            uplink.clockOffsetMicros = beat.micros() - seat.env().micros();
-            District district = beat.version() < seat.topology().map().version()
-                    ? seat.topology().districtOf(name)
+            uplink.clockOffsetMicros = beat.micros() - context.env().micros();
+            District district = beat.version() < context.topology().map().version()
+                    ? context.topology().districtOf(name)
                     : null;
             if (district != null) {
                 link.send(new DepotFrame.Redistricted(district));

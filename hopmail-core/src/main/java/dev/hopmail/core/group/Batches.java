@@ -26,7 +26,7 @@ final class Batches<R> {
     // The leader applies the records that it made, and spares itself decoding them.
     private record Batch<R>(byte[] entry, long micros, List<R> records, List<Runnable> afterwards) {}
 
-    private final Seat<R> seat;
+    private final GroupContext<R> context;
     private final Service<R> service;
     private final Codec<R> codec;
     private final ArrayDeque<Batch<R>> full = new ArrayDeque<>();
@@ -42,8 +42,8 @@ final class Batches<R> {
     private long proposedEntries;
     private long proposedBytes;
 
-    Batches(Seat<R> seat, Service<R> service) {
-        this.seat = seat;
+    Batches(GroupContext<R> context, Service<R> service) {
+        this.context = context;
         this.service = service;
         this.codec = Codec.of(service.recordType());
     }
@@ -66,7 +66,7 @@ final class Batches<R> {
 
     private void begin() {
         if (open.size() == 0) {
-            micros = seat.env().micros();
+            micros = context.env().micros();
             open.writeByte(VERSION);
             open.writeLong(micros);
         }
@@ -90,15 +90,15 @@ final class Batches<R> {
     /** Proposes at once after a quiet spell. Otherwise records gather for a moment, to share a sync and a packet. */
     void flush(ReplicatedLog log) {
         if (urgent && uncommitted.size() < MAX_UNCOMMITTED) {
-            long now = seat.env().nanos();
+            long now = context.env().nanos();
             // Half a pace, so that a paced burst never finds itself just too early.
-            long wait = cutAt + seat.tuning().batchMicros() * 500L - now;
+            long wait = cutAt + context.tuning().batchMicros() * 500L - now;
             if (wait <= 0) {
                 close();
                 cutAt = now;
             } else if (!wakeScheduled) {
                 wakeScheduled = true;
-                seat.env().schedule(wait, () -> wakeScheduled = false);
+                context.env().schedule(wait, () -> wakeScheduled = false);
             }
         }
         while (!full.isEmpty()) {

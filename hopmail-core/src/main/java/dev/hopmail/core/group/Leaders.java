@@ -40,37 +40,37 @@ final class Leaders {
         }
     }
 
-    private final Seat<?> seat;
+    private final GroupContext<?> context;
     private final Peers peers;
     private final Map<Integer, Leader> leaders = new LinkedHashMap<>();
     private List<String> ownHostsDown = List.of();
     private long ledSince;
     private long tickedAt;
 
-    Leaders(Seat<?> seat, Peers peers) {
-        this.seat = seat;
+    Leaders(GroupContext<?> context, Peers peers) {
+        this.context = context;
         this.peers = peers;
     }
 
     void topologyChanged() {
-        List<ClusterMap.Group> groups = seat.topology().map().groups();
+        List<ClusterMap.Group> groups = context.topology().map().groups();
         // Homes have nothing to say to each other.
-        boolean home =
-                groups.stream().anyMatch(group -> group.id() == seat.group() && group.kind() == ClusterMap.Kind.HOME);
+        boolean home = groups.stream()
+                .anyMatch(group -> group.id() == context.group() && group.kind() == ClusterMap.Kind.HOME);
         for (ClusterMap.Group group : groups) {
-            if (group.id() != seat.group()
+            if (group.id() != context.group()
                     && (group.kind() == ClusterMap.Kind.DEPOT || (group.kind() == ClusterMap.Kind.HOME && !home))) {
                 leaders.computeIfAbsent(
                         group.id(),
                         id -> new Leader(
                                 peers.peer(group.members().getFirst(), id),
-                                seat.env().nanos()));
+                                context.env().nanos()));
             }
         }
     }
 
     void lead() {
-        ledSince = seat.env().nanos();
+        ledSince = context.env().nanos();
         for (Leader leader : leaders.values()) {
             leader.confirmed = false;
             leader.linkLost = false;
@@ -92,9 +92,9 @@ final class Leaders {
         if (leader != null && peers.backlogBytes(leader.peer) < Link.MOST_BACKLOG_BYTES) {
             peers.send(leader.peer, frame);
             if (!leader.confirmed) {
-                leader.kept.keep(frame, seat.env().nanos());
+                leader.kept.keep(frame, context.env().nanos());
             }
-            if (leader.confirmed && leader.announceAt - tickedAt < EARLY_NANOS && seat.leading()) {
+            if (leader.confirmed && leader.announceAt - tickedAt < EARLY_NANOS && context.leading()) {
                 peers.send(leader.peer, announcement());
                 leader.announceAt = tickedAt + ANNOUNCE_NANOS;
             }
@@ -104,7 +104,7 @@ final class Leaders {
     boolean reachable(int group) {
         Leader leader = leaders.get(group);
         // A new leader has had no time to hear from anyone, and assumes the best.
-        return leader != null && (leader.confirmed || seat.env().nanos() - ledSince < ANNOUNCE_NANOS / 2);
+        return leader != null && (leader.confirmed || context.env().nanos() - ledSince < ANNOUNCE_NANOS / 2);
     }
 
     boolean reportedDown(int depot, String host) {
@@ -126,9 +126,9 @@ final class Leaders {
         leader.confirmed = true;
         leader.linkLost = false;
         leader.searches = 0;
-        leader.heardAt = seat.env().nanos();
+        leader.heardAt = context.env().nanos();
         leader.hostsDown = Set.copyOf(leading.hostsDown());
-        if (news && seat.leading()) {
+        if (news && context.leading()) {
             peers.send(from, announcement());
         }
         return news;
@@ -143,13 +143,13 @@ final class Leaders {
         leader.confirmed = false;
         leader.linkLost = true;
         leader.searches = 0;
-        leader.announceAt = seat.env().nanos();
+        leader.announceAt = context.env().nanos();
         return true;
     }
 
     /** Only while leading. */
     void tick(List<String> hostsDown) {
-        long now = seat.env().nanos();
+        long now = context.env().nanos();
         tickedAt = now;
         boolean changed = !hostsDown.equals(ownHostsDown);
         ownHostsDown = hostsDown;
@@ -172,13 +172,13 @@ final class Leaders {
     /** The likeliest members first, since each may cost a handshake, and a failed server sets off many searches. */
     void ask(int group, int members, GroupFrame frame) {
         Leader leader = Objects.requireNonNull(leaders.get(group));
-        Stream.concat(Stream.of(leader.peer.server), seat.topology().members(group).stream())
+        Stream.concat(Stream.of(leader.peer.server), context.topology().members(group).stream())
                 .distinct()
                 .limit(members)
                 .forEach(server -> peers.send(peers.peer(server, group), frame));
     }
 
     GroupFrame.Leading announcement() {
-        return new GroupFrame.Leading(seat.term(), ownHostsDown);
+        return new GroupFrame.Leading(context.term(), ownHostsDown);
     }
 }

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One server's member of one group: a replicated log, the service that it drives, and the links around them. */
-public final class Member<R> implements Node, Seat<R> {
+public final class Member<R> implements Node, GroupContext<R> {
     private final Env env;
     private final int group;
     private final String server;
@@ -39,7 +39,7 @@ public final class Member<R> implements Node, Seat<R> {
     private final Tuning tuning;
     private final Peers peers;
     private final Leaders leaders;
-    private final Scout scout;
+    private final StandbyLinks standbyLinks;
     private final Succession succession = new Succession();
     private final long[] counters = new long[Counter.values().length];
     private final Service<R> service;
@@ -54,7 +54,7 @@ public final class Member<R> implements Node, Seat<R> {
             String server,
             Topology topology,
             ReplicatedLog.Factory logs,
-            Function<Seat<R>, Service<R>> services,
+            Function<GroupContext<R>, Service<R>> services,
             Observer observer,
             Tuning tuning) {
         this.env = env;
@@ -65,7 +65,7 @@ public final class Member<R> implements Node, Seat<R> {
         this.tuning = tuning;
         this.peers = new Peers(env, this::addressOf);
         this.leaders = new Leaders(this, peers);
-        this.scout = new Scout(leaders);
+        this.standbyLinks = new StandbyLinks(leaders);
         this.service = services.apply(this);
         this.batches = new Batches<>(this, service);
         this.log = logs.create(env, new Fellows(), new Machine());
@@ -125,7 +125,7 @@ public final class Member<R> implements Node, Seat<R> {
                 .filter(member -> !member.equals(server))
                 .forEach(member -> peers.send(peers.peer(member, group), hearing));
         if (followers.indexOf(server) == 0) {
-            scout.goRound(env.nanos());
+            standbyLinks.goRound(env.nanos());
         }
     }
 
@@ -134,7 +134,7 @@ public final class Member<R> implements Node, Seat<R> {
         Identity.Role role = link.peer().role();
         if (frame instanceof CallFrame.Call call) {
             answer(link, call);
-        } else if (role == Identity.Role.SERVER && link.peerGroup() != Link.STEWARD) {
+        } else if (role == Identity.Role.SERVER && link.peerGroup() != Link.SUPERVISOR) {
             fromMember(peers.heard(link), link, frame);
         } else if (role == Identity.Role.SERVER || role == Identity.Role.HOST) {
             service.receive(link, frame);
@@ -155,7 +155,7 @@ public final class Member<R> implements Node, Seat<R> {
                 }
             }
             case GroupFrame.Leading announcement -> {
-                scout.answered(peer.group);
+                standbyLinks.answered(peer.group);
                 if (leaders.announced(peer, announcement) && leading) {
                     service.leaderChanged(peer.group);
                 }
@@ -211,7 +211,7 @@ public final class Member<R> implements Node, Seat<R> {
         } else if (peer.group == group) {
             log.linkClosed(peer.server);
         } else if (leaders.closed(peer)) {
-            scout.lostLeader(peer.group, env.nanos());
+            standbyLinks.lostLeader(peer.group, env.nanos());
         }
     }
 

@@ -50,7 +50,7 @@ public interface Service<R> {
 
     default void closed(Link link) {}
 
-    /** Every {@link Seat#TICK_NANOS}, whether leading or not. */
+    /** Every {@link GroupContext#TICK_NANOS}, whether leading or not. */
     default void tick() {}
 
     /** Before each batch is cut, while leading. */
@@ -64,7 +64,7 @@ public interface Service<R> {
     /** Another group has a new leader. Only while leading. */
     default void leaderChanged(int group) {}
 
-    /** {@link Seat#topology} has changed. */
+    /** {@link GroupContext#topology} has changed. */
     default void topologyChanged() {}
 
     /** How many of the group's hosts this member hears. Leadership goes to a member that hears clearly more. */

@@ -5,7 +5,7 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Shipper;
 import java.util.List;
@@ -19,13 +19,17 @@ import org.jspecify.annotations.Nullable;
 final class Births {
     private static final int HOST_DRAWS = 16;
 
-    private final Seat<HomeRecord> seat;
+    private final GroupContext<HomeRecord> context;
     private final Map<String, HomeItem.Name> names;
     private final Set<HomeItem.Denied> denied;
     private final Shipper shipper;
 
-    Births(Seat<HomeRecord> seat, Map<String, HomeItem.Name> names, Set<HomeItem.Denied> denied, Shipper shipper) {
-        this.seat = seat;
+    Births(
+            GroupContext<HomeRecord> context,
+            Map<String, HomeItem.Name> names,
+            Set<HomeItem.Denied> denied,
+            Shipper shipper) {
+        this.context = context;
         this.names = names;
         this.denied = denied;
         this.shipper = shipper;
@@ -44,7 +48,7 @@ final class Births {
             return;
         }
         ClusterMap.Host host =
-                wish.host().isEmpty() ? anyHost() : seat.topology().host(wish.host());
+                wish.host().isEmpty() ? anyHost() : context.topology().host(wish.host());
         ServerAnswer.Refused refusal = refusal(wish, host);
         HomeItem.Denied denial = new HomeItem.Denied(wish.name(), wish.creator(), token);
         if (denied.contains(denial)) {
@@ -55,16 +59,16 @@ final class Births {
             return;
         }
         if (host == null || refusal != null) {
-            seat.propose(new HomeRecord.Deny(denial));
-        } else if (seat.overloaded() || !shipper.hasCredit(host.depot(), wish.weight())) {
+            context.propose(new HomeRecord.Deny(denial));
+        } else if (context.overloaded() || !shipper.hasCredit(host.depot(), wish.weight())) {
             refused.accept(new ServerAnswer.Refused(
                     Problem.OVERLOADED, "too many new agents wait for the depot of " + host.name()));
             return;
         } else {
             Newborn newborn = new Newborn(wish.name(), wish.type(), host.name(), wish.creator(), wish.first());
-            seat.propose(new HomeRecord.Create(newborn, host.depot(), token));
+            context.propose(new HomeRecord.Create(newborn, host.depot(), token));
         }
-        seat.afterCommit(() -> create(wish, token, created, refused));
+        context.afterCommit(() -> create(wish, token, created, refused));
     }
 
     private ServerAnswer.@Nullable Refused refusal(Newborn wish, ClusterMap.@Nullable Host host) {
@@ -74,8 +78,8 @@ final class Births {
         } catch (IllegalArgumentException e) {
             return new ServerAnswer.Refused(Problem.INVALID, String.valueOf(e.getMessage()));
         }
-        List<String> types = seat.topology().map().agentTypes();
-        if (seat.topology().homeOf(wish.name()) != seat.group()) {
+        List<String> types = context.topology().map().agentTypes();
+        if (context.topology().homeOf(wish.name()) != context.group()) {
             return new ServerAnswer.Refused(Problem.INVALID, wish.name() + " belongs to another home");
         } else if (!types.contains(wish.type())) {
             return new ServerAnswer.Refused(
@@ -91,11 +95,13 @@ final class Births {
 
     /** A host that seems to be up, if one turns up. Otherwise its depot will find the agent another. */
     private ClusterMap.@Nullable Host anyHost() {
-        List<ClusterMap.Host> hosts = seat.topology().map().hosts();
+        List<ClusterMap.Host> hosts = context.topology().map().hosts();
         ClusterMap.Host host = null;
         for (int draw = 0; draw < HOST_DRAWS && !hosts.isEmpty(); draw++) {
-            host = hosts.get(seat.env().random().nextInt(hosts.size()));
-            if (!host.draining() && seat.reachable(host.depot()) && !seat.reportedDown(host.depot(), host.name())) {
+            host = hosts.get(context.env().random().nextInt(hosts.size()));
+            if (!host.draining()
+                    && context.reachable(host.depot())
+                    && !context.reportedDown(host.depot(), host.name())) {
                 break;
             }
         }

@@ -4,7 +4,7 @@ import dev.hopmail.client.Lane;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.group.Chunks;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -26,14 +26,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A home's replicated state: each of its names' latest reported location, and the new agents on their way to depots. */
 public final class Home implements Service<HomeRecord> {
-    private final Seat<HomeRecord> seat;
+    private final GroupContext<HomeRecord> context;
     private final Map<String, HomeItem.Name> names = new HashMap<>();
     private final Set<HomeItem.Denied> denied = new HashSet<>();
     private Outbound outbound = new Outbound();
     private @Nullable HomeLeader leader;
 
-    public Home(Seat<HomeRecord> seat) {
-        this.seat = seat;
+    public Home(GroupContext<HomeRecord> context) {
+        this.context = context;
     }
 
     @Override
@@ -113,7 +113,7 @@ public final class Home implements Service<HomeRecord> {
 
     @Override
     public void lead() {
-        leader = new HomeLeader(seat, names, denied, outbound);
+        leader = new HomeLeader(context, names, denied, outbound);
     }
 
     @Override

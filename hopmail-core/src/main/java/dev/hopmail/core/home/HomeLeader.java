@@ -7,7 +7,7 @@ import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.node.Frame;
@@ -31,7 +31,7 @@ import java.util.Set;
 
 /** A home's leader: forwards envelopes without a log write, takes reports, and creates agents. */
 final class HomeLeader {
-    private final Seat<HomeRecord> seat;
+    private final GroupContext<HomeRecord> context;
     private final Map<String, HomeItem.Name> names;
     private final Desk desk;
     private final Shipper shipper;
@@ -39,12 +39,15 @@ final class HomeLeader {
     private final Holding chasing = new Holding();
 
     HomeLeader(
-            Seat<HomeRecord> seat, Map<String, HomeItem.Name> names, Set<HomeItem.Denied> denied, Outbound outbound) {
-        this.seat = seat;
+            GroupContext<HomeRecord> context,
+            Map<String, HomeItem.Name> names,
+            Set<HomeItem.Denied> denied,
+            Outbound outbound) {
+        this.context = context;
         this.names = names;
-        this.desk = new Desk(seat);
-        this.shipper = new Shipper(seat, outbound, id -> seat.proposeLazily(new HomeRecord.Landed(id)));
-        this.births = new Births(seat, names, denied, shipper);
+        this.desk = new Desk(context);
+        this.shipper = new Shipper(context, outbound, id -> context.proposeLazily(new HomeRecord.Landed(id)));
+        this.births = new Births(context, names, denied, shipper);
     }
 
     void call(Link link, long id, Identity caller, Request request) {
@@ -83,17 +86,17 @@ final class HomeLeader {
                                         >= report.location().incarnation())) {
                     acknowledge(from, name);
                 } else {
-                    seat.proposeLazily(new HomeRecord.Moved(from, report));
+                    context.proposeLazily(new HomeRecord.Moved(from, report));
                 }
             }
-            case RouteFrame.Retired retired -> seat.propose(new HomeRecord.Ended(from, retired));
+            case RouteFrame.Retired retired -> context.propose(new HomeRecord.Ended(from, retired));
             case ParcelFrame.Have have -> shipper.acknowledged(from, have);
             default -> {}
         }
     }
 
     private void route(Envelope envelope) {
-        seat.count(Counter.HOME_LOOKUPS);
+        context.count(Counter.HOME_LOOKUPS);
         if (envelope.body() instanceof Body.Mail mail && mail.spawn() != null) {
             spawn(envelope, mail, mail.spawn());
             return;
@@ -105,7 +108,7 @@ final class HomeLeader {
             // Only advice: the sender keeps the mail and tries again, so a deposed leader may say it too.
             respond(envelope, mail, Body.Verdict.NO_SUCH_AGENT);
         } else if (envelope.body() instanceof Body.Query query) {
-            seat.confirm(() -> {
+            context.confirm(() -> {
                 if (names.containsKey(envelope.to())) {
                     route(envelope);
                 } else {
@@ -136,9 +139,10 @@ final class HomeLeader {
         if (name.lastLanes() != null) {
             answerForRetired(envelope, name.lastLanes());
         } else if (envelope.legs() < Envelope.MAX_LEGS) {
-            seat.send(name.location().depot(), envelope.byHome(name.location().incarnation()));
+            context.send(
+                    name.location().depot(), envelope.byHome(name.location().incarnation()));
             if (envelope.missed()) {
-                chasing.hold(envelope, seat.env().nanos());
+                chasing.hold(envelope, context.env().nanos());
             }
         }
     }
@@ -178,7 +182,7 @@ final class HomeLeader {
     }
 
     private void reply(String agent, Place place, Body body) {
-        seat.send(place.depot(), Envelope.hinted(agent, place, body));
+        context.send(place.depot(), Envelope.hinted(agent, place, body));
     }
 
     void created(Parcel parcel) {
@@ -187,12 +191,13 @@ final class HomeLeader {
 
     /** A report has committed. */
     void recorded(int reporter, HomeItem.Name name) {
-        seat.count(Counter.HOME_WRITES);
+        context.count(Counter.HOME_WRITES);
         // An agent at its chain's limit stays until the acknowledgment comes, so copies sent ahead of it catch the
         // agent.
         for (Envelope copy : chasing.release(name.agent())) {
             if (!name.retired()) {
-                seat.send(name.location().depot(), copy.byHome(name.location().incarnation()));
+                context.send(
+                        name.location().depot(), copy.byHome(name.location().incarnation()));
             }
         }
         acknowledge(reporter, name);
@@ -201,7 +206,7 @@ final class HomeLeader {
     private void acknowledge(int reporter, HomeItem.Name name) {
         long incarnation =
                 name.retired() ? RouteFrame.Recorded.RETIRED : name.location().incarnation();
-        seat.send(reporter, new RouteFrame.Recorded(name.agent(), incarnation));
+        context.send(reporter, new RouteFrame.Recorded(name.agent(), incarnation));
     }
 
     void leaderChanged(int group) {
@@ -214,6 +219,6 @@ final class HomeLeader {
 
     void tick() {
         shipper.tick();
-        chasing.expire(seat.env().nanos());
+        chasing.expire(context.env().nanos());
     }
 }

@@ -37,7 +37,7 @@ public final class Host implements Node {
     private static final long PACE_NANOS = 700_000;
 
     private final Env env;
-    private final Tether tether;
+    private final DepotLinks depotLinks;
     private final Scheduler scheduler;
     private final Performer performer;
     private final Cadence cadence;
@@ -69,7 +69,7 @@ public final class Host implements Node {
             Tuning tuning) {
         this.env = env;
         this.scheduler = new Scheduler(new Workshop(env, name, code, connectors), handlers, new Front(), tuning);
-        this.tether = new Tether(env, seeds, code, this::lost, scheduler::codeReady);
+        this.depotLinks = new DepotLinks(env, seeds, code, this::lost, scheduler::codeReady);
         this.performer = new Performer(env, connectors, this::send);
         this.cadence = new Cadence(env::load, PACE_NANOS, env.nanos());
     }
@@ -81,7 +81,7 @@ public final class Host implements Node {
 
     /** Sets who hears, on the host's thread, of its district now and whenever that changes. From any thread. */
     public void onDistrict(Consumer<District> listener) {
-        env.execute(() -> tether.onDistrict(listener));
+        env.execute(() -> depotLinks.onDistrict(listener));
     }
 
     /** Whether it is in session with its depot's leader. From any thread. */
@@ -96,13 +96,13 @@ public final class Host implements Node {
 
     @Override
     public void start() {
-        tether.start();
+        depotLinks.start();
         env.every(HostFrame.Beat.INTERVAL_NANOS, scheduler::checkHandlers);
     }
 
     @Override
     public void receive(Link link, Frame frame) {
-        tether.heard(link, frame);
+        depotLinks.heard(link, frame);
         if (frame instanceof DepotFrame.Welcome welcome && welcome.term() >= term) {
             offer(link, welcome.term());
         } else if (frame instanceof DepotFrame fromLeader && link.equals(uplink)) {
@@ -209,7 +209,7 @@ public final class Host implements Node {
 
     @Override
     public void closed(Link link) {
-        tether.closed(link);
+        depotLinks.closed(link);
     }
 
     private void lost(Link link) {
@@ -223,7 +223,7 @@ public final class Host implements Node {
     public void flush() {
         agents = guests.size();
         if (inSession) {
-            scheduler.dispatch(tether.codePending());
+            scheduler.dispatch(depotLinks.codePending());
         }
     }
 

@@ -3,7 +3,7 @@ package dev.hopmail.core.log;
 /**
  * One place in the log.
  *
- * @param roll whether the data is a {@link Roll}, rather than the state machine's
+ * @param roll whether the data is a {@link MembershipEntry}, rather than the state machine's
  */
 public record Entry(long term, boolean roll, byte[] data) {
     private static final int OVERHEAD_BYTES = 32;

@@ -39,7 +39,7 @@ final class Leader implements Role {
         this.firstIndex = log.lastIndex() + 1;
         this.mustHaveSynced = new Trailing(replica.tuning.silenceMillis(), firstIndex);
         this.mustHaveApplied = new Trailing(2L * replica.tuning.heartbeatMillis(), firstIndex);
-        Roll roll = log.roll();
+        MembershipEntry roll = log.roll();
         admit(roll.voters(), roll.learners());
         peers.forEach((name, peer) -> {
             Vote vote = votes.get(name);
@@ -70,9 +70,9 @@ final class Leader implements Role {
         boots.put(replica.self, replica.boot);
         peers.forEach((name, peer) -> boots.put(name, peer.boot()));
         if (aimVersion > 0) {
-            boots.put(Roll.AIM, aimVersion);
+            boots.put(MembershipEntry.AIM, aimVersion);
         }
-        log.append(new Roll(voters, learners, boots));
+        log.append(new MembershipEntry(voters, learners, boots));
     }
 
     private Peer peer(String member) {

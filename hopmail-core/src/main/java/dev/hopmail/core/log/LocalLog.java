@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /** A member's ballot and log: every entry's term, the rolls, the newest entries' data, and how much is durable. */
 final class LocalLog {
-    private static final Codec<Roll> ROLLS = Codec.of(Roll.class);
+    private static final Codec<MembershipEntry> ROLLS = Codec.of(MembershipEntry.class);
 
     /** A sync that was asked for. Truncation lowers what it will vouch for. */
     private static final class PendingSync {
@@ -28,13 +28,13 @@ final class LocalLog {
 
     // Both are keyed by the index at which a value starts, and know every index from base to last.
     private final TreeMap<Long, Long> terms = new TreeMap<>();
-    private final TreeMap<Long, Roll> rolls = new TreeMap<>();
+    private final TreeMap<Long, MembershipEntry> rolls = new TreeMap<>();
     private final ArrayDeque<PendingSync> pendingSyncs = new ArrayDeque<>();
 
     private EntryCache cache;
     private Ballot ballot;
     private Snapshot snapshot;
-    private Roll roll;
+    private MembershipEntry roll;
     private boolean unflushed;
 
     // base <= snapshot.index() <= commit <= last. Whatever is not in the cache is synced.
@@ -49,7 +49,7 @@ final class LocalLog {
         this.onSynced = onSynced;
         snapshot = disk.snapshot().index() > 0
                 ? disk.snapshot()
-                : new Snapshot(0, 0, new Roll(founders, List.of(), Map.of()));
+                : new Snapshot(0, 0, new MembershipEntry(founders, List.of(), Map.of()));
         roll = snapshot.roll();
         startAtSnapshot();
         disk.entries().forEach(this::note);
@@ -101,7 +101,7 @@ final class LocalLog {
     }
 
     /** The roll in force. */
-    Roll roll() {
+    MembershipEntry roll() {
         return roll;
     }
 
@@ -109,7 +109,7 @@ final class LocalLog {
         return rolls.lastKey();
     }
 
-    Roll rollAt(long index) {
+    MembershipEntry rollAt(long index) {
         return Objects.requireNonNull(rolls.floorEntry(Math.max(index, base))).getValue();
     }
 
@@ -153,7 +153,7 @@ final class LocalLog {
         commit = Math.clamp(index, snapshot.index(), commit);
     }
 
-    void append(Roll next) {
+    void append(MembershipEntry next) {
         append(new Entry(ballot.term(), true, ROLLS.encode(next)));
     }
 

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * (Raft, section 4.1). A leader takes a step only when its own last roll is committed.
  */
 record Membership(List<String> voters, List<String> learners) {
-    static Membership of(Roll roll) {
+    static Membership of(MembershipEntry roll) {
         return new Membership(roll.voters(), roll.learners());
     }
 

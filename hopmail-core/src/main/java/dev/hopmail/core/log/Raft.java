@@ -25,12 +25,12 @@ public final class Raft implements ReplicatedLog {
             LogTuning tuning) {}
 
     private final Setup setup;
-    private Aim aim;
+    private MembershipGoal aim;
     private @Nullable Replica replica;
 
     private Raft(Setup setup) {
         this.setup = setup;
-        this.aim = new Aim(setup.founders(), 0);
+        this.aim = new MembershipGoal(setup.founders(), 0);
     }
 
     /**
@@ -111,7 +111,7 @@ public final class Raft implements ReplicatedLog {
     @Override
     public void aimFor(List<String> members, long version) {
         Invariant.check(!members.isEmpty(), "a group needs a member");
-        aim = new Aim(List.copyOf(members), version);
+        aim = new MembershipGoal(List.copyOf(members), version);
         if (replica != null) {
             replica.aim = aim;
         }

@@ -26,7 +26,7 @@ final class Replica {
     final Applier applier;
     final Snapshots snapshots;
 
-    Aim aim;
+    MembershipGoal aim;
 
     // False until it is certain that this disk lacks nothing that an earlier boot promised.
     boolean verified;
@@ -37,7 +37,7 @@ final class Replica {
     private long now;
     private long lastTickNanos;
 
-    Replica(Raft.Setup setup, Storage.Recovered disk, Aim aim) {
+    Replica(Raft.Setup setup, Storage.Recovered disk, MembershipGoal aim) {
         env = setup.env();
         network = setup.network();
         machine = setup.machine();

@@ -4,6 +4,6 @@ import java.util.List;
 import java.util.Map;
 
 /** Describes a snapshot: the last entry that it covers, and the roll in force there. */
-public record Snapshot(long index, long term, Roll roll) {
-    public static final Snapshot NONE = new Snapshot(0, 0, new Roll(List.of(), List.of(), Map.of()));
+public record Snapshot(long index, long term, MembershipEntry roll) {
+    public static final Snapshot NONE = new Snapshot(0, 0, new MembershipEntry(List.of(), List.of(), Map.of()));
 }

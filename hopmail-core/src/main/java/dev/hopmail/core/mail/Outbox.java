@@ -29,7 +29,7 @@ public final class Outbox {
 
     public Image image() {
         Map<String, List<Outgoing>> queues = new LinkedHashMap<>();
-        strands().forEach(strand -> queues.put(strand.receiver(), strand.copy()));
+        queues().forEach(strand -> queues.put(strand.receiver(), strand.copy()));
         return new Image(queues, issued);
     }
 
@@ -42,37 +42,37 @@ public final class Outbox {
         return issued;
     }
 
-    public Strand add(String receiver, Outgoing outgoing) {
-        Strand strand = strand(receiver);
+    public ReceiverQueue add(String receiver, Outgoing outgoing) {
+        ReceiverQueue strand = queueFor(receiver);
         if (strand == null) {
-            strand = new Strand(receiver);
+            strand = new ReceiverQueue(receiver);
             keep(strand);
         }
         strand.add(outgoing);
         return strand;
     }
 
-    private void keep(Strand strand) {
+    private void keep(ReceiverQueue strand) {
         if (slot == Slab.NONE) {
             slot = slab.put(strand);
             return;
         }
-        if (slab.get(slot) instanceof Strand lone) {
+        if (slab.get(slot) instanceof ReceiverQueue lone) {
             slab.set(slot, new LinkedHashMap<>(Map.of(lone.receiver(), lone)));
         }
         several().put(strand.receiver(), strand);
     }
 
     @SuppressWarnings("unchecked")
-    private Map<String, Strand> several() {
-        return (Map<String, Strand>) slab.get(slot);
+    private Map<String, ReceiverQueue> several() {
+        return (Map<String, ReceiverQueue>) slab.get(slot);
     }
 
-    public @Nullable Strand strand(String receiver) {
+    public @Nullable ReceiverQueue queueFor(String receiver) {
         if (slot == Slab.NONE) {
             return null;
         }
-        if (slab.get(slot) instanceof Strand lone) {
+        if (slab.get(slot) instanceof ReceiverQueue lone) {
             return lone.receiver().equals(receiver) ? lone : null;
         }
         return several().get(receiver);
@@ -80,7 +80,7 @@ public final class Outbox {
 
     /** Brings that receiver's strand into the cache. The result means nothing. */
     public long peek(String receiver) {
-        Strand strand = strand(receiver);
+        ReceiverQueue strand = queueFor(receiver);
         return strand == null ? 0 : strand.size();
     }
 
@@ -89,23 +89,23 @@ public final class Outbox {
     }
 
     /** Removes what the receiver has saved: everything up to {@code seq}. */
-    public void settle(Strand strand, long seq) {
+    public void settle(ReceiverQueue strand, long seq) {
         strand.removeThrough(seq);
         dropIfEmpty(strand);
     }
 
     /** Removes refused mail and all behind it, which can never be saved without it. Nothing if it is not here. */
-    public List<Outgoing> recall(Strand strand, long seq) {
+    public List<Outgoing> recall(ReceiverQueue strand, long seq) {
         List<Outgoing> recalled = strand.removeFrom(seq);
         dropIfEmpty(strand);
         return recalled;
     }
 
-    private void dropIfEmpty(Strand strand) {
+    private void dropIfEmpty(ReceiverQueue strand) {
         if (strand.size() > 0) {
             return;
         }
-        if (slab.get(slot) instanceof Strand || several().size() == 1) {
+        if (slab.get(slot) instanceof ReceiverQueue || several().size() == 1) {
             discard();
         } else {
             several().remove(strand.receiver());
@@ -119,20 +119,22 @@ public final class Outbox {
 
     /** No number at or below the mark will ever be sent to that receiver again. */
     public long mark(String receiver) {
-        Strand strand = strand(receiver);
+        ReceiverQueue strand = queueFor(receiver);
         return strand == null ? issued : strand.seq(0) - 1;
     }
 
-    public Collection<Strand> strands() {
+    public Collection<ReceiverQueue> queues() {
         if (slot == Slab.NONE) {
             return List.of();
         }
-        return slab.get(slot) instanceof Strand lone ? List.of(lone) : several().values();
+        return slab.get(slot) instanceof ReceiverQueue lone
+                ? List.of(lone)
+                : several().values();
     }
 
     public int size() {
         int size = 0;
-        for (Strand strand : strands()) {
+        for (ReceiverQueue strand : queues()) {
             size += strand.size();
         }
         return size;

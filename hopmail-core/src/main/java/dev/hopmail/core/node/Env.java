@@ -35,7 +35,7 @@ public interface Env extends Executor {
      * Starts a link to a node of a server. Frames may be sent at once.
      *
      * @param server the name that the other end must prove, or empty for any server of the cluster
-     * @param group the group whose member is wanted, or {@link Link#STEWARD}
+     * @param group the group whose member is wanted, or {@link Link#SUPERVISOR}
      */
     Link connect(String server, String address, int group);
 

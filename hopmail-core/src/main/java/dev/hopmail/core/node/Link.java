@@ -6,7 +6,7 @@ package dev.hopmail.core.node;
  */
 public interface Link {
     /** Stands in for a group's number: a server's steward, or a node that is no group's member. */
-    int STEWARD = -1;
+    int SUPERVISOR = -1;
 
     /** Past this backlog, frames between groups are dropped, and their senders repeat them. No link closes so soon. */
     long MOST_BACKLOG_BYTES = 96 << 20;
@@ -14,7 +14,7 @@ public interface Link {
     /** Who is at the other end. */
     Identity peer();
 
-    /** The group whose member is at the other end, or {@link #STEWARD}. */
+    /** The group whose member is at the other end, or {@link #SUPERVISOR}. */
     int peerGroup();
 
     /** Encodes the frame before it returns, and never blocks. Does nothing once the link has ended. */

@@ -1,6 +1,6 @@
 package dev.hopmail.core.parcel;
 
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Observer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -40,14 +40,14 @@ public final class Shipper {
         int bulky;
     }
 
-    private final Seat<?> seat;
+    private final GroupContext<?> context;
     private final Consumer<Parcel.Id> onLanded;
     private final Map<Parcel.Id, Shipment> shipments = new LinkedHashMap<>();
     private final Map<Integer, Debt> debts = new HashMap<>();
 
     /** Resumes every parcel in {@code outbound}. {@code onLanded} must propose the record that removes one. */
-    public Shipper(Seat<?> seat, Outbound outbound, Consumer<Parcel.Id> onLanded) {
-        this.seat = seat;
+    public Shipper(GroupContext<?> context, Outbound outbound, Consumer<Parcel.Id> onLanded) {
+        this.context = context;
         this.onLanded = onLanded;
         outbound.parcels().forEach(parcel -> ship(parcel, null));
     }
@@ -58,7 +58,7 @@ public final class Shipper {
     }
 
     private boolean bulky(long weight) {
-        return weight > 4L * seat.tuning().pieceBytes();
+        return weight > 4L * context.tuning().pieceBytes();
     }
 
     private void charge(Parcel parcel, int parcels) {
@@ -81,12 +81,12 @@ public final class Shipper {
                     Cargo.class,
                     parcel.cargo(),
                     parcel.cargo().weight(),
-                    seat.tuning().pieceBytes());
+                    context.tuning().pieceBytes());
         }
         Pieces pieces = shipment.pieces;
         while (shipment.sent < Math.min(pieces.count(), shipment.committed + WINDOW_PIECES)) {
             int index = shipment.sent++;
-            seat.send(
+            context.send(
                     parcel.id().group(),
                     new ParcelFrame.Piece(
                             parcel.id().number(),
@@ -95,7 +95,7 @@ public final class Shipper {
                             pieces.get(index),
                             index == 0 ? shipment.hop : null));
         }
-        shipment.retryAt = seat.env().nanos() + shipment.patience;
+        shipment.retryAt = context.env().nanos() + shipment.patience;
     }
 
     public void acknowledged(int target, ParcelFrame.Have have) {
@@ -125,7 +125,7 @@ public final class Shipper {
     }
 
     public void tick() {
-        long now = seat.env().nanos();
+        long now = context.env().nanos();
         for (Shipment shipment : shipments.values()) {
             if (now - shipment.retryAt >= 0) {
                 repeat(shipment, Math.min(2 * shipment.patience, MAX_RETRY_NANOS));

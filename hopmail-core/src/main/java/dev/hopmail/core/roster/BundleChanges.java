@@ -66,7 +66,7 @@ final class BundleChanges {
         }
     }
 
-    static Answer fetch(BundleShelf shelf, StewardRequest.FetchPiece fetch) {
+    static Answer fetch(BundleShelf shelf, SupervisorRequest.FetchPiece fetch) {
         Bundle bundle = stored(shelf, fetch.version());
         byte[] piece = shelf.piece(bundle, fetch.index());
         if (piece == null) {

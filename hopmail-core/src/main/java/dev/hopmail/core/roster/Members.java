@@ -5,7 +5,7 @@ import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.log.LogStatus;
 import java.util.function.Consumer;
 
-/** The members of groups that one server runs, as its {@link Steward} controls them. Called on the steward's thread. */
+/** The members of groups that one server runs, as its {@link ServerSupervisor} controls them. Called on the steward's thread. */
 public interface Members {
     /** Starts this server's member of a group. */
     void start(ClusterMap.Group group, Topology topology);

@@ -25,18 +25,18 @@ final class Relays {
     private final Env env;
     private final RosterLink roster;
     private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
-    private final Map<StewardRequest, Waiting> fetching = new HashMap<>();
-    private final SequencedMap<StewardRequest, Answer> pieces = new LinkedHashMap<>();
+    private final Map<SupervisorRequest, Waiting> fetching = new HashMap<>();
+    private final SequencedMap<SupervisorRequest, Answer> pieces = new LinkedHashMap<>();
     private long lastId;
 
-    private record Waiting(StewardRequest request, long sinceNanos, List<Consumer<Answer>> replies) {}
+    private record Waiting(SupervisorRequest request, long sinceNanos, List<Consumer<Answer>> replies) {}
 
     Relays(Env env, RosterLink roster) {
         this.env = env;
         this.roster = roster;
     }
 
-    void fetch(Identity caller, StewardRequest.FetchPiece fetch, Consumer<Answer> reply) {
+    void fetch(Identity caller, SupervisorRequest.FetchPiece fetch, Consumer<Answer> reply) {
         Answer piece = pieces.get(fetch);
         Waiting others = fetching.get(fetch);
         if (piece != null) {
@@ -49,11 +49,11 @@ final class Relays {
     }
 
     /** Drops the request if it cannot be passed on. Its caller repeats it. */
-    void pass(Identity caller, StewardRequest request, Consumer<Answer> reply) {
+    void pass(Identity caller, SupervisorRequest request, Consumer<Answer> reply) {
         if (waiting.size() < MOST_WAITING && roster.send(new RosterFrame.Relay(++lastId, caller, request))) {
             Waiting relay = new Waiting(request, env.nanos(), new ArrayList<>(List.of(reply)));
             waiting.put(lastId, relay);
-            if (request instanceof StewardRequest.FetchPiece) {
+            if (request instanceof SupervisorRequest.FetchPiece) {
                 fetching.put(request, relay);
             }
         }

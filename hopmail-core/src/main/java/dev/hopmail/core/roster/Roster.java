@@ -9,7 +9,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Codec;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -38,7 +38,7 @@ public final class Roster implements Service<RosterRecord> {
     /** Just under the time that a command waits by default, so that it gets the refusal and its cause. */
     private static final long HEARING_NANOS = 8_000_000_000L;
 
-    private final Seat<RosterRecord> seat;
+    private final GroupContext<RosterRecord> context;
     private final ArrayDeque<Task> queue = new ArrayDeque<>();
     private RosterState state = new RosterState();
     private Watchers watchers;
@@ -48,9 +48,9 @@ public final class Roster implements Service<RosterRecord> {
     /** Something to decide. The function returns its answer, which is computed after its records commit. */
     private record Task(String caller, Function<Decision, Supplier<Answer>> decide, Consumer<Answer> reply) {}
 
-    public Roster(Seat<RosterRecord> seat) {
-        this.seat = seat;
-        this.watchers = new Watchers(seat.env());
+    public Roster(GroupContext<RosterRecord> context) {
+        this.context = context;
+        this.watchers = new Watchers(context.env());
     }
 
     @Override
@@ -80,9 +80,9 @@ public final class Roster implements Service<RosterRecord> {
 
     @Override
     public void lead() {
-        watchers = new Watchers(seat.env());
+        watchers = new Watchers(context.env());
         if (!state.founded()) {
-            ClusterMap first = seat.topology().map();
+            ClusterMap first = context.topology().map();
             decideAlone(decision -> decision.records.add(new RosterRecord.Founded(first)));
         }
     }
@@ -99,7 +99,7 @@ public final class Roster implements Service<RosterRecord> {
         Task task = new Task(caller.name(), decision -> decide(decision, request), reply);
         if (request instanceof RosterRequest.RemoveServer || request instanceof RosterRequest.AddHosts) {
             String heir = request instanceof RosterRequest.RemoveServer remove ? remove.heir() : "";
-            enqueueOnceHeard(task, heir, seat.term(), seat.env().nanos());
+            enqueueOnceHeard(task, heir, context.term(), context.env().nanos());
         } else {
             enqueue(task);
         }
@@ -107,13 +107,13 @@ public final class Roster implements Service<RosterRecord> {
 
     /** Placing a group needs to know who is up, and after a start or an election a server takes a moment to be heard. */
     private void enqueueOnceHeard(Task task, String heir, long term, long sinceNanos) {
-        if (!seat.leading() || seat.term() != term) {
+        if (!context.leading() || context.term() != term) {
             return;
         }
-        if ((state.founded() && hasHeard(heir)) || seat.env().nanos() - sinceNanos > HEARING_NANOS) {
+        if ((state.founded() && hasHeard(heir)) || context.env().nanos() - sinceNanos > HEARING_NANOS) {
             enqueue(task);
         } else {
-            seat.env().schedule(Seat.TICK_NANOS, () -> enqueueOnceHeard(task, heir, term, sinceNanos));
+            context.env().schedule(GroupContext.TICK_NANOS, () -> enqueueOnceHeard(task, heir, term, sinceNanos));
         }
     }
 
@@ -144,7 +144,7 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.PutToken token -> new AccessChanges(decision).put(token);
             case RosterRequest.PutPiece piece -> new BundleChanges(decision).put(piece);
             case RosterRequest.Note note -> decision.audit(note.action(), note.subject(), note.detail());
-            case StewardRequest.Stopping stopping ->
+            case SupervisorRequest.Stopping stopping ->
                 new HostChanges(decision, watchers.up()).stopping(decision.caller, stopping.stopping());
             default -> {
                 return decideWithAnswer(decision, request);
@@ -166,8 +166,8 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.ListBundles _ -> state::bundles;
             case RosterRequest.ReadMap _ -> () -> new ServerAnswer.CurrentMap(state.map());
             case ServerRequest.GetAudit _ -> () -> new ServerAnswer.Audit(List.copyOf(state.audit));
-            case StewardRequest.FetchPiece fetch -> constant(BundleChanges.fetch(state.shelf, fetch));
-            case StewardRequest.Redeem redeem -> constant(new AccessChanges(decision).redeem(redeem.attempt()));
+            case SupervisorRequest.FetchPiece fetch -> constant(BundleChanges.fetch(state.shelf, fetch));
+            case SupervisorRequest.Redeem redeem -> constant(new AccessChanges(decision).redeem(redeem.attempt()));
             default ->
                 throw new IllegalArgumentException(
                         "the roster does not answer " + request.getClass().getSimpleName());
@@ -204,7 +204,7 @@ public final class Roster implements Service<RosterRecord> {
             return;
         }
         deciding = true;
-        Decision decision = new Decision(state, task.caller(), seat.env().micros());
+        Decision decision = new Decision(state, task.caller(), context.env().micros());
         Supplier<Answer> answer = decideOrRefuse(task, decision);
         Runnable finish = () -> {
             task.reply().accept(answer.get());
@@ -212,10 +212,10 @@ public final class Roster implements Service<RosterRecord> {
             decideNext();
         };
         if (decision.records.isEmpty()) {
-            seat.confirm(finish);
+            context.confirm(finish);
         } else {
-            decision.records.forEach(seat::propose);
-            seat.afterCommit(finish);
+            decision.records.forEach(context::propose);
+            context.afterCommit(finish);
         }
     }
 
@@ -236,7 +236,7 @@ public final class Roster implements Service<RosterRecord> {
         }
         if (frame instanceof RosterFrame.Watch watch) {
             watch(link, watch);
-        } else if (frame instanceof RosterFrame.Relay relay && seat.leading()) {
+        } else if (frame instanceof RosterFrame.Relay relay && context.leading()) {
             enqueue(new Task(
                     relay.caller().name(),
                     decision -> decide(decision, relay.request()),
@@ -245,7 +245,7 @@ public final class Roster implements Service<RosterRecord> {
     }
 
     private void watch(Link link, RosterFrame.Watch watch) {
-        if (!seat.leading()) {
+        if (!context.leading()) {
             // A follower's map is committed too, if perhaps old.
             long version = state.version();
             link.send(new RosterFrame.Pulse(false, version, version > watch.have() ? state.map() : null));
@@ -270,15 +270,15 @@ public final class Roster implements Service<RosterRecord> {
 
     @Override
     public void tick() {
-        if (!seat.leading() || !state.founded()) {
+        if (!context.leading() || !state.founded()) {
             return;
         }
         ClusterMap map = state.map();
         watchers.push(map);
-        if (seat.env().nanos() - reviewedNanos < REVIEW_NANOS || !watchers.complete() || deciding) {
+        if (context.env().nanos() - reviewedNanos < REVIEW_NANOS || !watchers.complete() || deciding) {
             return;
         }
-        reviewedNanos = seat.env().nanos();
+        reviewedNanos = context.env().nanos();
         if (!state.owed.isEmpty()) {
             decideAlone(decision -> new Shares(decision).moveOne(watchers.up()));
         }

@@ -4,7 +4,7 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.codec.Tag;
 import java.util.List;
 
-/** Answers to a {@link RosterRequest} or a {@link StewardRequest}. */
+/** Answers to a {@link RosterRequest} or a {@link SupervisorRequest}. */
 public sealed interface RosterAnswer extends Answer {
     /**
      * The stored bundles, oldest first.

@@ -29,5 +29,5 @@ public sealed interface RosterFrame extends Frame {
 
     /** A request that a steward passes to the roster's leader. Answered with {@code CallFrame.Return}. */
     @Tag(112)
-    record Relay(long id, Identity caller, StewardRequest request) implements RosterFrame {}
+    record Relay(long id, Identity caller, SupervisorRequest request) implements RosterFrame {}
 }

@@ -65,7 +65,7 @@ final class RosterLink {
             return env.connect(member.name(), member.address(), ClusterMap.ROSTER);
         }
         ClusterMap.Server other = servers.get(Math.floorMod(round + server.hashCode(), servers.size()));
-        return env.connect(other.name(), other.address(), Link.STEWARD);
+        return env.connect(other.name(), other.address(), Link.SUPERVISOR);
     }
 
     void heard(Link from, RosterFrame.Pulse pulse, Topology topology) {

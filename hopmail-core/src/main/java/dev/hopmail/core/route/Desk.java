@@ -6,7 +6,7 @@ import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import java.util.HashMap;
@@ -15,13 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Where clients' requests enter a leader, and where their answers leave it. */
 public final class Desk {
-    private final Seat<?> seat;
+    private final GroupContext<?> context;
     // Random, so that an answer meant for an earlier leader's client reaches nobody.
     private final Map<Link, Long> sessions = new HashMap<>();
     private final Map<Long, Link> links = new HashMap<>();
 
-    public Desk(Seat<?> seat) {
-        this.seat = seat;
+    public Desk(GroupContext<?> context) {
+        this.context = context;
     }
 
     /** Checks a request and wraps it, or refuses it and gives null. */
@@ -61,20 +61,20 @@ public final class Desk {
 
     public Ticket ticket(Link link, long id, Identity caller) {
         long session = sessions.computeIfAbsent(link, _ -> {
-            long drawn = seat.env().random().nextLong();
+            long drawn = context.env().random().nextLong();
             links.put(drawn, link);
             return drawn;
         });
-        return new Ticket(seat.group(), session, id, caller.name());
+        return new Ticket(context.group(), session, id, caller.name());
     }
 
     public void answer(Ticket ticket, Answer answer, Place place) {
         RouteFrame.Relay relay = new RouteFrame.Relay(
                 ticket.session(), new CallFrame.Return(ticket.call(), answer, place.depot(), place.incarnation()));
-        if (ticket.group() == seat.group()) {
+        if (ticket.group() == context.group()) {
             relay(relay);
         } else {
-            seat.send(ticket.group(), relay);
+            context.send(ticket.group(), relay);
         }
     }
 

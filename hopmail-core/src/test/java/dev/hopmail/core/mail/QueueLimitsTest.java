@@ -34,10 +34,10 @@ class QueueLimitsTest {
 
     @Test
     void aStrandIsBackloggedUntilAMessageIsSettled() {
-        Strand strand = new Strand("receiver");
-        assertThat(sentUntil(strand::backlogged, () -> strand.add(new Outbox.Outgoing(letter(), null))))
+        ReceiverQueue queue = new ReceiverQueue("receiver");
+        assertThat(sentUntil(queue::backlogged, () -> queue.add(new Outbox.Outgoing(letter(), null))))
                 .isEqualTo(1_000);
-        strand.removeThrough(1);
-        assertThat(strand.backlogged()).isFalse();
+        queue.removeThrough(1);
+        assertThat(queue.backlogged()).isFalse();
     }
 }

@@ -8,7 +8,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.codec.Codec;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -24,7 +24,7 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** A roster's leader whose records commit at once, on a clock that the test moves. */
-final class LoneLeader implements Seat<RosterRecord>, Env {
+final class LoneLeader implements GroupContext<RosterRecord>, Env {
     /** Just under the ten seconds that a command waits by default. */
     private static final int PATIENCE_SECONDS = 9;
 
@@ -39,7 +39,7 @@ final class LoneLeader implements Seat<RosterRecord>, Env {
     record Wire(Identity peer, List<Frame> sent) implements Link {
         @Override
         public int peerGroup() {
-            return STEWARD;
+            return SUPERVISOR;
         }
 
         @Override
@@ -116,7 +116,7 @@ final class LoneLeader implements Seat<RosterRecord>, Env {
         return answerOn(wire);
     }
 
-    Answer relay(String host, StewardRequest request) {
+    Answer relay(String host, SupervisorRequest request) {
         Wire wire = new Wire(new Identity(Identity.Role.SERVER, "server-0"), new ArrayList<>());
         roster.receive(wire, new RosterFrame.Relay(1, new Identity(Identity.Role.HOST, host), request));
         return answerOn(wire);

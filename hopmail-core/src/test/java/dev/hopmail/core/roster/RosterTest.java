@@ -242,15 +242,16 @@ class RosterTest {
 
     @Test
     void aRestartEndsAHostsOwnDrainButNotAnOperators() {
-        leader.relay("host-0", new StewardRequest.Stopping(true));
-        leader.relay("host-1", new StewardRequest.Stopping(true));
+        leader.relay("host-0", new SupervisorRequest.Stopping(true));
+        leader.relay("host-1", new SupervisorRequest.Stopping(true));
         leader.ask(new RosterRequest.Drain(List.of("host-1", "host-2"), true));
-        leader.relay("host-2", new StewardRequest.Stopping(true));
+        leader.relay("host-2", new SupervisorRequest.Stopping(true));
         assertThat(draining("host-0")).isTrue();
         assertThat(refusal(leader.ask(new RosterRequest.Drain(List.of("host-3"), true))))
                 .contains("nowhere to go");
 
-        Stream.of("host-0", "host-1", "host-2").forEach(host -> leader.relay(host, new StewardRequest.Stopping(false)));
+        Stream.of("host-0", "host-1", "host-2")
+                .forEach(host -> leader.relay(host, new SupervisorRequest.Stopping(false)));
 
         assertThat(leader.map().hosts()).extracting(Host::draining).containsExactly(false, true, true, false);
     }
@@ -260,15 +261,15 @@ class RosterTest {
         leader.ask(new RosterRequest.PutToken("join-1", "host-0", new byte[] {7}, 10));
         leader.ask(new RosterRequest.PutToken("join-2", "host-1", new byte[] {8}, 10));
 
-        assertThat(((RosterAnswer.Joined) leader.relay("join-1", new StewardRequest.Redeem(5))).sealed())
+        assertThat(((RosterAnswer.Joined) leader.relay("join-1", new SupervisorRequest.Redeem(5))).sealed())
                 .containsExactly(7);
-        assertThat(leader.relay("join-1", new StewardRequest.Redeem(5)))
+        assertThat(leader.relay("join-1", new SupervisorRequest.Redeem(5)))
                 .as("a repeat")
                 .isInstanceOf(RosterAnswer.Joined.class);
-        assertThat(refusal(leader.relay("join-1", new StewardRequest.Redeem(6))))
+        assertThat(refusal(leader.relay("join-1", new SupervisorRequest.Redeem(6))))
                 .contains("has been used");
         leader.pass(11);
-        assertThat(refusal(leader.relay("join-2", new StewardRequest.Redeem(5))))
+        assertThat(refusal(leader.relay("join-2", new SupervisorRequest.Redeem(5))))
                 .contains("expired");
     }
 
@@ -311,7 +312,7 @@ class RosterTest {
         deploy(1, 2);
         deploy(2, 1);
         leader.ask(new RosterRequest.PutToken("join-1", "host-0", new byte[] {7}, 10));
-        leader.relay("host-0", new StewardRequest.Stopping(true));
+        leader.relay("host-0", new SupervisorRequest.Stopping(true));
         ClusterMap map = leader.map();
         Answer audit = leader.ask(new ServerRequest.GetAudit());
 
@@ -321,10 +322,10 @@ class RosterTest {
 
         assertThat(leader.map()).isEqualTo(map);
         assertThat(leader.ask(new ServerRequest.GetAudit())).isEqualTo(audit);
-        assertThat(((RosterAnswer.Piece) leader.relay("host-1", new StewardRequest.FetchPiece(1, 0))).bytes())
+        assertThat(((RosterAnswer.Piece) leader.relay("host-1", new SupervisorRequest.FetchPiece(1, 0))).bytes())
                 .isEqualTo(Arrays.copyOf(jar(1), Bundle.PIECE_BYTES));
-        assertThat(leader.relay("join-1", new StewardRequest.Redeem(5))).isInstanceOf(RosterAnswer.Joined.class);
-        leader.relay("host-0", new StewardRequest.Stopping(false));
+        assertThat(leader.relay("join-1", new SupervisorRequest.Redeem(5))).isInstanceOf(RosterAnswer.Joined.class);
+        leader.relay("host-0", new SupervisorRequest.Stopping(false));
         assertThat(draining("host-0")).isFalse();
     }
 

@@ -3,8 +3,8 @@ package dev.hopmail.runtime.bundle;
 import dev.hopmail.api.Agent;
 import dev.hopmail.core.host.Code;
 import dev.hopmail.core.roster.RosterAnswer;
-import dev.hopmail.core.roster.StewardCaller;
-import dev.hopmail.core.roster.StewardRequest;
+import dev.hopmail.core.roster.SupervisorCaller;
+import dev.hopmail.core.roster.SupervisorRequest;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
 import java.io.IOException;
@@ -47,17 +47,18 @@ public final class BundleCode implements Code {
     public static BundleCode over(Code builtIn, Network network, List<String> seeds) {
         return new BundleCode(builtIn, new Download.Source() {
             // Started on first use, so that a host without a bundle pays nothing.
-            private @Nullable StewardCaller stewards;
+            private @Nullable SupervisorCaller stewards;
 
             @Override
             public synchronized RosterAnswer.Piece fetch(long version, int index) {
                 if (stewards == null) {
                     NodeLoop loop = network.loop("bundles");
-                    stewards = new StewardCaller(loop, seeds);
+                    stewards = new SupervisorCaller(loop, seeds);
                     loop.start(stewards);
                 }
-                return (RosterAnswer.Piece) stewards.call(new StewardRequest.FetchPiece(version, index), PIECE_TIMEOUT)
-                        .join();
+                return (RosterAnswer.Piece)
+                        stewards.call(new SupervisorRequest.FetchPiece(version, index), PIECE_TIMEOUT)
+                                .join();
             }
         });
     }

@@ -100,7 +100,7 @@ public final class Bundles {
     }
 
     private CompletableFuture<Boolean> heard(String server, long version, long deadlineNanos) {
-        return client.callMember(server, Link.STEWARD, new ServerRequest.GetMap(version - 1))
+        return client.callMember(server, Link.SUPERVISOR, new ServerRequest.GetMap(version - 1))
                 .thenComposeAsync(
                         answer -> answer instanceof ServerAnswer.CurrentMap || System.nanoTime() - deadlineNanos > 0
                                 ? CompletableFuture.completedFuture(true)

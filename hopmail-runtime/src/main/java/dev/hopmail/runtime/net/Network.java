@@ -72,7 +72,7 @@ public final class Network implements AutoCloseable {
 
     /** A loop for a node that only dials: a host or a client. */
     public NodeLoop loop(String name) {
-        return add(new NodeLoop(this, name, Link.STEWARD, false));
+        return add(new NodeLoop(this, name, Link.SUPERVISOR, false));
     }
 
     /** A loop for a server's node. Once started, it gets the incoming links that want that group. */

@@ -43,7 +43,7 @@ public final class NodeLoop implements Env, AutoCloseable {
     private final Clocks clocks;
     private final Pacer pacer = new Pacer();
     private final ManualIoEventLoop io;
-    private final Helm helm;
+    private final LoopHandover helm;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final PriorityQueue<Timer> timers = new PriorityQueue<>();
     private final Set<SocketLink> links = new HashSet<>();
@@ -70,7 +70,7 @@ public final class NodeLoop implements Env, AutoCloseable {
                 return !hasTasks && !closing;
             }
         };
-        helm = new Helm(name, io, this::run);
+        helm = new LoopHandover(name, io, this::run);
     }
 
     /** Starts the thread, which calls {@link Node#start} first. */
@@ -93,7 +93,7 @@ public final class NodeLoop implements Env, AutoCloseable {
         return io.inEventLoop();
     }
 
-    /** As {@link Helm#risk}. Only from the task that follows each flush. */
+    /** As {@link LoopHandover#risk}. Only from the task that follows each flush. */
     public void risk(Runnable task) {
         helm.risk(task);
     }

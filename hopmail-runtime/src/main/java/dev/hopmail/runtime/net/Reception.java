@@ -77,7 +77,7 @@ final class Reception extends ChannelInboundHandlerAdapter {
             refuse(context, "the server runs no member of group " + hello.wantedGroup() + " now", true);
         } else {
             // Only a server can speak for a group.
-            handOver(context, loop, peer, peer.role() == Identity.Role.SERVER ? hello.ownGroup() : Link.STEWARD);
+            handOver(context, loop, peer, peer.role() == Identity.Role.SERVER ? hello.ownGroup() : Link.SUPERVISOR);
         }
     }
 

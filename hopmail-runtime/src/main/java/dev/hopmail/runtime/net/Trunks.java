@@ -19,7 +19,7 @@ final class Trunks implements Node {
     private static final long RECEIPT_NANOS = 1_000_000_000;
 
     // Keeps a link that is used in one direction from being taken for dead.
-    private static final Carriage RECEIPT = new Carriage(Link.STEWARD, Link.STEWARD, Exchange.NO_FRAMES);
+    private static final Carriage RECEIPT = new Carriage(Link.SUPERVISOR, Link.SUPERVISOR, Exchange.NO_FRAMES);
 
     private static final class Trunk {
         final String server;

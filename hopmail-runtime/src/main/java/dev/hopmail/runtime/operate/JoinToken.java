@@ -6,8 +6,8 @@ import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
-import dev.hopmail.core.roster.StewardCaller;
-import dev.hopmail.core.roster.StewardRequest;
+import dev.hopmail.core.roster.SupervisorCaller;
+import dev.hopmail.core.roster.SupervisorRequest;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Kit;
 import dev.hopmail.runtime.files.PrivateFiles;
@@ -128,10 +128,10 @@ public record JoinToken(List<String> seeds, byte[] authority, byte[] certificate
     private byte[] fetch(Path pass, Duration timeout) {
         try (Network network = new Network(Credentials.load(pass))) {
             NodeLoop loop = network.loop("join");
-            StewardCaller caller = new StewardCaller(loop, seeds);
+            SupervisorCaller caller = new SupervisorCaller(loop, seeds);
             loop.start(caller);
             return ((RosterAnswer.Joined)
-                            Operator.await(caller.call(new StewardRequest.Redeem(RANDOM.nextLong() | 1), timeout)))
+                            Operator.await(caller.call(new SupervisorRequest.Redeem(RANDOM.nextLong() | 1), timeout)))
                     .sealed();
         }
     }

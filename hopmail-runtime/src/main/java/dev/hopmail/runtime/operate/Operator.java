@@ -13,7 +13,7 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
-import dev.hopmail.core.roster.StewardRequest;
+import dev.hopmail.core.roster.SupervisorRequest;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -89,7 +89,7 @@ public final class Operator {
 
     /** The server's current boot, or none if it does not answer. */
     private CompletableFuture<Optional<Long>> boot(String server) {
-        return client.callMember(server, Link.STEWARD, new StewardRequest.GetBoot())
+        return client.callMember(server, Link.SUPERVISOR, new SupervisorRequest.GetBoot())
                 .thenApply(answer -> Optional.of(((RosterAnswer.Boot) answer).boot()))
                 .exceptionally(_ -> Optional.empty());
     }
@@ -254,7 +254,7 @@ public final class Operator {
                 throw new HopmailException(Problem.CONFLICT, server + " does not answer");
             }
             progress.accept("restarting " + server);
-            await(client.callMember(server, Link.STEWARD, new StewardRequest.Restart(before.get())));
+            await(client.callMember(server, Link.SUPERVISOR, new SupervisorRequest.Restart(before.get())));
             poll(
                     timeoutEach,
                     () -> boot(server).join(),

@@ -2,8 +2,8 @@ package dev.hopmail.runtime.operate;
 
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.call.Answer;
-import dev.hopmail.core.roster.StewardCaller;
-import dev.hopmail.core.roster.StewardRequest;
+import dev.hopmail.core.roster.SupervisorCaller;
+import dev.hopmail.core.roster.SupervisorRequest;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
 import java.time.Duration;
@@ -60,8 +60,8 @@ public final class ShutdownDrain {
     }
 
     private CompletableFuture<Answer> ask(NodeLoop loop, boolean stopping, Duration timeout) {
-        StewardCaller caller = new StewardCaller(loop, seeds);
+        SupervisorCaller caller = new SupervisorCaller(loop, seeds);
         loop.start(caller);
-        return caller.call(new StewardRequest.Stopping(stopping), timeout).whenComplete((_, _) -> loop.close());
+        return caller.call(new SupervisorRequest.Stopping(stopping), timeout).whenComplete((_, _) -> loop.close());
     }
 }

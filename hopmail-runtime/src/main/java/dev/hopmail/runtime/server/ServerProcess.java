@@ -4,7 +4,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
-import dev.hopmail.core.roster.Steward;
+import dev.hopmail.core.roster.ServerSupervisor;
 import dev.hopmail.runtime.disk.FileStorage;
 import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.net.Network;
@@ -57,8 +57,8 @@ public final class ServerProcess implements AutoCloseable {
             MapFile maps = new MapFile(settings.data(), settings.seed().cluster(), name);
             RunningMembers members =
                     new RunningMembers(name, network, storage, settings.observer(), settings.tuning(), cores);
-            NodeLoop loop = network.loop("steward", Link.STEWARD);
-            Steward steward = new Steward(loop, name, settings.seed(), maps, members);
+            NodeLoop loop = network.loop("steward", Link.SUPERVISOR);
+            ServerSupervisor steward = new ServerSupervisor(loop, name, settings.seed(), maps, members);
             if (settings.exit() != null) {
                 steward.allowRestart(settings.exit());
             }

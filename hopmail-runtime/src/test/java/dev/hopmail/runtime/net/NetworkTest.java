@@ -123,9 +123,9 @@ final class NetworkTest {
 
     @Test
     void manyLinksMadeAtOnceAllReachTheirGroups() throws Exception {
-        Probe steward = new Probe(server.loop("steward", Link.STEWARD), true);
+        Probe steward = new Probe(server.loop("steward", Link.SUPERVISOR), true);
         for (int i = 0; i < 200; i++) {
-            host.send(host.dial("server-0", address, i % 2 == 0 ? 7 : Link.STEWARD), i % 2, "");
+            host.send(host.dial("server-0", address, i % 2 == 0 ? 7 : Link.SUPERVISOR), i % 2, "");
         }
         for (int i = 0; i < 100; i++) {
             member.expect(0);
@@ -140,7 +140,7 @@ final class NetworkTest {
         assertThat(member.next().link().peerGroup()).isEqualTo(3);
         Probe claimant = new Probe(hostNetwork.loop("claimant", 3), false);
         claimant.send(claimant.dial("server-0", address, 7), 1, "");
-        assertThat(member.next().link().peerGroup()).isEqualTo(Link.STEWARD);
+        assertThat(member.next().link().peerGroup()).isEqualTo(Link.SUPERVISOR);
     }
 
     @Test
@@ -307,7 +307,7 @@ final class NetworkTest {
 
     private Raw greet(KeyManager[] keys, int version) throws Exception {
         SSLSocket socket = connect(keys);
-        write(socket, Greeting.HELLO.encode(new Greeting.Hello(version, "tallow", 7, Link.STEWARD)));
+        write(socket, Greeting.HELLO.encode(new Greeting.Hello(version, "tallow", 7, Link.SUPERVISOR)));
         DataInputStream in = new DataInputStream(socket.getInputStream());
         return new Raw(socket, Greeting.WELCOME.decode(in.readNBytes(in.readInt())));
     }

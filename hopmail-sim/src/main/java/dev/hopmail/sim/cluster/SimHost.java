@@ -43,7 +43,7 @@ public final class SimHost {
 
     void start() {
         SimProcess process = machine.boot(cluster.network(), new Identity(Identity.Role.HOST, machine.name()));
-        SimNode node = process.newNode(Link.STEWARD);
+        SimNode node = process.newNode(Link.SUPERVISOR);
         host = new Host(
                 node,
                 machine.name(),

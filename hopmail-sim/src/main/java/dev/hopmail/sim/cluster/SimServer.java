@@ -4,8 +4,8 @@ import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.depot.Depot;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.Member;
-import dev.hopmail.core.group.Seat;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.home.Home;
 import dev.hopmail.core.log.LogStatus;
@@ -16,7 +16,7 @@ import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.Members;
 import dev.hopmail.core.roster.Roster;
-import dev.hopmail.core.roster.Steward;
+import dev.hopmail.core.roster.ServerSupervisor;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.SimProcess;
@@ -45,7 +45,7 @@ public final class SimServer {
     private final ClusterMap seed;
     private final SortedMap<Integer, Running> running = new TreeMap<>();
     private Folder folder;
-    private @Nullable Steward steward;
+    private @Nullable ServerSupervisor steward;
 
     SimServer(SimCluster cluster, ClusterMap.Server server, ClusterMap seed) {
         this.cluster = cluster;
@@ -85,8 +85,8 @@ public final class SimServer {
         folder.disks().values().forEach(MemoryStorage::crash);
         folder.mend();
         SimProcess process = machine.boot(cluster.network(), new Identity(Identity.Role.SERVER, machine.name()));
-        SimNode thread = process.newNode(Link.STEWARD);
-        steward = new Steward(thread, machine.name(), seed, folder, new Crew(process));
+        SimNode thread = process.newNode(Link.SUPERVISOR);
+        steward = new ServerSupervisor(thread, machine.name(), seed, folder, new Crew(process));
         thread.run(steward);
     }
 
@@ -115,7 +115,8 @@ public final class SimServer {
             }
         }
 
-        private <R> void start(ClusterMap.Group group, Topology topology, Function<Seat<R>, Service<R>> services) {
+        private <R> void start(
+                ClusterMap.Group group, Topology topology, Function<GroupContext<R>, Service<R>> services) {
             SimNode thread = process.newNode(group.id());
             List<Service<R>> made = new ArrayList<>();
             Member<R> member = new Member<>(
@@ -128,8 +129,8 @@ public final class SimServer {
                             machine.name(),
                             group.founders(),
                             cluster.shape().logTuning()),
-                    seat -> {
-                        made.add(services.apply(seat));
+                    context -> {
+                        made.add(services.apply(context));
                         return made.getFirst();
                     },
                     cluster.observer(),

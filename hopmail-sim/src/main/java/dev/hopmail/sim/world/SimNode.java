@@ -171,6 +171,6 @@ public final class SimNode implements Env {
 
     @Override
     public String toString() {
-        return process.machine().name() + (group == Link.STEWARD ? "" : "/" + group);
+        return process.machine().name() + (group == Link.SUPERVISOR ? "" : "/" + group);
     }
 }

@@ -27,7 +27,7 @@ public final class SimProcess {
         nanosOrigin = world.dice().between(0, 1_000_000 * World.SECOND);
     }
 
-    /** Makes the thread for a group's member, or with {@link Link#STEWARD} for any other node. */
+    /** Makes the thread for a group's member, or with {@link Link#SUPERVISOR} for any other node. */
     public SimNode newNode(int group) {
         SimNode node = new SimNode(world, network, this, group);
         SimNode replaced = nodes.put(group, node);

@@ -126,7 +126,7 @@ class MembershipScenariosTest {
         SimNode thread = rig.cluster
                 .addClientMachine()
                 .boot(rig.network, new Identity(Identity.Role.HOST, host))
-                .newNode(Link.STEWARD);
+                .newNode(Link.SUPERVISOR);
         thread.run(new Node() {
             @Override
             public void start() {

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.log.Entry;
 import dev.hopmail.core.log.LogFrame;
+import dev.hopmail.core.log.MembershipEntry;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.log.Raft;
 import dev.hopmail.core.log.ReplicatedLog;
-import dev.hopmail.core.log.Roll;
 import dev.hopmail.core.log.StateMachine;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -79,8 +79,8 @@ class RestartRuleTest {
     }
 
     private static Entry rollNaming(long boot) {
-        Roll roll = new Roll(VOTERS, List.of(), Map.of("a", boot));
-        return new Entry(1, true, Codec.of(Roll.class).encode(roll));
+        MembershipEntry roll = new MembershipEntry(VOTERS, List.of(), Map.of("a", boot));
+        return new Entry(1, true, Codec.of(MembershipEntry.class).encode(roll));
     }
 
     private LogFrame.VoteRequest stand() {

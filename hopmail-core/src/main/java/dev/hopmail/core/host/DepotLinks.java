@@ -18,11 +18,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A host's links to the members of its depot. Whichever leads sends a welcome, which makes its link the uplink. */
-final class Tether {
+final class DepotLinks {
     private static final int SILENT_BEATS = 7;
     private static final long REDIAL_NANOS = 50_000_000;
     private static final long MAX_REDIAL_NANOS = 800_000_000;
-    private static final Logger LOG = LoggerFactory.getLogger(Tether.class);
+    private static final Logger LOG = LoggerFactory.getLogger(DepotLinks.class);
 
     private static final class Line {
         final ClusterMap.Server server;
@@ -53,7 +53,7 @@ final class Tether {
     private boolean hasCode;
     private String complaint = "";
 
-    Tether(Env env, List<String> seeds, Code code, Consumer<Link> onLost, Runnable onCodeReady) {
+    DepotLinks(Env env, List<String> seeds, Code code, Consumer<Link> onLost, Runnable onCodeReady) {
         this.env = env;
         this.seeds = seeds;
         this.code = code;
@@ -74,7 +74,7 @@ final class Tether {
             seed.close();
         }
         seedBeats = 0;
-        seed = env.connect("", seeds.get(env.random().nextInt(seeds.size())), Link.STEWARD);
+        seed = env.connect("", seeds.get(env.random().nextInt(seeds.size())), Link.SUPERVISOR);
         seed.send(new CallFrame.Call(1, new ServerRequest.FindDistrict(), null));
     }
 

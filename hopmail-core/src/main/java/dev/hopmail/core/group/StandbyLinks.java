@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** For the member that would lead next: a few at a time, it makes the links that it would then need all at once. */
-final class Scout {
+final class StandbyLinks {
     private static final long INTERVAL_NANOS = 3_000_000_000L;
     private static final int GROUPS_AT_ONCE = 4;
 
@@ -15,7 +15,7 @@ final class Scout {
     private final Map<Integer, Long> dueAt = new HashMap<>();
     private final Set<Integer> unanswered = new HashSet<>();
 
-    Scout(Leaders leaders) {
+    StandbyLinks(Leaders leaders) {
         this.leaders = leaders;
     }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Asks whichever steward answers, without holding the cluster map. It is how a host fetches a bundle or asks to be
  * drained, and how a join token is redeemed. It keeps a link only while it has calls.
  */
-public final class StewardCaller implements Node {
+public final class SupervisorCaller implements Node {
     private static final long RETRY_NANOS = 250_000_000;
     private static final long FIRST_PATIENCE_NANOS = 2_000_000_000L;
     private static final long MOST_PATIENCE_NANOS = 60_000_000_000L;
@@ -41,7 +41,7 @@ public final class StewardCaller implements Node {
     private record Call(Request request, long deadlineNanos, CompletableFuture<Answer> result) {}
 
     /** The list of seeds may grow while this runs. */
-    public StewardCaller(Env env, List<String> seeds) {
+    public SupervisorCaller(Env env, List<String> seeds) {
         this.env = env;
         this.seeds = seeds;
     }
@@ -96,7 +96,7 @@ public final class StewardCaller implements Node {
 
     private void dialNext() {
         seed = (seed + 1) % seeds.size();
-        Link next = env.connect("", seeds.get(seed), Link.STEWARD);
+        Link next = env.connect("", seeds.get(seed), Link.SUPERVISOR);
         link = next;
         heardNanos = env.nanos();
         calls.forEach((id, call) -> next.send(new CallFrame.Call(id, call.request(), null)));

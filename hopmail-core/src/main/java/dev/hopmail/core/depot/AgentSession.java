@@ -6,29 +6,30 @@ import dev.hopmail.core.store.SlabQueue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What only the leader knows of a resident. Losing it costs time and nothing else. */
-final class Duty {
+final class AgentSession implements Resident.LeaderData {
     /** The first incarnation of its stay in this depot, or the one that this leader found. */
     final long firstIncarnation;
     /** Saved entries that its host has yet to be sent. */
     final SlabQueue<Entry> undelivered;
     /** Unsaved mail that its host has been handed, oldest first. */
-    final SlabQueue<Express.Handed> handed;
+    final SlabQueue<EarlyDelivery.Handed> handed;
     /** Outside mail that its host has been sent early, oldest first. */
-    final SlabQueue<Previews.Preview> previews;
+    final SlabQueue<EarlyPosts.Preview> previews;
 
     /** Clients that wait for one of its turns, or for its move. */
     final List<Inquiries.Waiter> waiters = new ArrayList<>();
     /** The effects that its host has been told of, or that have a record on the way. */
     final Set<Long> performing = new HashSet<>();
 
-    final Arrears arrears = new Arrears();
+    final HopDelay hopDelay = new HopDelay();
 
     @Nullable
-    Berth berth;
+    HostSession host;
     /** Whether its host has its current attachment, in the current session. */
     boolean loaded;
     /** How many effects it had recorded when they were last looked at. */
@@ -42,11 +43,21 @@ final class Duty {
     /** No lane is forgotten before this time, so that a vouching can land. */
     long doubtUntil;
 
-    Duty(long firstIncarnation, long now, Slab slab) {
+    AgentSession(long firstIncarnation, long now, Slab slab) {
         this.undelivered = new SlabQueue<>(slab);
         this.handed = new SlabQueue<>(slab);
         this.previews = new SlabQueue<>(slab);
         this.firstIncarnation = firstIncarnation;
         this.doubtUntil = now;
+    }
+
+    static AgentSession of(Resident agent) {
+        return (AgentSession) Objects.requireNonNull(agent.session);
+    }
+
+    @Override
+    public long peek() {
+        EarlyDelivery.Handed first = handed.peek();
+        return first == null ? 0 : first.mail.letter().sender().length();
     }
 }

@@ -2,7 +2,7 @@ package dev.hopmail.core.depot;
 
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Counter;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * commits overlap. It has no place in the mailbox yet, so it goes by its lane's number, negated. Its turn's commit
  * checks that this very message was saved under that number.
  */
-final class Previews {
+final class EarlyPosts {
     /** Kept until both its saving and its turn have come by. */
     static final class Preview {
         private final AgentRequest.Post post;
@@ -30,39 +30,40 @@ final class Previews {
         }
     }
 
-    private Previews() {}
+    private EarlyPosts() {}
 
     /** Called as the post is about to be proposed. */
-    static void offer(Seat<DepotRecord> seat, Resident agent, AgentRequest.Post post) {
+    static void offer(GroupContext<DepotRecord> context, Resident agent, AgentRequest.Post post) {
         OutsideLane lane = agent.outside.get(post.sender());
         if (lane == null
                 || lane.epoch() != post.epoch()
-                || seat.overloaded()
+                || context.overloaded()
                 || agent.mailbox.halfFull()
                 // A failure must name a saved message, for an operator to skip.
                 || !agent.health.fine()
-                || !Express.receptive(agent, post.payload().bytes().length)) {
+                || !EarlyDelivery.receptive(agent, post.payload().bytes().length)) {
             return;
         }
         long next = lane.last() + 1;
-        for (Preview ahead : agent.duty().previews) {
+        for (Preview ahead : AgentSession.of(agent).previews) {
             next += !ahead.saved && ahead.post.sender().equals(post.sender()) ? 1 : 0;
         }
         if (post.number() == next) {
-            seat.count(Counter.MESSAGES_PREVIEWED);
-            Preview preview = new Preview(post, seat.env().micros());
-            agent.duty().previews.add(preview);
-            Seating.tell(agent, new DepotFrame.Deliver(agent.attachment, preview.letter));
+            context.count(Counter.MESSAGES_PREVIEWED);
+            Preview preview = new Preview(post, context.env().micros());
+            AgentSession.of(agent).previews.add(preview);
+            HostSessions.tell(agent, new DepotFrame.Deliver(agent.attachment, preview.letter));
         }
     }
 
     /** Whether the host already has an entry that has just been saved. */
     static boolean shown(Resident agent, Entry entry) {
-        if (agent.duty().previews.isEmpty() || !(entry instanceof Entry.Letter letter && letter.fromOutside())) {
+        if (AgentSession.of(agent).previews.isEmpty()
+                || !(entry instanceof Entry.Letter letter && letter.fromOutside())) {
             return false;
         }
         OutsideLane lane = agent.outside.get(letter.sender().substring(1));
-        Preview preview = agent.duty()
+        Preview preview = AgentSession.of(agent)
                 .previews
                 .find(each -> !each.saved
                         && each.letter.sender().equals(letter.sender())
@@ -80,8 +81,9 @@ final class Previews {
     /** The record for a turn, if it ran on a preview. */
     static @Nullable DepotRecord recordFor(Resident agent, HostFrame.Turned turn) {
         Input input = turn.input();
-        Preview preview =
-                input.seq() < 0 ? agent.duty().previews.find(each -> !each.turned && input.is(each.letter)) : null;
+        Preview preview = input.seq() < 0
+                ? AgentSession.of(agent).previews.find(each -> !each.turned && input.is(each.letter))
+                : null;
         if (preview == null) {
             return null;
         }
@@ -92,7 +94,7 @@ final class Previews {
 
     private static void forgetIfDone(Resident agent, Preview preview) {
         if (preview.saved && preview.turned) {
-            agent.duty().previews.remove(preview);
+            AgentSession.of(agent).previews.remove(preview);
         }
     }
 }

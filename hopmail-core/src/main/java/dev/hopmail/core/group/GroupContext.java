@@ -8,7 +8,7 @@ import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 
 /** What a {@link Service} gets from the member that runs it. */
-public interface Seat<R> {
+public interface GroupContext<R> {
     long TICK_NANOS = 10_000_000;
 
     int group();

@@ -1,9 +1,9 @@
 package dev.hopmail.core.depot;
 
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 
 /** Hands each committed record to its rule. */
-final class Machine {
+final class DepotMachine {
     final Rules rules = new Rules();
 
     final Lookahead lookahead = new Lookahead(rules.state);
@@ -13,9 +13,9 @@ final class Machine {
     private final MailRules mail = new MailRules(rules, new ClientRules(rules, effects));
     private final HopRules hops;
 
-    Machine(Seat<DepotRecord> seat) {
-        turns = new TurnRules(rules, seat);
-        hops = new HopRules(rules, seat.group());
+    DepotMachine(GroupContext<DepotRecord> context) {
+        turns = new TurnRules(rules, context);
+        hops = new HopRules(rules, context.group());
     }
 
     void apply(DepotRecord record, long micros) {

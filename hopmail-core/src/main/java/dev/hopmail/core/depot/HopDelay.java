@@ -6,7 +6,7 @@ import dev.hopmail.core.uplink.Action;
  * The work that an agent brought to its host. Turns behind a hop are fenced, and so are its effects' outcomes. An agent
  * that always left at once would therefore finish none of it, so its next hop waits a little.
  */
-final class Arrears {
+final class HopDelay {
     private static final long PATIENCE_NANOS = 1_000_000_000;
 
     private long until;
@@ -28,7 +28,7 @@ final class Arrears {
     }
 
     boolean holdBack(Resident agent, long now) {
-        if (!agent.duty().loaded || now - until >= 0) {
+        if (!AgentSession.of(agent).loaded || now - until >= 0) {
             return false;
         }
         for (Effects.Pending effect : agent.effects.heads()) {

@@ -7,7 +7,7 @@ import java.util.Map;
  * The log's own kind of entry: who is in the group, and which boot of each member the leader knew when it wrote it. One
  * starts each term, and one follows each restart and each change of membership. It is in force from when it is appended.
  */
-public record Roll(List<String> voters, List<String> learners, Map<String, Long> boots) {
+public record MembershipEntry(List<String> voters, List<String> learners, Map<String, Long> boots) {
     /** A key in {@code boots} that is no member's name. Its value is the version of the aim that last changed the group. */
     static final String AIM = "";
 

@@ -1,7 +1,7 @@
 package dev.hopmail.core.depot;
 
 import dev.hopmail.core.call.Counter;
-import dev.hopmail.core.group.Seat;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.route.Body;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * saves and applies it. Nothing is acknowledged before that commit, which runs the lane check again. If no turn comes
  * back soon, or the agent leaves its host, the mail is saved by itself after all.
  */
-final class Express {
+final class EarlyDelivery {
     private static final int WINDOW = 64;
     private static final int WINDOW_BYTES = 64 << 10;
     private static final int PATIENCE_TICKS = 4;
@@ -39,20 +39,20 @@ final class Express {
         }
     }
 
-    private final Seat<DepotRecord> seat;
+    private final GroupContext<DepotRecord> context;
     private final ArrayDeque<Handed> byAge = new ArrayDeque<>();
     private long ticks;
 
-    Express(Seat<DepotRecord> seat) {
-        this.seat = seat;
+    EarlyDelivery(GroupContext<DepotRecord> context) {
+        this.context = context;
     }
 
     /** Hands over mail that its lane has not saved, or says that it must be logged. */
     boolean hand(Resident agent, Envelope envelope, Body.Mail mail) {
-        Duty duty = agent.duty();
+        AgentSession stay = AgentSession.of(agent);
         Entry.Letter letter = mail.letter();
         long ahead = Lanes.NONE;
-        for (Handed other : duty.handed) {
+        for (Handed other : stay.handed) {
             Entry.Letter earlier = other.mail.letter();
             if (earlier.sender().equals(letter.sender())) {
                 if (earlier.seq() == letter.seq()) {
@@ -66,26 +66,26 @@ final class Express {
                 : letter.seq() > ahead && mail.prev() <= ahead;
         if (!next || envelope.missed() || !receptive(agent, letter.bytes())) {
             // In their order, or this one would be judged early.
-            duty.handed.forEach(this::save);
+            stay.handed.forEach(this::save);
             return false;
         }
         Handed handed = new Handed(agent, envelope, mail, ticks);
-        duty.handed.add(handed);
+        stay.handed.add(handed);
         byAge.add(handed);
-        Seating.tell(agent, new DepotFrame.Deliver(agent.attachment, letter));
+        HostSessions.tell(agent, new DepotFrame.Deliver(agent.attachment, letter));
         return true;
     }
 
     /** Whether its host may be sent a message of that size ahead of its saving. */
     static boolean receptive(Resident agent, int bytes) {
-        Duty duty = agent.duty();
+        AgentSession stay = AgentSession.of(agent);
         return bytes <= WINDOW_BYTES
-                && duty.loaded
-                && !duty.leaving
-                && duty.berth != null
-                && duty.berth.inSession()
-                && duty.undelivered.isEmpty()
-                && duty.delivered + duty.handed.size() + duty.previews.size() < WINDOW
+                && stay.loaded
+                && !stay.leaving
+                && stay.host != null
+                && stay.host.inSession()
+                && stay.undelivered.isEmpty()
+                && stay.delivered + stay.handed.size() + stay.previews.size() < WINDOW
                 && agent.wantedHost.isEmpty()
                 && !agent.mailbox.closed()
                 && !agent.health.careful();
@@ -95,7 +95,7 @@ final class Express {
     DepotRecord recordFor(Resident agent, HostFrame.Turned turn) {
         Handed handed = find(agent, turn.input());
         if (handed == null) {
-            DepotRecord previewed = Previews.recordFor(agent, turn);
+            DepotRecord previewed = EarlyPosts.recordFor(agent, turn);
             return previewed != null ? previewed : new DepotRecord.Commit(turn);
         }
         handed.proposed = true;
@@ -107,7 +107,7 @@ final class Express {
     Handed settle(Resident agent, Input input) {
         Handed handed = find(agent, input);
         if (handed != null) {
-            agent.duty().handed.remove(handed);
+            AgentSession.of(agent).handed.remove(handed);
             handed.proposed = true;
         }
         return handed;
@@ -116,24 +116,24 @@ final class Express {
     private static @Nullable Handed find(Resident agent, Input input) {
         return input.kind() != Input.Kind.ENTRY
                 ? null
-                : agent.duty().handed.find(handed -> input.is(handed.mail.letter()));
+                : AgentSession.of(agent).handed.find(handed -> input.is(handed.mail.letter()));
     }
 
     /** The host has lost what it was handed, and any turn on its way will be fenced. */
     void recall(Resident agent) {
-        for (Handed handed : agent.duty().handed) {
+        for (Handed handed : AgentSession.of(agent).handed) {
             handed.proposed = false;
             save(handed);
         }
-        agent.duty().handed.clear();
-        agent.duty().previews.clear();
+        AgentSession.of(agent).handed.clear();
+        AgentSession.of(agent).previews.clear();
     }
 
     private void save(Handed handed) {
         if (!handed.proposed) {
             handed.proposed = true;
-            seat.count(Counter.MESSAGES_EXPRESS_LOGGED);
-            seat.propose(new DepotRecord.Accept(handed.envelope));
+            context.count(Counter.MESSAGES_EXPRESS_LOGGED);
+            context.propose(new DepotRecord.Accept(handed.envelope));
         }
     }
 

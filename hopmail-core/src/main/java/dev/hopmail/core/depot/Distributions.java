@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 
 /** The distributions in a depot's status. They outlast each spell of leading. */
-final class Tally {
+final class Distributions {
     private final Histogram latency = new Histogram(2);
     private final long[] legs = new long[Envelope.MAX_LEGS + 1];
     private final Map<String, Long> flows = new TreeMap<>();

@@ -1,10 +1,10 @@
 package dev.hopmail.core.depot;
 
-import dev.hopmail.core.mail.Strand;
+import dev.hopmail.core.mail.ReceiverQueue;
 import org.jspecify.annotations.Nullable;
 
-/** How far the {@link Courier} has transmitted one strand, and how long it waits for an answer. */
-final class Progress implements Strand.Tracker {
+/** How far the {@link OutboxSender} has transmitted one strand, and how long it waits for an answer. */
+final class Transmission implements ReceiverQueue.Tracker {
     // Links lose nothing while they last, and a new link or leader brings a resend at once. So silence mostly means
     // overload, which hasty repeats would turn into a collapse.
     private static final long MIN_PATIENCE_NANOS = 1_000_000_000;
@@ -13,8 +13,8 @@ final class Progress implements Strand.Tracker {
     static final long NEWS_NANOS = 200_000_000;
 
     final Resident sender;
-    final Strand strand;
-    /** Counted like {@link Strand#settled}. */
+    final ReceiverQueue queue;
+    /** Counted like {@link ReceiverQueue#settled}. */
     long transmitted;
 
     int round;
@@ -37,18 +37,18 @@ final class Progress implements Strand.Tracker {
     long vouchedSeq;
     long vouchedSweeps;
 
-    Progress(Resident sender, Strand strand) {
+    Transmission(Resident sender, ReceiverQueue queue) {
         this.sender = sender;
-        this.strand = strand;
+        this.queue = queue;
     }
 
-    static @Nullable Progress of(Strand strand) {
-        return (Progress) strand.tracker;
+    static @Nullable Transmission of(ReceiverQueue queue) {
+        return (Transmission) queue.tracker;
     }
 
     /** Whether the strand's mail has more than once found no agent of that name. */
-    static boolean awaitsUnknownName(Strand strand) {
-        Progress progress = of(strand);
+    static boolean awaitsUnknownName(ReceiverQueue queue) {
+        Transmission progress = of(queue);
         return progress != null && progress.receiverUnknown && progress.timeouts > 1;
     }
 

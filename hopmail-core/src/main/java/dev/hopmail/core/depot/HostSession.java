@@ -7,7 +7,7 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's view of one host: who is seated there, and its session. */
-final class Berth {
+final class HostSession {
     final String host;
     final SequencedSet<Resident> agents = new LinkedHashSet<>();
 
@@ -30,7 +30,7 @@ final class Berth {
     long turnsReceived;
     long turnsPulsed;
 
-    Berth(String host) {
+    HostSession(String host) {
         this.host = host;
     }
 

@@ -5,7 +5,7 @@ import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Identity;
 
 /** What a host, an operator or the bearer of a join token asks of a steward. The steward decides who may ask. */
-public sealed interface StewardRequest extends Request {
+public sealed interface SupervisorRequest extends Request {
     @Override
     default Identity.Role needs() {
         return Identity.Role.ADMIN;
@@ -13,11 +13,11 @@ public sealed interface StewardRequest extends Request {
 
     /** Answered with {@link RosterAnswer.Piece}. */
     @Tag(70)
-    record FetchPiece(long version, int index) implements StewardRequest {}
+    record FetchPiece(long version, int index) implements SupervisorRequest {}
 
     /** The calling host is being shut down and wants draining, or has started again and no longer does. */
     @Tag(71)
-    record Stopping(boolean stopping) implements StewardRequest {}
+    record Stopping(boolean stopping) implements SupervisorRequest {}
 
     /**
      * Uses up the caller's join token. Answered with {@link RosterAnswer.Joined}.
@@ -25,13 +25,13 @@ public sealed interface StewardRequest extends Request {
      * @param attempt drawn at random, so that a repeat is told from a second use
      */
     @Tag(72)
-    record Redeem(long attempt) implements StewardRequest {}
+    record Redeem(long attempt) implements SupervisorRequest {}
 
     /** Answered with {@link RosterAnswer.Boot}. */
     @Tag(73)
-    record GetBoot() implements StewardRequest {}
+    record GetBoot() implements SupervisorRequest {}
 
     /** Ends that boot of the server, for its supervisor to start another. A later boot ignores it. */
     @Tag(74)
-    record Restart(long boot) implements StewardRequest {}
+    record Restart(long boot) implements SupervisorRequest {}
 }

@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * A server's link to the roster. It keeps the map current, runs the members that the map gives this server, and
  * answers hosts and clients so that they never need the roster itself.
  */
-public final class Steward implements Node {
-    private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+public final class ServerSupervisor implements Node {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerSupervisor.class);
 
     private static final long GOSSIP_NANOS = 3_000_000_000L;
 
@@ -50,7 +50,7 @@ public final class Steward implements Node {
      *
      * @param seed any map of this cluster, however old; used unless the store has a newer one
      */
-    public Steward(Env env, String server, ClusterMap seed, MapStore store, Members members) {
+    public ServerSupervisor(Env env, String server, ClusterMap seed, MapStore store, Members members) {
         this.env = env;
         this.server = server;
         this.store = store;
@@ -90,7 +90,7 @@ public final class Steward implements Node {
         }
         List<ClusterMap.Server> servers = topology.map().servers();
         ClusterMap.Server other = servers.get(env.random().nextInt(servers.size()));
-        gossip = env.connect(other.name(), other.address(), Link.STEWARD);
+        gossip = env.connect(other.name(), other.address(), Link.SUPERVISOR);
         askForMap(gossip);
     }
 
@@ -173,9 +173,9 @@ public final class Steward implements Node {
                                 ? new ServerAnswer.CurrentMap(topology.map())
                                 : new ServerAnswer.Done());
             case ServerRequest.FindDistrict _ when isHost -> reply.accept(districtOf(caller.name()));
-            case StewardRequest.FetchPiece fetch
+            case SupervisorRequest.FetchPiece fetch
             when host != null || caller.may(Identity.Role.ADMIN) -> relays.fetch(caller, fetch, reply);
-            case StewardRequest.Stopping stopping
+            case SupervisorRequest.Stopping stopping
             when host != null -> {
                 // Every host says so as it starts, and the roster need hear only of those that were draining.
                 if (stopping.stopping() || host.draining() || !roster.confirms(topology)) {
@@ -184,9 +184,9 @@ public final class Steward implements Node {
                     reply.accept(new ServerAnswer.Done());
                 }
             }
-            case StewardRequest.Redeem redeem when isHost -> relays.pass(caller, redeem, reply);
-            case StewardRequest.GetBoot _ when !isHost -> reply.accept(new RosterAnswer.Boot(boot));
-            case StewardRequest.Restart asked when caller.may(Identity.Role.ADMIN) -> reply.accept(restart(asked));
+            case SupervisorRequest.Redeem redeem when isHost -> relays.pass(caller, redeem, reply);
+            case SupervisorRequest.GetBoot _ when !isHost -> reply.accept(new RosterAnswer.Boot(boot));
+            case SupervisorRequest.Restart asked when caller.may(Identity.Role.ADMIN) -> reply.accept(restart(asked));
             default ->
                 reply.accept(new ServerAnswer.Refused(
                         Problem.DENIED,
@@ -195,7 +195,7 @@ public final class Steward implements Node {
         }
     }
 
-    private Answer restart(StewardRequest.Restart asked) {
+    private Answer restart(SupervisorRequest.Restart asked) {
         if (exit == null) {
             return new ServerAnswer.Refused(
                     Problem.CONFLICT,

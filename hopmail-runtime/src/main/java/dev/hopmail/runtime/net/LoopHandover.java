@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 
 /** Which thread runs a loop. It stays the same, unless it is caught in a task that blocks, and another takes over. */
-final class Helm {
+final class LoopHandover {
     /** A blocked task holds up its loop for one to two of these. Each look costs an idle process a wake-up. */
     private static final long LOOK_NANOS = 20_000_000;
 
@@ -31,7 +31,7 @@ final class Helm {
     private long risks;
 
     /** Each thread that takes over calls {@code loop} afresh. */
-    Helm(String name, ManualIoEventLoop io, Runnable loop) {
+    LoopHandover(String name, ManualIoEventLoop io, Runnable loop) {
         this.name = name;
         this.io = io;
         this.loop = loop;

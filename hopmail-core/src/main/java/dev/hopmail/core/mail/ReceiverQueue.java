@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The part of an outbox that is for one receiver, oldest first. */
-public final class Strand {
+public final class ReceiverQueue {
     /** The leader's record of what it has transmitted. */
     public interface Tracker {}
 
@@ -22,7 +22,7 @@ public final class Strand {
     /** Not replicated. It is kept here to spare each acknowledgment a lookup. */
     public @Nullable Tracker tracker;
 
-    Strand(String receiver) {
+    ReceiverQueue(String receiver) {
         this.receiver = receiver;
     }
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Passes over all residents for operators, a slice at a time, so that watching a depot does not hold up its mail. */
-final class Rounds {
+final class AgentScan {
     private static final int SLICE = 500;
     private static final long GAP_NANOS = 100_000;
     /** On a busy thread slices grow to end the pass in this time, or its leader would be reported as down. */
@@ -22,7 +22,7 @@ final class Rounds {
     private boolean busy;
     private boolean stopped;
 
-    Rounds(Env env, DepotState state) {
+    AgentScan(Env env, DepotState state) {
         this.env = env;
         this.state = state;
     }
