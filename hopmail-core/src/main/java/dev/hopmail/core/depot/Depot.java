@@ -2,6 +2,14 @@ package dev.hopmail.core.depot;
 
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Request;
+import dev.hopmail.core.depot.leader.DepotLeader;
+import dev.hopmail.core.depot.leader.Distributions;
+import dev.hopmail.core.depot.leader.host.Uplinks;
+import dev.hopmail.core.depot.state.DepotEvents;
+import dev.hopmail.core.depot.state.DepotItem;
+import dev.hopmail.core.depot.state.DepotMachine;
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.Lookahead;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.Service;

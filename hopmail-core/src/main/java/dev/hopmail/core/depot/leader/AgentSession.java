@@ -1,0 +1,68 @@
+package dev.hopmail.core.depot.leader;
+
+import dev.hopmail.core.depot.leader.hop.HopDelay;
+import dev.hopmail.core.depot.leader.host.HostSession;
+import dev.hopmail.core.depot.leader.mail.EarlyDelivery;
+import dev.hopmail.core.depot.leader.mail.EarlyPosts;
+import dev.hopmail.core.depot.leader.query.Inquiries;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.store.Slab;
+import dev.hopmail.core.store.SlabQueue;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What only the leader knows of a resident. Losing it costs time and nothing else. */
+public final class AgentSession implements Resident.LeaderData {
+    /** The first incarnation of its stay in this depot, or the one that this leader found. */
+    public final long firstIncarnation;
+    /** Saved entries that its host has yet to be sent. */
+    public final SlabQueue<Entry> undelivered;
+    /** Unsaved mail that its host has been handed, oldest first. */
+    public final SlabQueue<EarlyDelivery.Handed> handed;
+    /** Outside mail that its host has been sent early, oldest first. */
+    public final SlabQueue<EarlyPosts.Preview> previews;
+
+    /** Clients that wait for one of its turns, or for its move. */
+    public final List<Inquiries.Waiter> waiters = new ArrayList<>();
+    /** The effects that its host has been told of, or that have a record on the way. */
+    public final Set<Long> performing = new HashSet<>();
+
+    public final HopDelay hopDelay = new HopDelay();
+
+    public @Nullable HostSession host;
+    /** Whether its host has its current attachment, in the current session. */
+    public boolean loaded;
+    /** How many effects it had recorded when they were last looked at. */
+    public long effectsSeen;
+    /** Entries sent to the host and not yet consumed. */
+    public int delivered;
+    /** A departure or a hop's failure has been proposed and not applied. */
+    public boolean leaving;
+    /** Whether its home has acknowledged an incarnation of this stay. */
+    public boolean homeKnows;
+    /** No lane is forgotten before this time, so that a vouching can land. */
+    public long doubtUntil;
+
+    AgentSession(long firstIncarnation, long now, Slab slab) {
+        this.undelivered = new SlabQueue<>(slab);
+        this.handed = new SlabQueue<>(slab);
+        this.previews = new SlabQueue<>(slab);
+        this.firstIncarnation = firstIncarnation;
+        this.doubtUntil = now;
+    }
+
+    public static AgentSession of(Resident agent) {
+        return (AgentSession) Objects.requireNonNull(agent.session);
+    }
+
+    @Override
+    public long peek() {
+        EarlyDelivery.Handed first = handed.peek();
+        return first == null ? 0 : first.mail.letter().sender().length();
+    }
+}

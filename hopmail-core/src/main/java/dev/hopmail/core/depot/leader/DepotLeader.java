@@ -1,0 +1,463 @@
+package dev.hopmail.core.depot.leader;
+
+import dev.hopmail.api.Arrival;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.AgentAnswer;
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.depot.leader.hop.Departures;
+import dev.hopmail.core.depot.leader.hop.Reports;
+import dev.hopmail.core.depot.leader.hop.Rescue;
+import dev.hopmail.core.depot.leader.host.HostSession;
+import dev.hopmail.core.depot.leader.host.HostSessions;
+import dev.hopmail.core.depot.leader.host.Releases;
+import dev.hopmail.core.depot.leader.host.Uplinks;
+import dev.hopmail.core.depot.leader.mail.EarlyDelivery;
+import dev.hopmail.core.depot.leader.mail.EarlyPosts;
+import dev.hopmail.core.depot.leader.mail.Mailroom;
+import dev.hopmail.core.depot.leader.mail.OutboxSender;
+import dev.hopmail.core.depot.leader.mail.Router;
+import dev.hopmail.core.depot.leader.mail.Sweeper;
+import dev.hopmail.core.depot.leader.query.AgentScan;
+import dev.hopmail.core.depot.leader.query.Census;
+import dev.hopmail.core.depot.leader.query.Inquiries;
+import dev.hopmail.core.depot.state.DepotEvents;
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.depot.state.Effects;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.core.parcel.Shipper;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Desk;
+import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.Place;
+import dev.hopmail.core.route.RouteFrame;
+import dev.hopmail.core.route.Ticket;
+import dev.hopmail.core.store.Slab;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.Input;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One spell of leading a depot: hands each frame and each committed event to the part that deals with it. */
+public final class DepotLeader implements DepotEvents {
+    private static final int POINTER_REVIEW_TICKS = 10;
+    private static final int POINTERS_PER_REVIEW = 1_024;
+
+    private final GroupContext<DepotRecord> context;
+    private final DepotState state;
+    private final Uplinks uplinks;
+    private final Distributions distributions;
+    private final Desk desk;
+    private final Router router;
+    private final OutboxSender outboxes;
+    private final EarlyDelivery earlyDelivery;
+    private final Mailroom mailroom;
+    private final HostSessions hosts;
+    private final Shipper shipper;
+    private final Reports reports;
+    private final Departures departures;
+    private final Rescue rescue;
+    private final Releases releases;
+    private final Inquiries inquiries;
+    private final Sweeper sweeper;
+    private final Slab slab = new Slab();
+    private final AgentScan rounds;
+    private long ticks;
+
+    public DepotLeader(
+            GroupContext<DepotRecord> context, DepotState state, Uplinks uplinks, Distributions distributions) {
+        this.context = context;
+        this.state = state;
+        this.uplinks = uplinks;
+        this.distributions = distributions;
+        desk = new Desk(context);
+        router = new Router(context, state, this::deliver);
+        outboxes = new OutboxSender(context, router);
+        earlyDelivery = new EarlyDelivery(context);
+        mailroom = new Mailroom(context, router, earlyDelivery);
+        hosts = new HostSessions(context, state, earlyDelivery, outboxes::loaded);
+        shipper = new Shipper(context, state.outbound, id -> context.proposeLazily(new DepotRecord.Landed(id)));
+        reports = new Reports(context, state);
+        departures = new Departures(context, hosts, reports, shipper);
+        rescue = new Rescue(context, uplinks, hosts, departures);
+        releases = new Releases(context);
+        inquiries = new Inquiries(context, router, desk, departures);
+        sweeper = new Sweeper(context, state, router, reports::retired);
+        rounds = new AgentScan(context.env(), state);
+    }
+
+    public void start() {
+        state.agents().forEach(this::landed);
+        for (Resident agent : state.agents()) {
+            if (!agent.ended) {
+                hosts.seat(agent);
+                reports.rest(agent);
+            }
+        }
+        for (Resident agent : state.agents()) {
+            outboxes.adopt(agent);
+            departures.review(agent);
+        }
+        uplinks.all().stream().filter(uplink -> uplink.open).forEach(hosts::welcome);
+    }
+
+    public void stop() {
+        rounds.stop();
+        state.agents().forEach(agent -> agent.session = null);
+    }
+
+    public void call(Link link, long id, Identity caller, Request request) {
+        switch (request) {
+            case AgentRequest.ToAgent toAgent -> {
+                Envelope envelope = desk.admit(link, id, caller, toAgent);
+                if (envelope != null) {
+                    router.route(envelope);
+                }
+            }
+            case ServerRequest.ListAgents query -> {
+                Census.Page page = new Census.Page(query);
+                context.confirm(() -> rounds.walk(
+                        page::offer,
+                        () -> link.send(
+                                CallFrame.Return.of(id, new ServerAnswer.Agents(page.describeAll(context.group()))))));
+            }
+            case ServerRequest.GetAudit _ ->
+                context.confirm(
+                        () -> link.send(CallFrame.Return.of(id, new ServerAnswer.Audit(List.copyOf(state.audit)))));
+            default ->
+                link.send(CallFrame.Return.of(
+                        id, new ServerAnswer.Refused(Problem.INVALID, "a depot takes no such request")));
+        }
+    }
+
+    public void route(Envelope envelope) {
+        router.route(envelope);
+    }
+
+    public void fromGroup(int group, Frame frame) {
+        switch (frame) {
+            case RouteFrame.Relay relay -> desk.relay(relay);
+            case RouteFrame.Recorded recorded -> {
+                Resident agent = reports.recorded(recorded);
+                if (agent != null) {
+                    departures.review(agent);
+                }
+            }
+            case ParcelFrame.Piece piece -> takePiece(group, piece);
+            case ParcelFrame.Have have -> shipper.acknowledged(group, have);
+            default -> {}
+        }
+    }
+
+    private void takePiece(int source, ParcelFrame.Piece piece) {
+        int have = state.inbound.have(new Parcel.Id(source, piece.number()));
+        if (have == ParcelFrame.Have.ALL || piece.index() < have) {
+            context.send(source, new ParcelFrame.Have(piece.number(), have));
+            return;
+        }
+        if (piece.hop() != null) {
+            context.observer().hopReached(Observer.HopStep.PARCEL_PARTLY_SENT, piece.hop());
+        }
+        context.propose(new DepotRecord.Receive(source, piece));
+    }
+
+    private void deliver(Resident agent, Envelope envelope) {
+        if (envelope.missed() && !agent.ended) {
+            reports.ensure(agent);
+        }
+        switch (envelope.body()) {
+            case Body.Mail mail -> mailroom.mail(agent, envelope, mail);
+            case Body.Response response -> outboxes.respond(agent, envelope, response);
+            case Body.AskMark ask -> mailroom.askMark(agent, ask);
+            case Body.Mark mark -> mailroom.mark(agent, envelope, mark);
+            case Body.Query query -> {
+                if (query.op() instanceof AgentRequest.Post post) {
+                    EarlyPosts.offer(context, agent, post);
+                }
+                inquiries.take(agent, envelope, query);
+            }
+        }
+    }
+
+    /** A host speaks only for the agents that are seated on it. */
+    public void fromHost(Uplinks.Uplink uplink, HostFrame frame) {
+        HostSession session = hosts.welcome(uplink);
+        switch (frame) {
+            case HostFrame.Beat _ -> uplink.link.send(hosts.pulse());
+            case HostFrame.Offer offer -> {
+                if (offer.term() == context.term()) {
+                    context.afterCommit(() -> hosts.reconcile(session, uplink, offer, releases::restart));
+                }
+            }
+            case HostFrame.Turned turn -> takeTurn(session, turn);
+            case HostFrame.Failed failure -> {
+                if (hosts.seatedAt(session, failure.attachment()) != null) {
+                    context.propose(new DepotRecord.Fail(failure));
+                }
+            }
+            case HostFrame.Starting starting -> {
+                if (hosts.seatedAt(session, starting.attachment()) != null) {
+                    context.propose(new DepotRecord.Start(starting));
+                }
+            }
+            case HostFrame.Performed attempt -> {
+                Resident agent = state.agent(attempt.agent());
+                if (agent != null && AgentSession.of(agent).host == session) {
+                    releases.performed(agent, attempt);
+                }
+            }
+        }
+    }
+
+    private void takeTurn(HostSession session, HostFrame.Turned turn) {
+        Resident agent = hosts.seatedAt(session, turn.attachment());
+        if (agent == null) {
+            turnFenced();
+        } else {
+            context.propose(earlyDelivery.recordFor(agent, turn));
+            departures.turnProposed(agent, turn);
+        }
+        if (session.ready) {
+            hosts.turnReceived(session, turn.weight());
+        }
+    }
+
+    public void closed(Link link) {
+        desk.closed(link);
+    }
+
+    /** Holds the district's timers back while it is overloaded. */
+    public void reviewLoad() {
+        hosts.hold(context.overloaded() || outboxes.overloaded(hosts.holding()));
+    }
+
+    public void leaderChanged(int group) {
+        shipper.leaderChanged(group);
+        outboxes.leaderChanged();
+    }
+
+    public void tick() {
+        router.tick();
+        earlyDelivery.tick();
+        hosts.tick();
+        outboxes.tick();
+
+        shipper.tick();
+        reports.tick();
+        departures.tick();
+        rescue.tick();
+        if (!hosts.holding()) {
+            sweeper.tick();
+        }
+        if (++ticks % POINTER_REVIEW_TICKS == 0) {
+            reports.reviewPointers(POINTERS_PER_REVIEW);
+        }
+    }
+
+    public List<String> hostsDown() {
+        return rescue.hostsDown();
+    }
+
+    public DepotStatus statusAtOnce() {
+        Census.Totals totals = new Census.Totals();
+        state.agents().forEach(totals::add);
+        return Census.status(context, state, hosts, distributions, totals);
+    }
+
+    public void status(Consumer<@Nullable DepotStatus> answer) {
+        Census.Totals totals = new Census.Totals();
+        rounds.walk(totals::add, () -> answer.accept(Census.status(context, state, hosts, distributions, totals)));
+    }
+
+    @Override
+    public void landed(Resident agent) {
+        agent.session = new AgentSession(agent.incarnation, context.env().nanos(), slab);
+    }
+
+    @Override
+    public void seated(Resident agent) {
+        if (agent.incarnation == AgentSession.of(agent).firstIncarnation) {
+            Departures.observe(context, Observer.HopStep.PARCEL_COMMITTED, agent);
+        }
+        AgentSession.of(agent).leaving = false;
+        hosts.seat(agent);
+        Departures.observe(context, Observer.HopStep.BEFORE_LOAD, agent);
+        reports.seated(agent);
+        releases.restart(agent);
+        departures.review(agent);
+        inquiries.review(agent);
+    }
+
+    @Override
+    public void pieceTaken(int source, long number, @Nullable Resident landed) {
+        context.send(source, new ParcelFrame.Have(number, state.inbound.have(new Parcel.Id(source, number))));
+        if (landed != null) {
+            outboxes.adopt(landed);
+            router.landed(landed);
+            sweeper.landed(landed);
+        }
+    }
+
+    @Override
+    public void unseating(Resident agent) {
+        hosts.unseat(agent);
+    }
+
+    @Override
+    public void attached(Resident agent) {
+        hosts.load(agent);
+    }
+
+    @Override
+    public void detaching(Resident agent) {
+        hosts.evict(agent);
+    }
+
+    @Override
+    public void departed(Resident agent, String fromHost, DepotRecord.Depart depart, @Nullable Parcel parcel) {
+        Observer.Hop hop = null;
+        if (depart.cause() == Arrival.Cause.HOPPED) {
+            hop = new Observer.Hop(
+                    agent.name, agent.incarnation, fromHost, context.group(), agent.host, depart.depot());
+            context.observer().hopReached(Observer.HopStep.COMMITTED, hop);
+        } else if (depart.cause() == Arrival.Cause.RECOVERED) {
+            context.count(Counter.AGENTS_RECOVERED);
+        }
+        context.count(Counter.HOPS);
+        ClusterMap.Host host = context.topology().host(agent.host);
+        distributions.hopped(host == null ? "" : host.region());
+        if (parcel != null) {
+            context.count(Counter.HOPS_BETWEEN_DEPOTS);
+            shipper.ship(parcel, hop);
+            router.learn(agent.name, new Place(depart.depot(), agent.incarnation));
+            buried(agent);
+        }
+    }
+
+    @Override
+    public void buried(Resident agent) {
+        List<Inquiries.Waiter> waiters = AgentSession.of(agent).waiters;
+        agent.session = null;
+        inquiries.follow(waiters);
+    }
+
+    @Override
+    public void stayed(Resident agent) {
+        AgentSession.of(agent).leaving = false;
+        departures.review(agent);
+        inquiries.review(agent);
+    }
+
+    @Override
+    public void turned(Resident agent, Input input, @Nullable Entry consumed) {
+        context.count(Counter.TURNS);
+        EarlyDelivery.Handed handed = earlyDelivery.settle(agent, input);
+        if (consumed != null) {
+            hosts.consumed(agent);
+        } else if (handed != null) {
+            context.count(Counter.MESSAGES_EXPRESS);
+            judged(agent, handed.envelope, handed.mail, Body.Verdict.SAVED);
+        }
+        if ((handed != null ? handed.mail.letter() : consumed) instanceof Entry.Letter letter) {
+            context.count(Counter.MESSAGES_APPLIED);
+            distributions.applied(context.env().micros() - letter.sentMicros());
+        }
+        releases.turned(agent);
+        departures.review(agent);
+        inquiries.review(agent);
+    }
+
+    @Override
+    public void turnFenced() {
+        context.count(Counter.TURNS_FENCED);
+    }
+
+    @Override
+    public void failed(Resident agent) {
+        context.count(Counter.TURNS_FAILED);
+        hosts.retry(agent);
+        inquiries.review(agent);
+    }
+
+    @Override
+    public void started(Resident agent) {
+        HostSessions.tell(agent, new DepotFrame.Go(agent.attachment, agent.health.careful()));
+    }
+
+    @Override
+    public void saved(Resident agent, Entry entry) {
+        hosts.saved(agent, entry);
+    }
+
+    @Override
+    public void outboxChanged(Resident agent, ReceiverQueue queue) {
+        outboxes.changed(agent, queue);
+    }
+
+    @Override
+    public void vouched(Resident agent, ReceiverQueue queue, long seq, long sweeps) {
+        outboxes.vouched(queue, seq, sweeps);
+    }
+
+    @Override
+    public void judged(Resident agent, Envelope envelope, Body.Mail mail, Body.Verdict verdict) {
+        if (verdict == Body.Verdict.SAVED) {
+            distributions.landed(envelope.legs());
+        }
+        mailroom.respond(agent, mail, verdict);
+    }
+
+    @Override
+    public void laneForgotten() {
+        context.count(Counter.LANES_FORGOTTEN);
+    }
+
+    @Override
+    public void answered(Resident agent, Envelope envelope, Ticket ticket, @Nullable Answer answer) {
+        if (answer == null) {
+            inquiries.await(agent, envelope);
+        } else {
+            inquiries.answer(agent, ticket, answer);
+        }
+        if (answer instanceof AgentAnswer.Posted) {
+            distributions.landed(envelope.legs());
+        } else {
+            departures.review(agent);
+            inquiries.review(agent);
+        }
+    }
+
+    @Override
+    public void missed(Envelope envelope) {
+        router.route(envelope);
+    }
+
+    @Override
+    public void released(Resident agent, Effects.Pending effect) {
+        releases.perform(agent, effect, false);
+    }
+
+    @Override
+    public void effectEnded(Resident agent, long number) {
+        releases.ended(agent, number);
+    }
+}

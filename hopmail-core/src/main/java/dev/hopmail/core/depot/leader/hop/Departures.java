@@ -1,0 +1,154 @@
+package dev.hopmail.core.depot.leader.hop;
+
+import dev.hopmail.api.Arrival;
+import dev.hopmail.api.HopFailure;
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.host.HostSessions;
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.parcel.Shipper;
+import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.Input;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Decides each hop that was asked for: go now, wait for arrears, credit or the home, or fail. */
+public final class Departures {
+    private final GroupContext<DepotRecord> context;
+    private final HostSessions hosts;
+    private final Reports reports;
+    private final Shipper shipper;
+    private final Set<Resident> waiting = new LinkedHashSet<>();
+
+    public Departures(GroupContext<DepotRecord> context, HostSessions hosts, Reports reports, Shipper shipper) {
+        this.context = context;
+        this.hosts = hosts;
+        this.reports = reports;
+        this.shipper = shipper;
+    }
+
+    /** Looks at a committed request, if there is one. */
+    public void review(Resident agent) {
+        if (!agent.wantedHost.isEmpty() && !AgentSession.of(agent).leaving && !decide(agent, agent.wantedHost)) {
+            waiting.add(agent);
+        }
+    }
+
+    /** Deciding just behind the turn that asks puts both in one commit. */
+    public void turnProposed(Resident agent, HostFrame.Turned turn) {
+        List<Action> actions = turn.actions();
+        if (actions.isEmpty() || !(actions.getLast() instanceof Action.Hop hop)) {
+            return;
+        }
+        if (turn.input().kind() == Input.Kind.ARRIVAL) {
+            AgentSession.of(agent).hopDelay.askedOnArrival();
+        }
+        if (!AgentSession.of(agent).leaving
+                && actions.stream().noneMatch(action -> action instanceof Action.Act act && act.atMostOnce())) {
+            decide(agent, hop.host());
+        }
+    }
+
+    /** Proposes the departure or the failure, unless the hop has to wait. */
+    private boolean decide(Resident agent, String hostName) {
+        ClusterMap.Host host = context.topology().host(hostName);
+        String obstacle = host == null ? "no host has that name" : obstacle(host);
+        if (host == null || obstacle != null) {
+            context.count(Counter.HOPS_FAILED);
+            AgentSession.of(agent).leaving = true;
+            HopFailure failure = new HopFailure(hostName, Objects.requireNonNull(obstacle));
+            context.propose(new DepotRecord.FailHop(agent.name, agent.incarnation, failure));
+            return true;
+        }
+        if (agent.effects.awaitsItsHost()
+                || AgentSession.of(agent).hopDelay.holdBack(agent, context.env().nanos())
+                || !hasCredit(agent, host)) {
+            return false;
+        }
+        // The brake that ends a chase: the chain grows no longer until the home has caught up.
+        if (host.depot() != context.group()
+                && reports.atChainLimit(agent)
+                && context.reachable(context.topology().homeOf(agent.name))) {
+            reports.ensure(agent);
+            return false;
+        }
+        depart(agent, host, Arrival.Cause.HOPPED);
+        return true;
+    }
+
+    /** Why no agent should go to that host now, or null. */
+    public @Nullable String obstacle(ClusterMap.Host host) {
+        if (host.draining()) {
+            return "it is draining";
+        } else if (isDown(host)) {
+            return "it is down";
+        }
+        return context.reachable(host.depot()) ? null : "its depot is out of reach";
+    }
+
+    boolean isDown(ClusterMap.Host host) {
+        return host.depot() == context.group()
+                ? hosts.session(host.name()).shunned()
+                : context.reportedDown(host.depot(), host.name());
+    }
+
+    boolean hasCredit(Resident agent, ClusterMap.Host host) {
+        return host.depot() == context.group() || shipper.hasCredit(host.depot(), agent.weight());
+    }
+
+    void depart(Resident agent, ClusterMap.Host host, Arrival.Cause cause) {
+        AgentSession stay = AgentSession.of(agent);
+        stay.leaving = true;
+        if (cause == Arrival.Cause.HOPPED) {
+            context.observer()
+                    .hopReached(
+                            Observer.HopStep.REQUESTED,
+                            new Observer.Hop(
+                                    agent.name,
+                                    agent.incarnation + 1,
+                                    agent.host,
+                                    context.group(),
+                                    host.name(),
+                                    host.depot()));
+        }
+        int chain = stay.homeKnows ? 1 : agent.chain + 1;
+        context.propose(new DepotRecord.Depart(agent.name, agent.incarnation, host.depot(), host.name(), cause, chain));
+    }
+
+    public void tick() {
+        waiting.removeIf(agent -> agent.session == null
+                || AgentSession.of(agent).leaving
+                || agent.wantedHost.isEmpty()
+                || decide(agent, agent.wantedHost));
+    }
+
+    /** Tells the observer of a step at the target, if the agent is here by a hop that was asked for. */
+    public static void observe(GroupContext<DepotRecord> context, Observer.HopStep step, Resident agent) {
+        List<AgentInfo.Hop> trail = agent.trail();
+        int size = trail.size();
+        if (size > 1 && trail.getLast().cause() == Arrival.Cause.HOPPED) {
+            ClusterMap.Host from = context.topology().host(trail.get(size - 2).host());
+            if (from != null) {
+                context.observer()
+                        .hopReached(
+                                step,
+                                new Observer.Hop(
+                                        agent.name,
+                                        agent.incarnation,
+                                        from.name(),
+                                        from.depot(),
+                                        agent.host,
+                                        context.group()));
+            }
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package dev.hopmail.core.depot.leader.hop;
+
+import dev.hopmail.api.Arrival;
+import dev.hopmail.client.Lane;
+import dev.hopmail.client.Location;
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.state.DepotItem;
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.route.RouteFrame;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selective update: tells an agent's home when it has rested, its chain is at the limit, mail has missed it, or its
+ * host failed. Until then pointers are enough, and a pointer goes only once the home knows at least as much.
+ */
+public final class Reports {
+    private static final long RETRY_NANOS = 500_000_000;
+    private static final int REPORTS_PER_TICK = 256;
+
+    private record Resting(Resident agent, long incarnation, long due) {}
+
+    private record Sent(Location location, long retryAt) {}
+
+    private final GroupContext<DepotRecord> context;
+    private final DepotState state;
+    private final ArrayDeque<Resting> resting = new ArrayDeque<>();
+    /** Unacknowledged, one for each agent, in the order of their retries. */
+    private final Map<String, Sent> sent = new LinkedHashMap<>();
+
+    public Reports(GroupContext<DepotRecord> context, DepotState state) {
+        this.context = context;
+        this.state = state;
+    }
+
+    public void seated(Resident agent) {
+        if (agent.incarnation == 1) {
+            AgentSession.of(agent).homeKnows = true;
+        } else if (atChainLimit(agent) || agent.trail().getLast().cause() == Arrival.Cause.RECOVERED) {
+            report(agent);
+        } else {
+            rest(agent);
+        }
+    }
+
+    /** Reports the agent if it is still on this host after a rest. */
+    public void rest(Resident agent) {
+        resting.add(new Resting(
+                agent,
+                agent.incarnation,
+                context.env().nanos() + context.tuning().restMillis() * 1_000_000L));
+    }
+
+    boolean atChainLimit(Resident agent) {
+        return agent.chain >= context.tuning().chainLimit() && !AgentSession.of(agent).homeKnows;
+    }
+
+    /** Reports the agent unless its home has been told of this stay. */
+    public void ensure(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        Sent earlier = stay.homeKnows ? null : sent.get(agent.name);
+        if (!stay.homeKnows && (earlier == null || earlier.location().incarnation() < stay.firstIncarnation)) {
+            report(agent);
+        }
+    }
+
+    private void report(Resident agent) {
+        Departures.observe(context, Observer.HopStep.BEFORE_HOME_TOLD, agent);
+        send(agent.name, new Location(agent.host, context.group(), agent.incarnation));
+    }
+
+    private void send(String agent, Location location) {
+        sent.remove(agent);
+        sent.put(agent, new Sent(location, context.env().nanos() + RETRY_NANOS));
+        context.send(context.topology().homeOf(agent), new RouteFrame.Report(agent, location));
+    }
+
+    public void retired(Resident agent) {
+        List<Lane> lanes = new ArrayList<>();
+        agent.outside.forEach((sender, lane) -> lanes.add(new Lane(sender, agent.name, lane.epoch(), lane.last())));
+        context.send(context.topology().homeOf(agent.name), new RouteFrame.Retired(agent.name, lanes));
+    }
+
+    /** Takes a home's acknowledgment, and gives the resident that it concerns, if any. */
+    public @Nullable Resident recorded(RouteFrame.Recorded recorded) {
+        String name = recorded.agent();
+        Sent report = sent.get(name);
+        if (report != null && report.location().incarnation() <= recorded.incarnation()) {
+            sent.remove(name);
+        }
+        DepotItem.Pointer pointer = state.pointers.get(name);
+        if (pointer != null && pointer.next().incarnation() <= recorded.incarnation() && expired(pointer)) {
+            context.count(Counter.POINTERS_EXPIRED);
+            context.proposeLazily(new DepotRecord.Expire(name, pointer.next().incarnation()));
+        }
+        Resident agent = state.agent(name);
+        if (agent != null && recorded.incarnation() == RouteFrame.Recorded.RETIRED) {
+            context.proposeLazily(new DepotRecord.Bury(name));
+        } else if (agent != null && recorded.incarnation() >= AgentSession.of(agent).firstIncarnation) {
+            AgentSession.of(agent).homeKnows = true;
+        }
+        return agent;
+    }
+
+    /** Also true of a pointer from the far future, which a clock that jumped would otherwise leave for ever. */
+    private boolean expired(DepotItem.Pointer pointer) {
+        return Math.abs(context.env().micros() - pointer.micros())
+                >= context.tuning().pointerTtlMillis() * 1000L;
+    }
+
+    public void tick() {
+        long now = context.env().nanos();
+        for (int i = 0;
+                i < REPORTS_PER_TICK
+                        && !resting.isEmpty()
+                        && now - resting.getFirst().due() >= 0;
+                i++) {
+            Resting rested = resting.remove();
+            if (rested.agent().session != null && rested.agent().incarnation == rested.incarnation()) {
+                report(rested.agent());
+            }
+        }
+        for (int i = 0; i < REPORTS_PER_TICK && !sent.isEmpty(); i++) {
+            Map.Entry<String, Sent> oldest = sent.entrySet().iterator().next();
+            if (now - oldest.getValue().retryAt() < 0) {
+                break;
+            }
+            send(oldest.getKey(), oldest.getValue().location());
+        }
+    }
+
+    /** Asks the homes to confirm the oldest pointers. Slower than a commit, so that none is asked about twice. */
+    public void reviewPointers(int limit) {
+        int reviewed = 0;
+        for (DepotItem.Pointer pointer : state.pointers.values()) {
+            if (reviewed++ == limit || !expired(pointer)) {
+                break;
+            }
+            if (!sent.containsKey(pointer.agent())) {
+                send(pointer.agent(), pointer.next());
+            }
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package dev.hopmail.core.depot.leader.host;
+
+import dev.hopmail.core.depot.leader.hop.DrainPace;
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.uplink.DepotFrame;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's view of one host: who is seated there, and its session. */
+public final class HostSession {
+    public final String host;
+    public final SequencedSet<Resident> agents = new LinkedHashSet<>();
+
+    /** For the agents whose copies it could not keep. */
+    final ArrayDeque<DepotRecord.Attach> reloads = new ArrayDeque<>();
+
+    /** The link on which it was last welcomed. */
+    public Uplinks.@Nullable Uplink uplink;
+    /** Whether its offer on that link has been answered, so that agents, mail and effects may be sent. */
+    public boolean ready;
+    /** Declared failed, until its next session. */
+    public boolean down;
+    /** Not heard since this member started. It may only be booting, so its agents wait, but no more are sent. */
+    public boolean missing;
+
+    /** While it is being emptied. */
+    public @Nullable DrainPace drainPace;
+
+    long turnsReceived;
+    long turnsPulsed;
+
+    HostSession(String host) {
+        this.host = host;
+    }
+
+    public boolean shunned() {
+        return down || missing;
+    }
+
+    public boolean inSession() {
+        return ready && uplink != null && uplink.open;
+    }
+
+    void send(DepotFrame frame) {
+        if (uplink != null && inSession()) {
+            uplink.link.send(frame);
+        }
+    }
+}

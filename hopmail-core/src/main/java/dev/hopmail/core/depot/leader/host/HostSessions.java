@@ -1,0 +1,293 @@
+package dev.hopmail.core.depot.leader.host;
+
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.mail.EarlyDelivery;
+import dev.hopmail.core.depot.leader.mail.EarlyPosts;
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.parcel.Pieces;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.Input;
+import dev.hopmail.core.uplink.WorkingCopy;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's sessions with hosts: which copies they keep, loading agents, and feeding them their mail. */
+public final class HostSessions {
+    private static final int DELIVERY_WINDOW = 256;
+    private static final int PULSE_TURNS = 128;
+    private static final int RELOADS_PER_TICK = 256;
+    private static final int RELOAD_BACKLOG_BYTES = 2 << 20;
+    // About 350 Mbit/s. Faster, the pieces queue below the socket, where every other link of the server waits too.
+    private static final long PIECE_NANOS = 3_000_000;
+    private static final int PIECES_AT_ONCE = 4;
+    private static final long RETRY_NANOS = 200_000_000;
+
+    private final GroupContext<DepotRecord> context;
+    private final DepotState state;
+    private final EarlyDelivery earlyDelivery;
+    private final Consumer<Resident> onLoaded;
+    private final Map<String, HostSession> sessions = new LinkedHashMap<>();
+    private boolean hold;
+
+    public HostSessions(
+            GroupContext<DepotRecord> context,
+            DepotState state,
+            EarlyDelivery earlyDelivery,
+            Consumer<Resident> onLoaded) {
+        this.earlyDelivery = earlyDelivery;
+        this.context = context;
+        this.state = state;
+        this.onLoaded = onLoaded;
+    }
+
+    public HostSession session(String host) {
+        return sessions.computeIfAbsent(host, HostSession::new);
+    }
+
+    public Collection<HostSession> sessions() {
+        return sessions.values();
+    }
+
+    public void seat(Resident agent) {
+        HostSession session = session(agent.host);
+        session.agents.add(agent);
+        AgentSession.of(agent).host = session;
+    }
+
+    public void unseat(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        if (stay.host != null) {
+            stay.host.agents.remove(agent);
+            stay.host = null;
+        }
+    }
+
+    /** The host's berth. A link that this leader has not met before starts a new session. */
+    public HostSession welcome(Uplinks.Uplink uplink) {
+        HostSession session = session(uplink.host);
+        if (session.uplink != uplink) {
+            session.uplink = uplink;
+            session.ready = false;
+            session.reloads.clear();
+            session.turnsReceived = 0;
+            session.turnsPulsed = 0;
+            uplink.link.send(new DepotFrame.Welcome(context.term()));
+        }
+        return session;
+    }
+
+    /** Answers an offer, once every turn of the host's earlier sessions has been applied or lost. */
+    public void reconcile(HostSession session, Uplinks.Uplink uplink, HostFrame.Offer offer, Consumer<Resident> each) {
+        if (session.uplink != uplink || !uplink.open || session.ready) {
+            return;
+        }
+        boolean lost = session.down;
+        session.ready = true;
+        session.down = false;
+        session.missing = false;
+        List<Resident> kept = new ArrayList<>();
+        for (Resident agent : session.agents) {
+            AgentSession.of(agent).loaded = false;
+            earlyDelivery.recall(agent);
+            Long turns = offer.turns().get(agent.attachment);
+            if (agent.attachment != 0 && turns != null && turns == agent.turns) {
+                kept.add(agent);
+            } else if (!agent.health.isPaused()) {
+                session.reloads.add(new DepotRecord.Attach(agent.name, agent.incarnation, agent.attachment, lost));
+            }
+        }
+        session.send(
+                new DepotFrame.Keep(kept.stream().map(agent -> agent.attachment).toList()));
+        kept.forEach(this::loaded);
+        session.agents.forEach(each);
+        reload(session);
+    }
+
+    /** A few at a time. All at once could keep the link busy until the host gave it up, and so on for ever. */
+    private void reload(HostSession session) {
+        if (session.uplink != null
+                && session.inSession()
+                && session.uplink.link.backlogBytes() < RELOAD_BACKLOG_BYTES
+                && !context.overloaded()) {
+            for (int i = 0; i < RELOADS_PER_TICK && !session.reloads.isEmpty(); i++) {
+                context.propose(session.reloads.remove());
+            }
+        }
+    }
+
+    public void tick() {
+        for (HostSession session : sessions.values()) {
+            if (!session.reloads.isEmpty()) {
+                reload(session);
+            }
+        }
+    }
+
+    /** Sends a new attachment to its host. Nothing else ever does, so no attachment is loaded twice. */
+    public void load(Resident agent) {
+        HostSession session = AgentSession.of(agent).host;
+        if (session != null && session.uplink != null && session.inSession()) {
+            context.count(Counter.AGENTS_LOADED);
+            Pieces pieces = new Pieces(
+                    WorkingCopy.class,
+                    agent.workingCopy(),
+                    agent.memory.bytes(),
+                    context.tuning().pieceBytes());
+            new Loading(agent, session, session.uplink, pieces).proceed();
+        }
+    }
+
+    /** A working copy on its way: at a steady rate and only onto an idle link, so that it delays nobody's mail. */
+    private final class Loading {
+        private final Resident agent;
+        private final long attachment;
+        private final HostSession session;
+        private final Uplinks.Uplink uplink;
+        private final Pieces pieces;
+        private final long startNanos = context.env().nanos();
+        private int sent;
+
+        Loading(Resident agent, HostSession session, Uplinks.Uplink uplink, Pieces pieces) {
+            this.agent = agent;
+            this.attachment = agent.attachment;
+            this.session = session;
+            this.uplink = uplink;
+            this.pieces = pieces;
+        }
+
+        void proceed() {
+            AgentSession stay = (AgentSession) agent.session;
+            if (stay == null
+                    || stay.host != session
+                    || agent.attachment != attachment
+                    || session.uplink != uplink
+                    || !uplink.open) {
+                return;
+            }
+            if (sent == 0 || uplink.link.backlogBytes() < context.tuning().pieceBytes()) {
+                // A busy leader comes by late, and makes up for it.
+                long due = 1 + (context.env().nanos() - startNanos) / PIECE_NANOS;
+                long upTo = Math.min(pieces.count(), Math.clamp(due, sent + 1L, (long) sent + PIECES_AT_ONCE));
+                for (; sent < upTo; sent++) {
+                    session.send(new DepotFrame.Load(attachment, sent == pieces.count() - 1, pieces.get(sent)));
+                }
+            }
+            if (sent == pieces.count()) {
+                loaded(agent);
+            } else {
+                context.env().schedule(PIECE_NANOS, this::proceed);
+            }
+        }
+    }
+
+    private void loaded(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        stay.loaded = true;
+        stay.hopDelay.count(agent, context.env().nanos());
+        stay.delivered = 0;
+        stay.undelivered.clear();
+        stay.undelivered.addAll(agent.mailbox.entries());
+        // Word of any backlog goes first, or the host would run the mail without it.
+        onLoaded.accept(agent);
+        feed(agent, stay);
+    }
+
+    public void evict(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        stay.loaded = false;
+        stay.undelivered.clear();
+        earlyDelivery.recall(agent);
+        tell(agent, new DepotFrame.Evict(agent.attachment));
+    }
+
+    public void saved(Resident agent, Entry entry) {
+        AgentSession stay = AgentSession.of(agent);
+        if ((!stay.handed.isEmpty() && earlyDelivery.settle(agent, Input.of(entry)) != null)
+                || EarlyPosts.shown(agent, entry)) {
+            stay.delivered++;
+        } else if (stay.loaded) {
+            stay.undelivered.add(entry);
+            feed(agent, stay);
+        }
+    }
+
+    public void consumed(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        stay.delivered--;
+        feed(agent, stay);
+    }
+
+    private void feed(Resident agent, AgentSession stay) {
+        while (stay.delivered < DELIVERY_WINDOW && !stay.undelivered.isEmpty()) {
+            stay.delivered++;
+            tell(agent, new DepotFrame.Deliver(agent.attachment, stay.undelivered.remove()));
+        }
+    }
+
+    public static void tell(Resident agent, DepotFrame frame) {
+        HostSession session = AgentSession.of(agent).host;
+        if (session != null) {
+            session.send(frame);
+        }
+    }
+
+    /** Gives a failed handler another attempt, after a wait that grows. */
+    public void retry(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        if (!agent.health.isPaused()) {
+            context.env().schedule(RETRY_NANOS * agent.health.attempts(), () -> {
+                if (agent.session == stay && agent.attachment == 0) {
+                    context.propose(new DepotRecord.Attach(agent.name, agent.incarnation, 0, false));
+                }
+            });
+        }
+    }
+
+    /** The agent that a host may speak for under that attachment. */
+    public @Nullable Resident seatedAt(HostSession session, long attachment) {
+        Resident agent = state.attached(attachment);
+        return agent != null && AgentSession.of(agent).host == session ? agent : null;
+    }
+
+    /** Counts a turn, and opens the host's window once enough have been applied. */
+    public void turnReceived(HostSession session, int weight) {
+        session.turnsReceived += weight;
+        if (session.turnsReceived - session.turnsPulsed >= PULSE_TURNS) {
+            Uplinks.Uplink uplink = session.uplink;
+            long turns = session.turnsReceived;
+            session.turnsPulsed = turns;
+            context.afterCommit(() -> {
+                if (session.uplink == uplink) {
+                    session.send(new DepotFrame.Pulse(turns, hold));
+                }
+            });
+        }
+    }
+
+    /** Makes the district's timers wait, or lets them fire again. */
+    public void hold(boolean overloaded) {
+        if (overloaded != hold) {
+            hold = overloaded;
+            sessions.values().forEach(session -> session.send(pulse()));
+        }
+    }
+
+    public boolean holding() {
+        return hold;
+    }
+
+    public DepotFrame pulse() {
+        return new DepotFrame.Pulse(0, hold);
+    }
+}

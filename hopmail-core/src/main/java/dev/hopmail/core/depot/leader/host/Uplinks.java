@@ -1,0 +1,120 @@
+package dev.hopmail.core.depot.leader.host;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.District;
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Each host's link to this member, and how long it has been silent. Followers keep them too, so that a new leader has
+ * its hosts at once. Silence is counted in ticks, so a pause of this process is not blamed on the hosts.
+ */
+public final class Uplinks {
+    private static final int HEARD_TICKS = (int) (2 * HostFrame.Beat.INTERVAL_NANOS / GroupContext.TICK_NANOS);
+
+    /** One host's link, kept after it has closed. */
+    public static final class Uplink {
+        final String host;
+        public final Link link;
+        public boolean open = true;
+        /** Since it was last heard or, once closed, since then. */
+        public int silentTicks;
+        /** The longest silence that it has lately come back from. */
+        public int longestSilence;
+
+        public long clockOffsetMicros;
+
+        private Uplink(String host, Link link) {
+            this.host = host;
+            this.link = link;
+        }
+    }
+
+    private final GroupContext<DepotRecord> context;
+    private final Map<String, Uplink> byHost = new LinkedHashMap<>();
+    private long ticks;
+
+    public Uplinks(GroupContext<DepotRecord> context) {
+        this.context = context;
+    }
+
+    /** Notes a frame. Null if its link is not a current one from a host of this district. */
+    public @Nullable Uplink heard(Link link, HostFrame frame) {
+        String name = link.peer().name();
+        Uplink uplink = byHost.get(name);
+        if (uplink == null || !uplink.link.equals(link)) {
+            ClusterMap.Host host = context.topology().host(name);
+            if (host == null || host.depot() != context.group() || !(frame instanceof HostFrame.Beat)) {
+                link.close();
+                return null;
+            }
+            if (uplink != null) {
+                close(uplink);
+            }
+            uplink = new Uplink(name, link);
+            byHost.put(name, uplink);
+        }
+        uplink.longestSilence = Math.max(uplink.longestSilence, uplink.silentTicks);
+        uplink.silentTicks = 0;
+        if (frame instanceof HostFrame.Beat beat) {
+            uplink.longestSilence = Math.max(0, uplink.longestSilence - 1);
+            uplink.clockOffsetMicros = beat.micros() - context.env().micros();
+            District district = beat.version() < context.topology().map().version()
+                    ? context.topology().districtOf(name)
+                    : null;
+            if (district != null) {
+                link.send(new DepotFrame.Redistricted(district));
+            }
+        }
+        return uplink.open ? uplink : null;
+    }
+
+    public void close(Uplink uplink) {
+        uplink.link.close();
+        uplink.open = false;
+    }
+
+    public void closed(Link link) {
+        Uplink uplink = link.peer().role() == Identity.Role.HOST
+                ? byHost.get(link.peer().name())
+                : null;
+        if (uplink != null && uplink.link.equals(link)) {
+            uplink.open = false;
+            uplink.silentTicks = 0;
+        }
+    }
+
+    public long ticks() {
+        return ticks;
+    }
+
+    public void tick() {
+        ticks++;
+        for (Uplink uplink : byHost.values()) {
+            uplink.silentTicks = Math.min(uplink.silentTicks + 1, 1 << 20);
+        }
+    }
+
+    /** Null if this member has never heard that host. */
+    public @Nullable Uplink of(String host) {
+        return byHost.get(host);
+    }
+
+    public Collection<Uplink> all() {
+        return byHost.values();
+    }
+
+    public int heardLately() {
+        return (int) byHost.values().stream()
+                .filter(uplink -> uplink.open && uplink.silentTicks <= HEARD_TICKS)
+                .count();
+    }
+}

@@ -1,0 +1,81 @@
+package dev.hopmail.core.depot.leader.mail;
+
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.route.Body;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/** Keeps lanes from growing for ever: visits each agent in turn, and asks the senders of idle lanes for their marks. */
+public final class Sweeper {
+    private static final int QUESTIONS_PER_TICK = 1_024;
+
+    private record Question(Resident agent, String sender) {}
+
+    private final GroupContext<DepotRecord> context;
+    private final DepotState state;
+    private final Router router;
+    private final Consumer<Resident> onSweptClean;
+    private final ArrayDeque<Resident> round = new ArrayDeque<>();
+    private final ArrayDeque<Question> questions = new ArrayDeque<>();
+    private int visitsPerTick;
+    private long nextRound;
+
+    /** {@code onSweptClean} hears, once a round, of each ended agent that has no lanes left. */
+    public Sweeper(
+            GroupContext<DepotRecord> context, DepotState state, Router router, Consumer<Resident> onSweptClean) {
+        this.context = context;
+        this.state = state;
+        this.router = router;
+        this.onSweptClean = onSweptClean;
+        this.nextRound = context.env().nanos();
+    }
+
+    static long idleBefore(GroupContext<?> context) {
+        return context.env().micros() - context.tuning().laneIdleMillis() * 1000L;
+    }
+
+    public void tick() {
+        long now = context.env().nanos();
+        if (round.isEmpty() && now - nextRound >= 0) {
+            long roundNanos = context.tuning().laneIdleMillis() * 500_000L;
+            nextRound = now + roundNanos;
+            round.addAll(state.agents());
+            visitsPerTick = (int) (round.size() * GroupContext.TICK_NANOS / roundNanos) + 1;
+        }
+        for (int visits = 0;
+                visits < visitsPerTick && !round.isEmpty() && questions.size() < QUESTIONS_PER_TICK;
+                visits++) {
+            visit(round.remove());
+        }
+        for (int asked = 0; asked < QUESTIONS_PER_TICK && !questions.isEmpty(); asked++) {
+            Question question = questions.remove();
+            Resident agent = question.agent();
+            if (agent.session != null) {
+                router.send(question.sender(), new Body.AskMark(agent.name, router.placeOf(agent)), agent.ended);
+            }
+        }
+    }
+
+    /** An agent that never stays for a round would otherwise never be swept. One with many lanes cannot wait long. */
+    public void landed(Resident agent) {
+        boolean crowded = agent.lanes.size() > QUESTIONS_PER_TICK && questions.size() < QUESTIONS_PER_TICK;
+        if (crowded || agent.incarnation % 16 == 0) {
+            visit(agent);
+        }
+    }
+
+    private void visit(Resident agent) {
+        if (agent.session == null) {
+            return;
+        }
+        if (agent.ended && agent.lanes.size() == 0) {
+            onSweptClean.accept(agent);
+        }
+        agent.lanes.forEachIdle(
+                agent.ended ? Long.MAX_VALUE : idleBefore(context),
+                sender -> questions.add(new Question(agent, sender)));
+    }
+}

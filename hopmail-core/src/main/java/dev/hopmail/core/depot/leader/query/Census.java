@@ -1,0 +1,222 @@
+package dev.hopmail.core.depot.leader.query;
+
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.Location;
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.Distributions;
+import dev.hopmail.core.depot.leader.host.HostSession;
+import dev.hopmail.core.depot.leader.host.HostSessions;
+import dev.hopmail.core.depot.leader.mail.Transmission;
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.depot.state.Effects;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.uplink.Action;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Describes residents and the district, for operators. */
+public final class Census {
+    private static final int SHOWN = 50;
+    private static final int MAX_PAGE = 10_000;
+    private static final int MAX_ALERTS = 200;
+    private static final long SKEW_MICROS = 5_000_000;
+
+    private Census() {}
+
+    static Location location(Resident agent, int depot) {
+        return new Location(agent.host, depot, agent.incarnation);
+    }
+
+    private static AgentInfo.Phase phase(Resident agent) {
+        HostSession session = agent.session == null ? null : AgentSession.of(agent).host;
+        if (agent.health.isPaused()) {
+            return AgentInfo.Phase.PAUSED;
+        } else if (agent.mailbox.closed()) {
+            return AgentInfo.Phase.RETIRING;
+        } else if (agent.session == null) {
+            // It has left during a listing.
+            return AgentInfo.Phase.HOPPING;
+        } else if (session == null || !session.inSession()) {
+            return AgentInfo.Phase.UNSEATED;
+        }
+        return agent.wantedHost.isEmpty() ? AgentInfo.Phase.RUNNING : AgentInfo.Phase.HOPPING;
+    }
+
+    static AgentInfo describe(Resident agent, int depot, boolean inFull) {
+        List<DepotStatus.Alert> alerts = new ArrayList<>();
+        addAlerts(agent, alerts);
+        List<AgentInfo.Waiting> waiting = agent.mailbox.entries().stream()
+                .limit(inFull ? SHOWN : 0)
+                .map(entry -> entry instanceof Entry.Letter letter
+                        ? new AgentInfo.Waiting(
+                                letter.sender(), letter.payload().kind(), letter.bytes(), letter.sentMicros())
+                        : new AgentInfo.Waiting("", entry.getClass().getSimpleName(), 0, 0))
+                .toList();
+        List<AgentInfo.PendingEffect> effects = agent.effects.image().pending().stream()
+                .limit(inFull ? SHOWN : 0)
+                .map(effect -> new AgentInfo.PendingEffect(
+                        Action.Act.id(agent.name, effect.number()),
+                        effect.act().connector(),
+                        effect.act().device(),
+                        effect.unknown()))
+                .toList();
+        return new AgentInfo(
+                agent.name,
+                agent.type,
+                location(agent, depot),
+                phase(agent),
+                alerts.isEmpty() ? "" : alerts.getFirst().detail(),
+                agent.turns,
+                agent.mailbox.size(),
+                agent.outbox.size(),
+                agent.lanes.size() + agent.outside.size(),
+                agent.memory.timerCount(),
+                agent.effects.size(),
+                agent.memory.bytes(),
+                inFull ? agent.trail() : List.of(),
+                waiting,
+                effects);
+    }
+
+    /** One page of a listing, as it is gathered. */
+    public static final class Page {
+        private final ServerRequest.ListAgents query;
+        private final int limit;
+        private final TreeMap<String, Resident> page = new TreeMap<>();
+
+        public Page(ServerRequest.ListAgents query) {
+            this.query = query;
+            this.limit = Math.clamp(query.limit(), 1, MAX_PAGE);
+        }
+
+        public void offer(Resident agent) {
+            if (agent.name.compareTo(query.after()) > 0
+                    && (page.size() < limit || agent.name.compareTo(page.lastKey()) < 0)
+                    && agent.name.startsWith(query.prefix())
+                    && (query.type().isEmpty() || query.type().equals(agent.type))
+                    && (query.host().isEmpty() || query.host().equals(agent.host))
+                    && (query.phase() == null || query.phase() == phase(agent))) {
+                page.put(agent.name, agent);
+                if (page.size() > limit) {
+                    page.pollLastEntry();
+                }
+            }
+        }
+
+        public List<AgentInfo> describeAll(int depot) {
+            return page.values().stream()
+                    .map(agent -> describe(agent, depot, false))
+                    .toList();
+        }
+    }
+
+    /** Sums over the residents. Each kind of alert has its own cap, so that a flood of one hides no other. */
+    public static final class Totals {
+        private final Map<String, List<DepotStatus.Alert>> alerts = new TreeMap<>();
+        private final List<DepotStatus.Alert> found = new ArrayList<>();
+        private long mailbox;
+        private long outbox;
+        private long effects;
+        private long lanes;
+
+        public void add(Resident agent) {
+            if (agent.session == null) {
+                return;
+            }
+            mailbox += agent.mailbox.size();
+            outbox += agent.outbox.size();
+            effects += agent.effects.size();
+            lanes += agent.lanes.size();
+            addAlerts(agent, found);
+            for (DepotStatus.Alert alert : found) {
+                List<DepotStatus.Alert> ofKind = alerts.computeIfAbsent(alert.kind(), _ -> new ArrayList<>());
+                if (ofKind.size() < MAX_ALERTS) {
+                    ofKind.add(alert);
+                }
+            }
+            found.clear();
+        }
+    }
+
+    private static void addAlerts(Resident agent, List<DepotStatus.Alert> alerts) {
+        if (agent.health.isPaused()) {
+            alerts.add(new DepotStatus.Alert("paused", agent.name, agent.health.paused()));
+        }
+        for (Effects.Pending effect : agent.effects.heads()) {
+            if (effect.unknown()) {
+                String id = Action.Act.id(agent.name, effect.number());
+                alerts.add(new DepotStatus.Alert(
+                        "unknown-effect",
+                        agent.name,
+                        "effect " + id + " may or may not have acted on "
+                                + effect.act().device()));
+            }
+        }
+        for (ReceiverQueue queue : agent.outbox.queues()) {
+            if (Transmission.awaitsUnknownName(queue)) {
+                alerts.add(new DepotStatus.Alert(
+                        "unknown-receiver",
+                        agent.name,
+                        "its mail waits for " + queue.receiver() + ", which does not exist"));
+            } else if (queue.backlogged() && agent.mailbox.halfFull()) {
+                alerts.add(new DepotStatus.Alert(
+                        "jammed",
+                        agent.name,
+                        "its mailbox is refusing mail, and " + queue.size() + " of its messages wait for "
+                                + queue.receiver()
+                                + "; agents that are jammed on each other stay so until one is retired,"
+                                + " or gets code that catches OutboxFullException"));
+            } else if (queue.backlogged()) {
+                alerts.add(new DepotStatus.Alert(
+                        "backlog", agent.name, queue.size() + " of its messages wait for " + queue.receiver()));
+            }
+        }
+        if (agent.mailbox.full()) {
+            alerts.add(new DepotStatus.Alert("backlog", agent.name, "its mailbox is full"));
+        }
+    }
+
+    public static DepotStatus status(
+            GroupContext<DepotRecord> context,
+            DepotState state,
+            HostSessions hosts,
+            Distributions distributions,
+            Totals totals) {
+        List<DepotStatus.Alert> alerts = new ArrayList<>();
+        List<DepotStatus.HostStatus> described = new ArrayList<>();
+        for (ClusterMap.Host host : context.topology().district(context.group())) {
+            HostSession session = hosts.session(host.name());
+            long offset = session.uplink == null ? 0 : session.uplink.clockOffsetMicros;
+            described.add(new DepotStatus.HostStatus(host.name(), session.inSession(), session.agents.size(), offset));
+            if (session.down && !session.agents.isEmpty()) {
+                alerts.add(new DepotStatus.Alert(
+                        "unseated", host.name(), session.agents.size() + " agents wait for a live host"));
+            } else if (session.inSession() && Math.abs(offset) > SKEW_MICROS) {
+                alerts.add(new DepotStatus.Alert(
+                        "clock-skew", host.name(), "its clock is " + offset / 1_000_000 + " s from its depot's"));
+            }
+        }
+        totals.alerts.values().forEach(alerts::addAll);
+        return new DepotStatus(
+                described,
+                totals.mailbox,
+                totals.outbox,
+                totals.effects,
+                totals.lanes,
+                state.pointers.size(),
+                state.outbound.parcels().size(),
+                distributions.legs(),
+                distributions.latency(),
+                distributions.flows(),
+                alerts);
+    }
+}

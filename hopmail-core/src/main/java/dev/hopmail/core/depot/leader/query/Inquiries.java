@@ -1,0 +1,182 @@
+package dev.hopmail.core.depot.leader.query;
+
+import dev.hopmail.client.AgentState;
+import dev.hopmail.client.Location;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.AgentAnswer;
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.hop.Departures;
+import dev.hopmail.core.depot.leader.mail.Router;
+import dev.hopmail.core.depot.state.ClientRules;
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.OutsideLane;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Desk;
+import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.Ticket;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Clients' requests for residents: reads from confirmed state, proposals for the rest, and whoever must wait. */
+public final class Inquiries {
+    // Clients repeat their calls, so a waiter need not last, and the oldest can give way.
+    private static final int MAX_WAITERS = 4_096;
+
+    /** A call that waits. A read waits until the mailbox has given up {@code taken} entries. */
+    public record Waiter(Envelope envelope, Body.Query query, long taken) {}
+
+    private final GroupContext<DepotRecord> context;
+    private final Router router;
+    private final Desk desk;
+    private final Departures departures;
+
+    public Inquiries(GroupContext<DepotRecord> context, Router router, Desk desk, Departures departures) {
+        this.context = context;
+        this.router = router;
+        this.desk = desk;
+        this.departures = departures;
+    }
+
+    public void take(Resident agent, Envelope envelope, Body.Query query) {
+        Answer refusal = refusal(agent, query.op());
+        if (refusal != null) {
+            answer(agent, query.ticket(), refusal);
+        } else if (query.op() instanceof AgentRequest.Look || query.op() instanceof AgentRequest.AwaitReply) {
+            // A deposed leader's state is committed, but it may be old.
+            context.confirm(() -> {
+                if (agent.session == null) {
+                    router.route(envelope);
+                } else {
+                    await(agent, envelope);
+                }
+            });
+        } else {
+            context.propose(new DepotRecord.Accept(envelope));
+        }
+    }
+
+    private @Nullable Answer refusal(Resident agent, AgentRequest.Op op) {
+        if (op instanceof AgentRequest.Post post && (agent.fullFor("@" + post.sender()) || context.overloaded())) {
+            OutsideLane lane = agent.outside.get(post.sender());
+            if (lane != null && post.number() > lane.last()) {
+                context.count(Counter.MESSAGES_REFUSED);
+                return agent.fullFor("@" + post.sender())
+                        ? ClientRules.full(agent)
+                        : new ServerAnswer.Refused(Problem.OVERLOADED, "its depot is overloaded");
+            }
+        }
+        if (op instanceof AgentRequest.Command command
+                && command.verb() == AgentRequest.Verb.MOVE
+                && !agent.orders.contains(command.token())) {
+            ClusterMap.Host host = context.topology().host(command.argument());
+            if (host == null) {
+                return new ServerAnswer.Refused(Problem.UNKNOWN_HOST, "no host is named " + command.argument());
+            }
+            String obstacle = departures.obstacle(host);
+            if (obstacle != null) {
+                return new ServerAnswer.Refused(Problem.CONFLICT, "cannot move to " + host.name() + ": " + obstacle);
+            }
+        }
+        return null;
+    }
+
+    public void answer(Resident agent, Ticket ticket, Answer answer) {
+        desk.answer(ticket, answer, router.placeOf(agent));
+    }
+
+    /** Answers a query now if it can be, and otherwise when it can. */
+    public void await(Resident agent, Envelope envelope) {
+        Waiter waiter =
+                new Waiter(envelope, (Body.Query) envelope.body(), agent.mailbox.taken() + agent.mailbox.size());
+        if (!settle(agent, waiter)) {
+            List<Waiter> waiters = AgentSession.of(agent).waiters;
+            // A repeat keeps the first call's place, or a read would never catch up with a busy mailbox.
+            if (waiters.stream()
+                    .noneMatch(other ->
+                            other.query().ticket().equals(waiter.query().ticket()))) {
+                waiters.add(waiter);
+            }
+            if (waiters.size() > MAX_WAITERS) {
+                waiters.removeFirst();
+            }
+        }
+    }
+
+    public void review(Resident agent) {
+        List<Waiter> waiters = AgentSession.of(agent).waiters;
+        if (!waiters.isEmpty()) {
+            waiters.removeIf(waiter -> settle(agent, waiter));
+        }
+    }
+
+    /** Sends an agent's waiters after it. */
+    public void follow(List<Waiter> waiters) {
+        waiters.forEach(waiter -> router.route(Envelope.of(waiter.envelope().to(), 0, waiter.query())));
+    }
+
+    private boolean settle(Resident agent, Waiter waiter) {
+        Answer answer = switch (waiter.query().op()) {
+            case AgentRequest.Look look -> look(agent, look.view(), waiter.taken());
+            case AgentRequest.AwaitReply await -> reply(agent, await);
+            case AgentRequest.Command move -> moved(agent, move.argument());
+            case AgentRequest.Open _, AgentRequest.Post _, AgentRequest.Close _ ->
+                throw new IllegalStateException("these never wait: " + waiter.query());
+        };
+        if (answer != null) {
+            answer(agent, waiter.query().ticket(), answer);
+        }
+        return answer != null;
+    }
+
+    private @Nullable Answer look(Resident agent, AgentRequest.View view, long taken) {
+        Location location = Census.location(agent, context.group());
+        if (view == AgentRequest.View.SETTLED_STATE && agent.mailbox.size() > 0 && agent.mailbox.taken() < taken) {
+            return agent.health.isPaused() ? paused(agent) : null;
+        }
+        return switch (view) {
+            case LOCATION -> new AgentAnswer.Located(location);
+            case INFO -> new AgentAnswer.Info(Census.describe(agent, context.group(), true));
+            case STATE, SETTLED_STATE -> new AgentAnswer.State(new AgentState(location, agent.memory.values()));
+        };
+    }
+
+    private static @Nullable Answer reply(Resident agent, AgentRequest.AwaitReply await) {
+        OutsideLane lane = agent.outside.get(await.sender());
+        if (lane == null || lane.epoch() != await.epoch()) {
+            return ClientRules.fenced(await.sender());
+        }
+        if (await.number() > lane.last()) {
+            return new ServerAnswer.Refused(Problem.OUT_OF_ORDER, "number " + await.number() + " has not been saved");
+        }
+        OutsideLane.Slot slot = lane.slot(await.number());
+        return switch (slot == null ? OutsideLane.Stage.FORGOTTEN : slot.stage()) {
+            case WAITING -> agent.health.isPaused() ? paused(agent) : null;
+            case HANDLED -> new AgentAnswer.Replied(Objects.requireNonNull(slot).reply());
+            case FORGOTTEN -> ClientRules.tooOld(await.number());
+        };
+    }
+
+    private static Answer paused(Resident agent) {
+        return new ServerAnswer.Refused(
+                Problem.CONFLICT, "saved mail waits for " + agent.name + " to be resumed: " + agent.health.paused());
+    }
+
+    private @Nullable Answer moved(Resident agent, String host) {
+        if (agent.wantedHost.equals(host)) {
+            return null;
+        }
+        return agent.host.equals(host)
+                ? new AgentAnswer.Located(Census.location(agent, context.group()))
+                : new ServerAnswer.Refused(
+                        Problem.CONFLICT,
+                        agent.name + " is on " + agent.host + ": the move to " + host + " failed, or it has hopped on");
+    }
+}

@@ -1,0 +1,70 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.api.Arrival;
+import dev.hopmail.api.Payload;
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.mail.Mailbox;
+import dev.hopmail.core.mail.Outbox;
+import dev.hopmail.core.mail.OutsideLane;
+import dev.hopmail.core.parcel.Cargo;
+import dev.hopmail.core.parcel.Newborn;
+import dev.hopmail.core.uplink.Memory;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** All of an agent, as it travels in a parcel or rests in a snapshot. See {@code Resident} for the fields. */
+@Tag(2)
+public record AgentImage(
+        String name,
+        String type,
+        long incarnation,
+        String host,
+        long turns,
+        Memory.Image memory,
+        Mailbox.Image mailbox,
+        Lanes.Image lanes,
+        Outbox.Image outbox,
+        Map<String, OutsideLane.Image> outside,
+        long epochs,
+        Effects.Image effects,
+        Health health,
+        @Nullable Arrival arrival,
+        String wantedHost,
+        int chain,
+        List<AgentInfo.Hop> trail,
+        List<Long> orders,
+        boolean ended,
+        long weight)
+        implements Cargo {
+
+    static AgentImage of(Newborn newborn, long micros) {
+        Payload first = newborn.first();
+        List<Entry> mail =
+                first == null ? List.of() : List.of(new Entry.Letter(newborn.creator(), 1, micros, first, null));
+        return new AgentImage(
+                newborn.name(),
+                newborn.type(),
+                1,
+                newborn.host(),
+                0,
+                new Memory.Image(Map.of(), List.of()),
+                new Mailbox.Image(mail, 1, false),
+                new Lanes.Image(Map.of(), 0, 0),
+                new Outbox.Image(Map.of(), 0),
+                Map.of(),
+                0,
+                new Effects.Image(List.of(), 0),
+                Health.FINE,
+                new Arrival(Arrival.Cause.CREATED, ""),
+                "",
+                0,
+                List.of(new AgentInfo.Hop(micros, newborn.host(), 1, Arrival.Cause.CREATED)),
+                List.of(),
+                false,
+                newborn.weight());
+    }
+}

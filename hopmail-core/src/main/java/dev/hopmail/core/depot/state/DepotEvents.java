@@ -1,0 +1,72 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.Ticket;
+import dev.hopmail.core.uplink.Input;
+import org.jspecify.annotations.Nullable;
+
+/** What applying a record did. Only a leader listens, so all that leaves a depot is computed from committed state. */
+public interface DepotEvents {
+    DepotEvents NONE = new DepotEvents() {};
+
+    /** It became resident. {@link #seated} follows. */
+    default void landed(Resident agent) {}
+
+    /** It began an incarnation on a host of this district. */
+    default void seated(Resident agent) {}
+
+    /** It is about to leave its host: for another, or by ending. */
+    default void unseating(Resident agent) {}
+
+    default void attached(Resident agent) {}
+
+    /** Its attachment is about to end. */
+    default void detaching(Resident agent) {}
+
+    /** It has begun an incarnation in this district or, frozen into the parcel, for another. */
+    default void departed(Resident agent, String fromHost, DepotRecord.Depart depart, @Nullable Parcel parcel) {}
+
+    /** A departure, or a hop's failure, was no longer wanted when it came to be applied. */
+    default void stayed(Resident agent) {}
+
+    default void pieceTaken(int source, long number, @Nullable Resident landed) {}
+
+    default void buried(Resident agent) {}
+
+    /** {@code consumed} is null unless the input was in the mailbox. */
+    default void turned(Resident agent, Input input, @Nullable Entry consumed) {}
+
+    default void turnFenced() {}
+
+    default void failed(Resident agent) {}
+
+    default void started(Resident agent) {}
+
+    /** An entry joined its mailbox. */
+    default void saved(Resident agent, Entry entry) {}
+
+    /** A strand of its outbox grew or shrank. */
+    default void outboxChanged(Resident agent, ReceiverQueue queue) {}
+
+    default void vouched(Resident agent, ReceiverQueue queue, long seq, long sweeps) {}
+
+    /** Mail was judged. */
+    default void judged(Resident agent, Envelope envelope, Body.Mail mail, Body.Verdict verdict) {}
+
+    default void laneForgotten() {}
+
+    /** A client's operation was applied. A null answer means that it has yet to take effect. */
+    default void answered(Resident agent, Envelope envelope, Ticket ticket, @Nullable Answer answer) {}
+
+    /** Its agent left between the proposal and now. */
+    default void missed(Envelope envelope) {}
+
+    default void released(Resident agent, Effects.Pending effect) {}
+
+    default void effectEnded(Resident agent, long number) {}
+}

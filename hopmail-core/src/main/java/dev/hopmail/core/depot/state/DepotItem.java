@@ -1,0 +1,31 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.client.Location;
+import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.parcel.Inbound;
+import dev.hopmail.core.parcel.Parcel;
+import java.util.List;
+import java.util.Map;
+
+/** What a depot's snapshot holds. */
+public sealed interface DepotItem {
+    @Tag(1)
+    record Header(
+            long attachments,
+            Map<Integer, Long> issued,
+            List<Inbound.Landed> landed,
+            List<Inbound.Partial> partials,
+            List<AuditEntry> audit)
+            implements DepotItem {}
+
+    @Tag(2)
+    record Seated(AgentImage image, long attachment) implements DepotItem {}
+
+    /** Left by a departing host: where the agent went. It outlives the host. */
+    @Tag(3)
+    record Pointer(String agent, Location next, long micros) implements DepotItem {}
+
+    @Tag(4)
+    record Shipping(Parcel parcel) implements DepotItem {}
+}

@@ -1,0 +1,69 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.api.Arrival;
+import dev.hopmail.api.HopFailure;
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.uplink.HostFrame;
+
+/** What a depot logs. Each is checked again when it is applied, since others may have come between. */
+public sealed interface DepotRecord {
+    @Tag(1)
+    record Commit(HostFrame.Turned turn) implements DepotRecord {}
+
+    @Tag(2)
+    record Fail(HostFrame.Failed failure) implements DepotRecord {}
+
+    @Tag(3)
+    record Start(HostFrame.Starting starting) implements DepotRecord {}
+
+    /** Replaces an attachment, or makes one if {@code replaces} is 0. {@code hostLost} counts against the agent. */
+    @Tag(4)
+    record Attach(String agent, long incarnation, long replaces, boolean hostLost) implements DepotRecord {}
+
+    /** Whatever an envelope asks: saving mail, settling it, vouching, forgetting a lane, or a client's operation. */
+    @Tag(5)
+    record Accept(Envelope envelope) implements DepotRecord {}
+
+    /**
+     * Ends an incarnation. Inside the district that is the whole hop; otherwise it freezes the agent into a parcel.
+     *
+     * @param chain the depots that the agent will have passed since its home last heard of it
+     */
+    @Tag(6)
+    record Depart(String agent, long incarnation, int depot, String host, Arrival.Cause cause, int chain)
+            implements DepotRecord {}
+
+    @Tag(7)
+    record FailHop(String agent, long incarnation, HopFailure failure) implements DepotRecord {}
+
+    @Tag(8)
+    record Receive(int source, ParcelFrame.Piece piece) implements DepotRecord {}
+
+    @Tag(9)
+    record Landed(Parcel.Id parcel) implements DepotRecord {}
+
+    /** Removes a pointer to exactly that incarnation. */
+    @Tag(10)
+    record Expire(String agent, long incarnation) implements DepotRecord {}
+
+    @Tag(11)
+    record Release(String agent, long incarnation, long effect) implements DepotRecord {}
+
+    @Tag(12)
+    record EndEffect(HostFrame.Performed outcome) implements DepotRecord {}
+
+    /** Removes an agent whose home has committed its retirement. */
+    @Tag(13)
+    record Bury(String agent) implements DepotRecord {}
+
+    /** A turn on mail that may not have been saved yet, with what its lane check needs. */
+    @Tag(14)
+    record SaveAndCommit(HostFrame.Turned turn, long prev, long vouched) implements DepotRecord {}
+
+    /** A turn on an outside sender's message that its host was sent early, with what identifies that message. */
+    @Tag(15)
+    record CommitPreviewed(HostFrame.Turned turn, long epoch, long digest) implements DepotRecord {}
+}

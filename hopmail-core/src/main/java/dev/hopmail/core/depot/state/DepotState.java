@@ -1,0 +1,156 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.group.Chunks;
+import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.parcel.Inbound;
+import dev.hopmail.core.parcel.Outbound;
+import dev.hopmail.core.store.NameIndex;
+import dev.hopmail.core.store.Slab;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A depot's replicated state. Applying a record must never depend on the order of {@link #agents}. */
+public final class DepotState {
+    private static final int AUDIT_ENTRIES = 2_000;
+
+    public final Outbound outbound = new Outbound();
+    public final Inbound inbound = new Inbound();
+    /** Oldest first. An agent has a pointer here only while it is not resident. */
+    public final Map<String, DepotItem.Pointer> pointers = new LinkedHashMap<>();
+
+    public final ArrayDeque<AuditEntry> audit = new ArrayDeque<>();
+
+    private final NameIndex<Resident> agents = new NameIndex<>(agent -> agent.name);
+    private final Long2ObjectHashMap<Resident> attached = new Long2ObjectHashMap<>();
+    private final Slab slab = new Slab();
+    private long attachments;
+    private int snapshots;
+    private @Nullable Chunks<DepotItem> snapshot;
+
+    public @Nullable Resident agent(String name) {
+        return agents.get(name);
+    }
+
+    public @Nullable Resident attached(long attachment) {
+        return attached.get(attachment);
+    }
+
+    public Collection<Resident> agents() {
+        return agents;
+    }
+
+    /** As {@link NameIndex#guess}. */
+    @Nullable
+    Resident guess(String name) {
+        return agents.guess(name);
+    }
+
+    /** Precedes every change to a resident, so that a snapshot under way gets it as it was. */
+    void edit(Resident agent) {
+        if (snapshot != null && agent.snapshot != snapshots) {
+            snapshot.add(capture(agent));
+        }
+    }
+
+    /** The resident of that name and incarnation, ready for a change. */
+    @Nullable
+    Resident edit(String name, long incarnation) {
+        Resident agent = agents.get(name);
+        if (agent == null || agent.incarnation != incarnation) {
+            return null;
+        }
+        edit(agent);
+        return agent;
+    }
+
+    Resident add(AgentImage image) {
+        Resident agent = new Resident(image, slab);
+        agent.snapshot = snapshots;
+        Invariant.check(agents.add(agent), "an agent lands only where it is not");
+        pointers.remove(agent.name);
+        return agent;
+    }
+
+    void remove(Resident agent) {
+        agents.removeNamed(agent.name);
+        agent.mailbox.discard();
+        agent.outbox.discard();
+    }
+
+    void attach(Resident agent) {
+        agent.attachment = ++attachments;
+        attached.put(agent.attachment, agent);
+    }
+
+    void detach(Resident agent) {
+        attached.remove(agent.attachment);
+        agent.attachment = 0;
+    }
+
+    void audit(AuditEntry entry) {
+        audit.add(entry);
+        if (audit.size() > AUDIT_ENTRIES) {
+            audit.remove();
+        }
+    }
+
+    private DepotItem capture(Resident agent) {
+        agent.snapshot = snapshots;
+        return new DepotItem.Seated(agent.view(), agent.attachment);
+    }
+
+    /** Copies only references now. Each agent is encoded when its turn comes, or just before it first changes. */
+    public Iterator<byte[]> snapshot() {
+        snapshots++;
+        List<DepotItem> fixed = new ArrayList<>(pointers.values());
+        fixed.add(new DepotItem.Header(
+                attachments, outbound.issued(), inbound.landed(), inbound.partials(), List.copyOf(audit)));
+        outbound.parcels().forEach(parcel -> fixed.add(new DepotItem.Shipping(parcel)));
+        Iterator<DepotItem> first = fixed.iterator();
+        ArrayDeque<Resident> left = new ArrayDeque<>(agents);
+        snapshot = new Chunks<>(DepotItem.class, new Iterator<DepotItem>() {
+            @Override
+            public boolean hasNext() {
+                while (!left.isEmpty() && left.getFirst().snapshot == snapshots) {
+                    left.remove();
+                }
+                return first.hasNext() || !left.isEmpty();
+            }
+
+            @Override
+            public DepotItem next() {
+                return first.hasNext() ? first.next() : capture(left.remove());
+            }
+        });
+        return snapshot;
+    }
+
+    public void restore(DepotItem item) {
+        switch (item) {
+            case DepotItem.Header header -> {
+                attachments = header.attachments();
+                outbound.restore(header.issued());
+                header.landed().forEach(inbound::restore);
+                header.partials().forEach(inbound::restore);
+                audit.addAll(header.audit());
+            }
+            case DepotItem.Seated(AgentImage image, long attachment) -> {
+                Resident agent = add(image);
+                agent.attachment = attachment;
+                if (attachment != 0) {
+                    attached.put(attachment, agent);
+                }
+            }
+            case DepotItem.Pointer pointer -> pointers.put(pointer.agent(), pointer);
+            case DepotItem.Shipping shipping -> outbound.restore(shipping.parcel());
+        }
+    }
+}

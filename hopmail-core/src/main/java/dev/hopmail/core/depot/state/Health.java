@@ -1,0 +1,80 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.core.uplink.Input;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An agent's record of failures, which decides when it is paused.
+ *
+ * @param paused why, or empty
+ * @param attempts how often its handler has failed on {@code failed}
+ * @param losses hosts that died under it since it last made headway
+ * @param starting the announced turn that is running now
+ * @param strikes hosts that died during such a turn
+ */
+public record Health(
+        String paused,
+        int attempts,
+        @Nullable Input failed,
+        int losses,
+        @Nullable Input starting,
+        int strikes) {
+    static final Health FINE = new Health("", 0, null, 0, null, 0);
+
+    private static final int MAX_ATTEMPTS = 3;
+    private static final int SUSPECT_LOSSES = 2;
+    private static final int MAX_STRIKES = 2;
+
+    public @SuppressWarnings("ReferenceEquality") // Nearly every agent has the constant, which then need not be read.
+    boolean fine() {
+        return this == FINE || equals(FINE);
+    }
+
+    public boolean isPaused() {
+        return !paused.isEmpty();
+    }
+
+    public boolean careful() {
+        return losses >= SUSPECT_LOSSES;
+    }
+
+    /** {@code headway} means that whatever might have killed a host has now been handled. */
+    Health afterTurn(Input input, boolean headway) {
+        boolean cured = failed == null || input.equals(failed);
+        if (cured && headway) {
+            return FINE;
+        }
+        return new Health(paused, cured ? 0 : attempts, cured ? null : failed, losses, null, cured ? 0 : strikes);
+    }
+
+    Health afterFailure(Input input, String error) {
+        // Counted across inputs: two that fail in turn must not keep each other under the limit.
+        int count = attempts + 1;
+        String why =
+                count < MAX_ATTEMPTS ? "" : "failed " + count + " times, last on " + input.describe() + ": " + error;
+        return new Health(why, count, input, losses, null, strikes);
+    }
+
+    Health afterStarting(Input input) {
+        return new Health(paused, attempts, failed, losses, input, strikes);
+    }
+
+    Health afterHostLoss() {
+        if (starting == null) {
+            return new Health(paused, attempts, failed, losses + 1, null, strikes);
+        }
+        String why = strikes + 1 < MAX_STRIKES
+                ? paused
+                : "its host died " + (strikes + 1) + " times while it handled " + starting.describe();
+        return new Health(why, attempts, starting, losses + 1, null, strikes + 1);
+    }
+
+    Health pausedBy(String operator) {
+        return isPaused() ? this : new Health("paused by " + operator, attempts, failed, losses, null, strikes);
+    }
+
+    /** A suspected killer stays suspected, so that resuming it risks as few hosts as possible. */
+    Health resumed() {
+        return new Health("", 0, null, losses, null, 0);
+    }
+}

@@ -1,0 +1,113 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.api.Arrival;
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.Location;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.parcel.Cargo;
+import dev.hopmail.core.parcel.Newborn;
+import dev.hopmail.core.parcel.Parcel;
+
+/**
+ * Commits departures and landings. A crash mid-move needs no protocol of its own: before the departure commits the
+ * agent is here, and after it the parcel lands exactly once.
+ */
+final class HopRules {
+    private final Rules rules;
+    private final DepotState state;
+    private final int depot;
+
+    HopRules(Rules rules, int depot) {
+        this.rules = rules;
+        this.state = rules.state;
+        this.depot = depot;
+    }
+
+    void depart(DepotRecord.Depart depart) {
+        Resident agent = state.edit(depart.agent(), depart.incarnation());
+        if (agent == null || agent.ended) {
+            return;
+        }
+        if (depart.cause() == Arrival.Cause.HOPPED && !agent.wantedHost.equals(depart.host())) {
+            rules.events.stayed(agent);
+            return;
+        }
+        rules.detach(agent);
+        rules.events.unseating(agent);
+        String from = agent.host;
+        beginIncarnation(agent, depart);
+        if (depart.depot() == depot) {
+            rules.events.departed(agent, from, depart, null);
+            seat(agent);
+            return;
+        }
+        agent.chain = depart.chain();
+        Parcel parcel = state.outbound.put(depart.depot(), agent.frozenImage());
+        state.remove(agent);
+        Location next = new Location(agent.host, depart.depot(), agent.incarnation);
+        state.pointers.put(agent.name, new DepotItem.Pointer(agent.name, next, rules.micros));
+        rules.events.departed(agent, from, depart, parcel);
+    }
+
+    private void beginIncarnation(Resident agent, DepotRecord.Depart depart) {
+        // An agent must hear of its creation, wherever it first runs.
+        if (agent.arrival == null || agent.arrival.cause() != Arrival.Cause.CREATED) {
+            agent.arrival = new Arrival(depart.cause(), agent.host);
+        }
+        if (depart.cause() == Arrival.Cause.RECOVERED) {
+            agent.health = agent.health.afterHostLoss();
+        }
+        if (agent.wantedHost.equals(depart.host())) {
+            agent.wantedHost = "";
+        }
+        agent.incarnation++;
+        agent.host = depart.host().intern();
+        agent.noteHop(new AgentInfo.Hop(rules.micros, agent.host, agent.incarnation, depart.cause()));
+    }
+
+    private void seat(Resident agent) {
+        rules.events.seated(agent);
+        rules.reattach(agent);
+    }
+
+    void failHop(DepotRecord.FailHop failure) {
+        Resident agent = state.edit(failure.agent(), failure.incarnation());
+        if (agent == null || agent.ended) {
+            return;
+        }
+        if (agent.wantedHost.equals(failure.failure().host())) {
+            agent.wantedHost = "";
+            rules.save(agent, new Entry.HopFailed(agent.mailbox.nextNumber(), failure.failure()));
+        }
+        rules.events.stayed(agent);
+    }
+
+    void receive(DepotRecord.Receive receive) {
+        Cargo cargo = state.inbound.add(receive.source(), receive.piece());
+        Resident agent = cargo == null
+                ? null
+                : state.add(
+                        cargo instanceof Newborn newborn ? AgentImage.of(newborn, rules.micros) : (AgentImage) cargo);
+        if (agent != null) {
+            rules.events.landed(agent);
+            seat(agent);
+        }
+        rules.events.pieceTaken(receive.source(), receive.piece().number(), agent);
+    }
+
+    void expire(DepotRecord.Expire expire) {
+        DepotItem.Pointer pointer = state.pointers.get(expire.agent());
+        if (pointer != null && pointer.next().incarnation() == expire.incarnation()) {
+            state.pointers.remove(expire.agent());
+        }
+    }
+
+    void bury(DepotRecord.Bury bury) {
+        Resident agent = state.agent(bury.agent());
+        if (agent != null && agent.ended) {
+            state.edit(agent);
+            state.remove(agent);
+            rules.events.buried(agent);
+        }
+    }
+}

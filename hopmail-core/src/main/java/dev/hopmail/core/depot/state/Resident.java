@@ -1,0 +1,211 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.api.Arrival;
+import dev.hopmail.api.Payload;
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.mail.Mailbox;
+import dev.hopmail.core.mail.Outbox;
+import dev.hopmail.core.mail.OutsideLane;
+import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.store.Slab;
+import dev.hopmail.core.uplink.Input;
+import dev.hopmail.core.uplink.Memory;
+import dev.hopmail.core.uplink.WorkingCopy;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** An agent that lives in this depot. Change one only through {@link DepotState#edit}. */
+public final class Resident {
+
+    /** What only the leader knows of a resident. It hangs here to spare each frame a lookup. */
+    public interface LeaderData {
+        /** Brings what a turn will need into the cache. The result means nothing. */
+        long peek();
+    }
+
+    private static final int ORDERS = 32;
+
+    public final String name;
+    public final String type;
+    public final Memory memory;
+    public final Mailbox mailbox;
+    public final Lanes lanes;
+    public final Outbox outbox;
+    public final Effects effects;
+    /** By sender, without the {@code @}. */
+    public final Map<String, OutsideLane> outside = new LinkedHashMap<>();
+
+    public long incarnation;
+    public String host;
+    /** Names this agent's stay in one host process, or is 0. Never used twice, so it also fences older incarnations. */
+    public long attachment;
+
+    public long turns;
+    /** The last epoch given to an outside lane. */
+    long epochs;
+
+    public Health health;
+    /** Until a turn has heard of it. */
+    public @Nullable Arrival arrival;
+    /** A hop that was asked for and has neither happened nor failed, or empty. */
+    public String wantedHost;
+    /** Depots passed since the home was last known to have heard of it. */
+    public int chain;
+
+    private byte[] trail;
+    /** The tokens of operators' latest orders. */
+    public List<Long> orders;
+    /** Retired and drained. It has no host, and stays only until its lanes are swept. */
+    public boolean ended;
+
+    /** The last snapshot that has it. Not replicated. */
+    int snapshot;
+    /** Present exactly while it is resident and this member leads. Not replicated. */
+    public @Nullable LeaderData session;
+
+    Resident(AgentImage image, Slab slab) {
+        name = image.name();
+        // What many agents have in common is shared, so that it stays in the cache and the collector need not copy it.
+        type = image.type().intern();
+        incarnation = image.incarnation();
+        host = image.host().intern();
+        turns = image.turns();
+        memory = new Memory(image.memory());
+        mailbox = new Mailbox(image.mailbox(), slab);
+        lanes = new Lanes(image.lanes());
+        outbox = new Outbox(image.outbox(), slab);
+        image.outside().forEach((sender, lane) -> outside.put(sender, new OutsideLane(lane)));
+        epochs = image.epochs();
+        effects = new Effects(image.effects());
+        health = image.health().fine() ? Health.FINE : image.health();
+        arrival = image.arrival();
+        wantedHost = image.wantedHost();
+        chain = image.chain();
+        trail = Trail.pack(image.trail());
+        orders = image.orders();
+        ended = image.ended();
+    }
+
+    /** For a parcel. It shares the state's arrays, so this resident must never change again. */
+    AgentImage frozenImage() {
+        return image(lanes.frozenImage());
+    }
+
+    /** For a snapshot, which must encode it at once. */
+    AgentImage view() {
+        return image(lanes.view());
+    }
+
+    private AgentImage image(Lanes.Image lanesImage) {
+        Map<String, OutsideLane.Image> outsideImages = new LinkedHashMap<>();
+        outside.forEach((sender, lane) -> outsideImages.put(sender, lane.image()));
+        return new AgentImage(
+                name,
+                type,
+                incarnation,
+                host,
+                turns,
+                memory.image(),
+                mailbox.image(),
+                lanesImage,
+                outbox.image(),
+                outsideImages,
+                epochs,
+                effects.image(),
+                health,
+                arrival,
+                wantedHost,
+                chain,
+                trail(),
+                orders,
+                ended,
+                weight());
+    }
+
+    public long weight() {
+        return memory.bytes() + mailbox.bytes() + 32L * (lanes.size() + mailbox.size()) + 512;
+    }
+
+    public WorkingCopy workingCopy() {
+        return new WorkingCopy(
+                name,
+                type,
+                incarnation,
+                turns,
+                memory.image(),
+                arrival,
+                effects.recorded(),
+                effects.size(),
+                mailbox.closed(),
+                health.careful());
+    }
+
+    public List<AgentInfo.Hop> trail() {
+        return Trail.unpack(trail);
+    }
+
+    void noteHop(AgentInfo.Hop hop) {
+        List<AgentInfo.Hop> hops = trail();
+        hops.add(hop);
+        trail = Trail.pack(hops);
+    }
+
+    void noteOrder(long token) {
+        orders = new ArrayList<>(orders.subList(Math.max(0, orders.size() + 1 - ORDERS), orders.size()));
+        orders.add(token);
+    }
+
+    /**
+     * Whether its mailbox has no room for that sender. While its own mail is backed up, half is kept for the agents that
+     * this mail waits for. Otherwise others could fill every queue between two agents, and neither could move again.
+     */
+    public boolean fullFor(String sender) {
+        if (mailbox.full() || !mailbox.halfFull()) {
+            return mailbox.full();
+        }
+        ReceiverQueue back = outbox.queueFor(sender);
+        return (back == null || !back.backlogged()) && outbox.queues().stream().anyMatch(ReceiverQueue::backlogged);
+    }
+
+    /** Whether a turn could consume this now. */
+    boolean has(Input input) {
+        return switch (input.kind()) {
+            case ENTRY -> input.is(mailbox.oldestFrom(input.key()));
+            case TIMER -> memory.timer(input.key()) != null;
+            case ARRIVAL -> arrival != null;
+        };
+    }
+
+    /** Removes what {@link #has} found, and gives it if it was in the mailbox. */
+    @Nullable
+    Entry consume(Input input) {
+        switch (input.kind()) {
+            case ENTRY -> {
+                return mailbox.takeOldestFrom(input.key());
+            }
+            case TIMER -> memory.cancel(input.key());
+            case ARRIVAL -> arrival = null;
+        }
+        return null;
+    }
+
+    /** Lets an outside sender that waits for this entry's reply have it. */
+    void handled(@Nullable Entry entry, @Nullable Payload reply) {
+        if (entry instanceof Entry.Letter letter && letter.fromOutside()) {
+            OutsideLane lane = outside.get(letter.sender().substring(1));
+            if (lane != null) {
+                lane.handled(letter.seq(), reply);
+            }
+        }
+    }
+
+    void retire() {
+        mailbox.close();
+        memory.cancelAll();
+    }
+}

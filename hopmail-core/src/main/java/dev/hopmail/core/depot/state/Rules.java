@@ -1,0 +1,56 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.core.mail.Entry;
+
+/** What every rule shares: the state, its listener, and the steps that several kinds of record take. */
+public final class Rules {
+    public final DepotState state = new DepotState();
+    public DepotEvents events = DepotEvents.NONE;
+    /** The proposing leader's clock, for the record being applied. */
+    long micros;
+
+    /** That of the record's log entry. */
+    public int format;
+
+    /** Format 1 kept no part of a mailbox in reserve. */
+    boolean fullFor(Resident agent, String sender) {
+        return format == 1 ? agent.mailbox.full() : agent.fullFor(sender);
+    }
+
+    void save(Resident agent, Entry entry) {
+        agent.mailbox.add(entry);
+        events.saved(agent, entry);
+    }
+
+    /** Fences whatever copy a host has. */
+    void detach(Resident agent) {
+        if (agent.attachment != 0) {
+            events.detaching(agent);
+            state.detach(agent);
+        }
+    }
+
+    /** Fences any copy, and starts a new one from the committed state if the agent may run. */
+    void reattach(Resident agent) {
+        detach(agent);
+        if (!agent.ended && !agent.health.isPaused()) {
+            state.attach(agent);
+            events.attached(agent);
+        }
+    }
+
+    void endIfDrained(Resident agent) {
+        if (agent.mailbox.closed()
+                && !agent.ended
+                && agent.mailbox.size() == 0
+                && agent.outbox.isEmpty()
+                && agent.effects.size() == 0) {
+            detach(agent);
+            events.unseating(agent);
+            agent.ended = true;
+            agent.host = "";
+            agent.wantedHost = "";
+            agent.arrival = null;
+        }
+    }
+}
