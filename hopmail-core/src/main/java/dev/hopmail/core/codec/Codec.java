@@ -13,9 +13,12 @@ package dev.hopmail.core.codec;
  * interface         the alternative's {@link Tag} in one byte, then the record
  * </pre>
  *
- * <p>So a record's declaration is its format: changing a released one needs a new format version.
+ * <p>So a record's declaration is its format: a component that is added to a released one needs {@link Since}.
  */
 public abstract class Codec<T> {
+    /** The format that this release writes, in log entries, snapshots and parcels. It reads all earlier ones. */
+    public static final int FORMAT = 3;
+
     private static final ClassValue<Codec<?>> BY_TYPE = new ClassValue<>() {
         @Override
         protected Codec<?> computeValue(Class<?> type) {
@@ -40,7 +43,13 @@ public abstract class Codec<T> {
 
     /** Decodes exactly one value. */
     public final T decode(byte[] bytes) {
+        return decode(bytes, FORMAT);
+    }
+
+    /** Decodes exactly one value that was written in that format. */
+    public final T decode(byte[] bytes, int format) {
         In in = new In(bytes);
+        in.useFormat(format);
         T value = read(in);
         if (in.hasMore()) {
             throw new MalformedException(

@@ -6,10 +6,12 @@ import java.util.Arrays;
 /** Reads what {@link Out} wrote. Any bad input throws {@link MalformedException}. */
 public final class In {
     private static final byte[] NO_BYTES = {};
+    private static final byte[] ZEROS = new byte[64];
 
     private final byte[] buffer;
     private final int end;
     private int position;
+    private int format = Codec.FORMAT;
 
     public In(byte[] buffer) {
         this(buffer, 0, buffer.length);
@@ -19,6 +21,26 @@ public final class In {
         this.buffer = buffer;
         this.position = offset;
         this.end = offset + length;
+    }
+
+    /** Reads the byte that names the format of all that follows. */
+    public int readFormat() {
+        int named = readByte();
+        if (named < 1 || named > Codec.FORMAT) {
+            throw new MalformedException(
+                    "the data has format " + named + ", and this release reads 1 to " + Codec.FORMAT);
+        }
+        useFormat(named);
+        return named;
+    }
+
+    void useFormat(int older) {
+        format = older;
+    }
+
+    /** Zeros in place of the input, if that is older than {@code since}. Public for the generated codecs. */
+    public In since(int since) {
+        return format >= since ? this : new In(ZEROS);
     }
 
     public boolean hasMore() {

@@ -1,6 +1,7 @@
 package dev.hopmail.core.codec;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
@@ -110,6 +111,14 @@ final class RecordCodec {
         code.return_();
     }
 
+    private static CodeBuilder input(CodeBuilder code, RecordComponent component) {
+        Since since = component.getAnnotation(Since.class);
+        code.aload(1);
+        return since == null
+                ? code
+                : code.loadConstant(since.value()).invokevirtual(IN, "since", MethodTypeDesc.of(IN, CD_int));
+    }
+
     private void read(CodeBuilder code) {
         code.new_(record).dup();
         ClassDesc[] types = new ClassDesc[components.size()];
@@ -118,9 +127,11 @@ final class RecordCodec {
             String builtIn = builtIn(components.get(i));
             if (builtIn == null) {
                 code.aload(0).getfield(self, components.get(i).getName(), CODEC);
-                code.aload(1).invokevirtual(CODEC, "read", READ).checkcast(types[i]);
+                input(code, components.get(i))
+                        .invokevirtual(CODEC, "read", READ)
+                        .checkcast(types[i]);
             } else {
-                code.aload(1).invokevirtual(IN, "read" + builtIn, MethodTypeDesc.of(types[i]));
+                input(code, components.get(i)).invokevirtual(IN, "read" + builtIn, MethodTypeDesc.of(types[i]));
             }
         }
         code.invokespecial(record, INIT_NAME, MethodTypeDesc.of(CD_void, types));

@@ -2,7 +2,6 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
-import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.node.Invariant;
@@ -16,7 +15,6 @@ import java.util.List;
  * <pre>entry = format version (1 byte), the leader's clock (varint), records</pre>
  */
 final class Batches<R> {
-    private static final int VERSION = 2;
     private static final int FULL_BYTES = 1 << 20;
     private static final int DECODED_RECORDS = 64;
 
@@ -67,7 +65,7 @@ final class Batches<R> {
     private void begin() {
         if (open.size() == 0) {
             micros = context.env().micros();
-            open.writeByte(VERSION);
+            open.writeByte(Codec.FORMAT);
             open.writeLong(micros);
         }
     }
@@ -115,7 +113,7 @@ final class Batches<R> {
         if (own != null) {
             Invariant.check(own.entry().length == entry.length, "a leader applies what it proposed");
             pendingBytes -= entry.length;
-            service.useRulesOf(VERSION);
+            service.useRulesOf(Codec.FORMAT);
             for (int from = 0; from < own.records().size(); from += DECODED_RECORDS) {
                 applyAll(
                         own.records().subList(from, Math.min(own.records().size(), from + DECODED_RECORDS)),
@@ -125,12 +123,7 @@ final class Batches<R> {
             return;
         }
         In in = new In(entry);
-        int version = in.readByte();
-        if (version < 1 || version > VERSION) {
-            throw new MalformedException(
-                    "a log entry has format " + version + ", and this release reads 1 to " + VERSION);
-        }
-        service.useRulesOf(version);
+        service.useRulesOf(in.readFormat());
         long stamp = in.readLong();
         List<R> some = new ArrayList<>(DECODED_RECORDS);
         while (in.hasMore()) {

@@ -2,7 +2,6 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
-import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.codec.Out;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -15,7 +14,6 @@ import java.util.function.Consumer;
  * <pre>chunk = format version (1 byte), items</pre>
  */
 public final class Chunks<T> implements Iterator<byte[]> {
-    private static final int VERSION = 1;
     // A burst of chunks outlives young collections. At this size the collector leaves them in place and does not copy
     // them.
     private static final int CHUNK_BYTES = 1_800 << 10;
@@ -38,7 +36,7 @@ public final class Chunks<T> implements Iterator<byte[]> {
     /** Encodes an item now, ahead of its turn, because it is about to change. */
     public void add(T item) {
         if (open.size() == 0) {
-            open.writeByte(VERSION);
+            open.writeByte(Codec.FORMAT);
         }
         codec.write(open, item);
         if (open.size() >= CHUNK_BYTES) {
@@ -72,10 +70,7 @@ public final class Chunks<T> implements Iterator<byte[]> {
 
     public static <T> void unpack(Class<T> type, byte[] chunk, Consumer<T> consumer) {
         In in = new In(chunk);
-        int version = in.readByte();
-        if (version != VERSION) {
-            throw new MalformedException("a snapshot has format " + version + ", and this release reads " + VERSION);
-        }
+        in.readFormat();
         Codec<T> codec = Codec.of(type);
         while (in.hasMore()) {
             consumer.accept(codec.read(in));

@@ -24,7 +24,7 @@ import dev.hopmail.core.uplink.HostFrame;
 })
 public interface Frame {
     /** Exchanged when a link starts. */
-    int VERSION = 3;
+    int VERSION = 4;
 
     int MAX_BYTES = 80 << 20;
 

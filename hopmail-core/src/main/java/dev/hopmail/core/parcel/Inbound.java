@@ -1,6 +1,7 @@
 package dev.hopmail.core.parcel;
 
 import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.node.Invariant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,7 +18,11 @@ public final class Inbound {
     public record Landed(int source, long low, List<Long> above) {}
 
     /** The first pieces of a parcel. */
-    public record Partial(Parcel.Id id, int count, List<byte[]> pieces) {}
+    public record Partial(
+            Parcel.Id id,
+            int count,
+            List<byte[]> pieces,
+            @Since(3) int format) {}
 
     private static final class Channel {
         long low;
@@ -29,21 +34,32 @@ public final class Inbound {
 
     /** As {@link ParcelFrame.Have#pieces}. */
     public int have(Parcel.Id id) {
+        return have(id, Codec.FORMAT);
+    }
+
+    /** An upgraded source cuts its parcel into other bytes, so pieces of another format count for nothing. */
+    private int have(Parcel.Id id, int format) {
         Channel channel = channels.get(id.group());
         if (channel != null && (id.number() <= channel.low || channel.above.contains(id.number()))) {
             return ParcelFrame.Have.ALL;
         }
         Partial partial = partials.get(id);
-        return partial == null ? 0 : partial.pieces().size();
+        return partial == null || partial.format() != format
+                ? 0
+                : partial.pieces().size();
     }
 
     /** Takes a piece if it is the next, and gives the cargo if that completes it. */
     public @Nullable Cargo add(int source, ParcelFrame.Piece piece) {
         Parcel.Id id = new Parcel.Id(source, piece.number());
-        if (piece.index() != have(id)) {
+        if (piece.index() != have(id, piece.format())) {
             return null;
         }
-        Partial partial = partials.computeIfAbsent(id, _ -> new Partial(id, piece.count(), new ArrayList<>(1)));
+        Partial partial = partials.compute(
+                id,
+                (_, begun) -> begun != null && piece.index() > 0
+                        ? begun
+                        : new Partial(id, piece.count(), new ArrayList<>(1), piece.format()));
         Invariant.check(partial.count() == piece.count(), "a parcel is always cut into the same pieces");
         partial.pieces().add(piece.bytes());
         if (partial.pieces().size() < partial.count()) {
@@ -55,7 +71,7 @@ public final class Inbound {
         while (channel.above.remove(channel.low + 1)) {
             channel.low++;
         }
-        return Codec.of(Cargo.class).decode(Pieces.join(partial.pieces()));
+        return Codec.of(Cargo.class).decode(Pieces.join(partial.pieces()), partial.format());
     }
 
     public List<Landed> landed() {
@@ -66,7 +82,8 @@ public final class Inbound {
 
     public List<Partial> partials() {
         return partials.values().stream()
-                .map(partial -> new Partial(partial.id(), partial.count(), List.copyOf(partial.pieces())))
+                .map(partial ->
+                        new Partial(partial.id(), partial.count(), List.copyOf(partial.pieces()), partial.format()))
                 .toList();
     }
 
@@ -77,6 +94,8 @@ public final class Inbound {
     }
 
     public void restore(Partial partial) {
-        partials.put(partial.id(), new Partial(partial.id(), partial.count(), new ArrayList<>(partial.pieces())));
+        partials.put(
+                partial.id(),
+                new Partial(partial.id(), partial.count(), new ArrayList<>(partial.pieces()), partial.format()));
     }
 }

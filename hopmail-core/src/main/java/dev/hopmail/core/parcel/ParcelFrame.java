@@ -1,5 +1,6 @@
 package dev.hopmail.core.parcel;
 
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Observer;
@@ -10,10 +11,17 @@ public sealed interface ParcelFrame extends Frame {
     /**
      * One piece.
      *
+     * @param format that of the cargo's bytes, or 0 for any before 3
      * @param hop on the first piece of a hop that was asked for, for observers
      */
     @Tag(50)
-    record Piece(long number, int index, int count, byte[] bytes, Observer.@Nullable Hop hop) implements ParcelFrame {
+    record Piece(
+            long number,
+            int index,
+            int count,
+            byte[] bytes,
+            Observer.@Nullable Hop hop,
+            @Since(3) int format) implements ParcelFrame {
         @Override
         public boolean freight() {
             return true;

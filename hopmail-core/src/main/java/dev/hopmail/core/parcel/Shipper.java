@@ -1,5 +1,6 @@
 package dev.hopmail.core.parcel;
 
+import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Observer;
 import java.util.HashMap;
@@ -93,7 +94,8 @@ public final class Shipper {
                             index,
                             pieces.count(),
                             pieces.get(index),
-                            index == 0 ? shipment.hop : null));
+                            index == 0 ? shipment.hop : null,
+                            Codec.FORMAT));
         }
         shipment.retryAt = context.env().nanos() + shipment.patience;
     }
