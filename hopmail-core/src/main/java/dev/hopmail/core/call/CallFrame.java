@@ -22,6 +22,11 @@ public sealed interface CallFrame extends Frame {
      */
     @Tag(31)
     record Return(long id, Answer answer, int depot, long incarnation) implements CallFrame {
+        @Override
+        public long orderKey() {
+            return id;
+        }
+
         public static Return of(long id, Answer answer) {
             return new Return(id, answer, 0, 0);
         }

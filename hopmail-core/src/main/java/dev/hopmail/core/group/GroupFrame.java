@@ -8,13 +8,13 @@ import java.util.List;
 public sealed interface GroupFrame extends Frame {
     /** From a leader to the other groups. */
     @Tag(40)
-    record Leading(long term, List<String> hostsDown) implements GroupFrame {}
+    record Leading(long term, List<String> hostsDown) implements GroupFrame, Control {}
 
     /** From a follower to the other members. */
     @Tag(41)
-    record Hearing(int hosts) implements GroupFrame {}
+    record Hearing(int hosts) implements GroupFrame, Control {}
 
     /** From a group's heir to other groups, whose leaders answer with {@link Leading}. */
     @Tag(39)
-    record Scouting() implements GroupFrame {}
+    record Scouting() implements GroupFrame, Control {}
 }

@@ -15,19 +15,20 @@ public sealed interface LogFrame extends Frame {
 
     /** Raft's pre-vote: asks whether a member would vote for the sender, and changes nothing. */
     @Tag(2)
-    record Poll(long term, long lastIndex, long lastTerm) implements LogFrame {}
+    record Poll(long term, long lastIndex, long lastTerm) implements LogFrame, Control {}
 
     @Tag(3)
-    record PollAnswer(long term, long boot, boolean verified, boolean granted) implements LogFrame {}
+    record PollAnswer(long term, long boot, boolean verified, boolean granted) implements LogFrame, Control {}
 
     /** A request for a vote. {@code voterBoot} proves that it was made after the voter's last restart. */
     @Tag(4)
     record VoteRequest(long term, long candidateBoot, long voterBoot, long lastIndex, long lastTerm)
-            implements LogFrame {}
+            implements LogFrame, Control {}
 
     /** A vote granted. {@code named} says that the request named the voter's current boot. */
     @Tag(5)
-    record Vote(long term, long candidateBoot, long boot, boolean verified, boolean named) implements LogFrame {}
+    record Vote(long term, long candidateBoot, long boot, boolean verified, boolean named)
+            implements LogFrame, Control {}
 
     /**
      * Entries, or with none a heartbeat.
@@ -43,12 +44,12 @@ public sealed interface LogFrame extends Frame {
     /** The sender has synced the leader's log through {@code match}. */
     @Tag(7)
     record Ack(long term, long boot, boolean verified, long round, int attempt, long match, long applied)
-            implements LogFrame {}
+            implements LogFrame, Control {}
 
     /** The sender lacks the previous entry. The logs can agree at most through the entry that it names. */
     @Tag(8)
     record Reject(long term, long boot, boolean verified, long round, int attempt, long hintIndex, long hintTerm)
-            implements LogFrame {}
+            implements LogFrame, Control {}
 
     /** Part of a snapshot. The pieces of an attempt are numbered from 0. */
     @Tag(9)
@@ -57,9 +58,9 @@ public sealed interface LogFrame extends Frame {
 
     /** The sender has written that many of the attempt's pieces. */
     @Tag(10)
-    record PiecesWritten(long term, int attempt, int count) implements LogFrame {}
+    record PiecesWritten(long term, int attempt, int count) implements LogFrame, Control {}
 
     /** Tells a deposed leader of a later term. */
     @Tag(11)
-    record LaterTerm(long term) implements LogFrame {}
+    record LaterTerm(long term) implements LogFrame, Control {}
 }

@@ -28,13 +28,49 @@ public interface Frame {
 
     int MAX_BYTES = 80 << 20;
 
+    /** A frame that encodes to more than this travels as {@link Priority#BULK}, whatever it asks for. */
+    int FRAGMENT_BYTES = 16 << 10;
+
+    /** The key of a {@link Barrier}. */
+    long EVERY_KEY = Long.MIN_VALUE;
+
+    /** What a frame may wait for on a busy link. */
+    enum Priority {
+        /** Only for what is already being written. */
+        CONTROL,
+        /** For earlier ordinary frames, earlier frames with its key, and its share of bulk, a fragment at a time. */
+        ORDINARY,
+        /** For every earlier frame. It goes in fragments, which take turns with ordinary frames. */
+        BULK
+    }
+
     /** Whether it may wait a moment to share a later frame's packet, since no message's delivery waits for it. */
     default boolean patient() {
         return false;
     }
 
-    /** Whether it is part of a bulk transfer, which mail must not wait behind. */
-    default boolean freight() {
-        return false;
+    default Priority priority() {
+        return Priority.ORDINARY;
+    }
+
+    /** Frames with one key keep their order, whatever their sizes. Two things that share a key lose only time. */
+    default long orderKey() {
+        return 0;
+    }
+
+    /** A frame that waits for no data, and so may pass any frame but another of its kind. */
+    interface Control extends Frame {
+        @Override
+        default Priority priority() {
+            return Priority.CONTROL;
+        }
+    }
+
+    /** A frame that begins or ends a session. It passes nothing, and only a control frame passes it. */
+    interface Barrier extends Frame {
+        @Override
+        default long orderKey() {
+            return EVERY_KEY;
+        }
     }
 }

@@ -1,8 +1,9 @@
 package dev.hopmail.core.node;
 
 /**
- * An authenticated two-way connection. Frames arrive in order until it ends, and whatever is in flight then is lost.
- * No promise rests on that order: between servers, frames may even be dropped or repeated.
+ * An authenticated two-way connection. It loses nothing while it lasts, and both sides hear when it ends. Frames pass
+ * each other only as their {@link Frame#priority} and {@link Frame#orderKey} allow. Between servers no promise rests on
+ * any of this, and the simulator drops, repeats and reorders frames there.
  */
 public interface Link {
     /** Stands in for a group's number: a server's steward, or a node that is no group's member. */
@@ -20,8 +21,11 @@ public interface Link {
     /** Encodes the frame before it returns, and never blocks. Does nothing once the link has ended. */
     void send(Frame frame);
 
-    /** Bytes that were sent but have not left this process. */
+    /** Bytes that were sent and still wait for the network. The link never refuses more, so senders must bound it. */
     long backlogBytes();
+
+    /** Runs a task once, later and on the node's thread, when the backlog is at most that. Never if the link ends first. */
+    void whenDrained(long bytes, Runnable task);
 
     void close();
 }

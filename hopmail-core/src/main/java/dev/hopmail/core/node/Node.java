@@ -9,6 +9,9 @@ public interface Node {
 
     void receive(Link link, Frame frame);
 
+    /** A large frame is on its way over that link, in either direction, so the peer is alive. */
+    default void arriving(Link link) {}
+
     /** The link ended or could not be made. Not called for a link that this node closed itself. */
     void closed(Link link);
 

@@ -23,14 +23,19 @@ public sealed interface ParcelFrame extends Frame {
             Observer.@Nullable Hop hop,
             @Since(3) int format) implements ParcelFrame {
         @Override
-        public boolean freight() {
-            return true;
+        public Priority priority() {
+            return count > 1 ? Priority.BULK : Priority.ORDINARY;
+        }
+
+        @Override
+        public long orderKey() {
+            return number;
         }
     }
 
     /** The target has committed this many pieces, or the whole parcel. */
     @Tag(51)
-    record Have(long number, int pieces) implements ParcelFrame {
+    record Have(long number, int pieces) implements ParcelFrame, Control {
         public static final int ALL = -1;
     }
 }

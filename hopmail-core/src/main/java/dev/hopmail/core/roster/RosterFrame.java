@@ -16,7 +16,7 @@ public sealed interface RosterFrame extends Frame {
      * @param settled groups that it leads, and whose logs have committed exactly the members in that map
      */
     @Tag(110)
-    record Watch(long have, List<Integer> settled) implements RosterFrame {}
+    record Watch(long have, List<Integer> settled) implements RosterFrame, Control {}
 
     /**
      * The answer to a heartbeat, which the roster's leader also sends unasked when the map changes.
@@ -25,7 +25,12 @@ public sealed interface RosterFrame extends Frame {
      * @param map present if it is newer than the steward's
      */
     @Tag(111)
-    record Pulse(boolean leading, long version, @Nullable ClusterMap map) implements RosterFrame {}
+    record Pulse(boolean leading, long version, @Nullable ClusterMap map) implements RosterFrame {
+        @Override
+        public Priority priority() {
+            return map == null ? Priority.CONTROL : Priority.ORDINARY;
+        }
+    }
 
     /** A request that a steward passes to the roster's leader. Answered with {@code CallFrame.Return}. */
     @Tag(112)

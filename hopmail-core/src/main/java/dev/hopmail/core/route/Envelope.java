@@ -41,6 +41,16 @@ public record Envelope(String to, long seek, Via via, int legs, int forwards, bo
         };
     }
 
+    @Override
+    public Priority priority() {
+        return body instanceof Body.Response ? Priority.CONTROL : Priority.ORDINARY;
+    }
+
+    @Override
+    public long orderKey() {
+        return to.hashCode();
+    }
+
     public Envelope byPointer(long incarnation) {
         return new Envelope(to, incarnation, Via.POINTER, legs + 1, forwards + 1, missed, body);
     }

@@ -12,19 +12,39 @@ public sealed interface RouteFrame extends Frame
         permits Envelope, RouteFrame.Relay, RouteFrame.Report, RouteFrame.Retired, RouteFrame.Recorded {
     /** An answer, for the leader that the client called. */
     @Tag(43)
-    record Relay(long session, CallFrame.Return answer) implements RouteFrame {}
+    record Relay(long session, CallFrame.Return answer) implements RouteFrame {
+        @Override
+        public long orderKey() {
+            return answer.orderKey();
+        }
+    }
 
     /** Tells a home where an agent is. */
     @Tag(44)
-    record Report(String agent, Location location) implements RouteFrame {}
+    record Report(String agent, Location location) implements RouteFrame {
+        @Override
+        public long orderKey() {
+            return agent.hashCode();
+        }
+    }
 
     /** Tells a home that an agent has ended, with how its outside lanes stood. */
     @Tag(45)
-    record Retired(String agent, List<Lane> lanes) implements RouteFrame {}
+    record Retired(String agent, List<Lane> lanes) implements RouteFrame {
+        @Override
+        public long orderKey() {
+            return agent.hashCode();
+        }
+    }
 
     /** The home has committed at least this incarnation. {@link #RETIRED} acknowledges a retirement. */
     @Tag(46)
     record Recorded(String agent, long incarnation) implements RouteFrame {
+        @Override
+        public long orderKey() {
+            return agent.hashCode();
+        }
+
         public static final long RETIRED = Long.MAX_VALUE;
     }
 }

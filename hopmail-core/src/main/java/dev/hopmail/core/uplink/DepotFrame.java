@@ -15,36 +15,61 @@ public sealed interface DepotFrame extends Frame {
      * @param hold the depot is overloaded, so timers must wait
      */
     @Tag(80)
-    record Pulse(long turns, boolean hold) implements DepotFrame {}
+    record Pulse(long turns, boolean hold) implements DepotFrame, Control {}
 
     @Tag(81)
     record Redistricted(District district) implements DepotFrame {}
 
     /** This member leads, so this link is the uplink. The host stops its agents and makes an offer. */
     @Tag(82)
-    record Welcome(long term) implements DepotFrame {}
+    record Welcome(long term) implements DepotFrame, Barrier {}
 
     /** The copies that match the committed state. The host drops the rest, and mail starts again from each mailbox's head. */
     @Tag(83)
-    record Keep(List<Long> attachments) implements DepotFrame {}
+    record Keep(List<Long> attachments) implements DepotFrame, Barrier {}
 
     /** One piece of a {@link WorkingCopy}. An attachment is loaded at most once, ever. */
     @Tag(84)
-    record Load(long attachment, boolean last, byte[] bytes) implements DepotFrame {}
+    record Load(long attachment, boolean last, byte[] bytes) implements DepotFrame {
+        @Override
+        public long orderKey() {
+            return attachment;
+        }
+    }
 
     @Tag(85)
-    record Deliver(long attachment, Entry entry) implements DepotFrame {}
+    record Deliver(long attachment, Entry entry) implements DepotFrame {
+        @Override
+        public long orderKey() {
+            return attachment;
+        }
+    }
 
     @Tag(86)
-    record Evict(long attachment) implements DepotFrame {}
+    record Evict(long attachment) implements DepotFrame {
+        @Override
+        public long orderKey() {
+            return attachment;
+        }
+    }
 
     /** The announced turn may run. {@code careful} says whether the next must be announced too. */
     @Tag(87)
-    record Go(long attachment, boolean careful) implements DepotFrame {}
+    record Go(long attachment, boolean careful) implements DepotFrame {
+        @Override
+        public long orderKey() {
+            return attachment;
+        }
+    }
 
     /** How much waits for one receiver, while that is past the soft cap; then zeros. */
     @Tag(88)
-    record Backlog(long attachment, String receiver, int messages, long bytes) implements DepotFrame {}
+    record Backlog(long attachment, String receiver, int messages, long bytes) implements DepotFrame {
+        @Override
+        public long orderKey() {
+            return attachment;
+        }
+    }
 
     /**
      * Releases a committed effect.
@@ -53,5 +78,10 @@ public sealed interface DepotFrame extends Frame {
      */
     @Tag(89)
     record Perform(String agent, long incarnation, long number, Action.Act effect, boolean recall)
-            implements DepotFrame {}
+            implements DepotFrame {
+        @Override
+        public long orderKey() {
+            return agent.hashCode();
+        }
+    }
 }

@@ -10,17 +10,22 @@ import java.util.Map;
 public sealed interface HostFrame extends Frame {
     /** A sign of life, to every member, with the host's clock and the version of its map. */
     @Tag(70)
-    record Beat(long micros, long version) implements HostFrame {
+    record Beat(long micros, long version) implements HostFrame, Control {
         public static final long INTERVAL_NANOS = 400_000_000;
     }
 
     /** Answers a welcome with the copies that the host would like to keep: each attachment's last turn. */
     @Tag(71)
-    record Offer(long term, Map<Long, Long> turns) implements HostFrame {}
+    record Offer(long term, Map<Long, Long> turns) implements HostFrame, Barrier {}
 
     /** A turn to commit: the agent's {@code turn}-th, which ran on the state that the one before left. A hop is its last action. */
     @Tag(72)
     record Turned(long attachment, long turn, Input input, List<Action> actions) implements HostFrame {
+        @Override
+        public long orderKey() {
+            return attachment;
+        }
+
         /** What it takes of its host's window: one, and one for each message that it sets off. */
         public int weight() {
             int weight = 1;
@@ -33,14 +38,29 @@ public sealed interface HostFrame extends Frame {
 
     /** A handler threw or hung. The host has dropped its copy. */
     @Tag(73)
-    record Failed(long attachment, Input input, String error) implements HostFrame {}
+    record Failed(long attachment, Input input, String error) implements HostFrame {
+        @Override
+        public long orderKey() {
+            return attachment;
+        }
+    }
 
     /** A careful agent's next turn, which waits for {@link DepotFrame.Go}. */
     @Tag(74)
-    record Starting(long attachment, Input input) implements HostFrame {}
+    record Starting(long attachment, Input input) implements HostFrame {
+        @Override
+        public long orderKey() {
+            return attachment;
+        }
+    }
 
     /** How one attempt at an effect ended. */
     @Tag(75)
     record Performed(String agent, long incarnation, long number, Outcome.Status status, String detail)
-            implements HostFrame {}
+            implements HostFrame {
+        @Override
+        public long orderKey() {
+            return agent.hashCode();
+        }
+    }
 }

@@ -48,6 +48,11 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
         }
 
         @Override
+        public void whenDrained(long bytes, Runnable task) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public long backlogBytes() {
             return 0;
         }

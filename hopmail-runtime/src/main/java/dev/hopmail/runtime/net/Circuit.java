@@ -8,6 +8,7 @@ import dev.hopmail.core.node.Carriage;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.parcel.ParcelFrame;
 
 /**
  * A link between members of different groups, by way of their servers' {@link Exchange}s. Parcels' pieces keep their
@@ -60,7 +61,7 @@ final class Circuit implements Link {
         if (ended) {
             return;
         }
-        if (frame.freight()) {
+        if (frame instanceof ParcelFrame.Piece) {
             consign(exchange.freight, FRAMES.encode(frame));
             return;
         }
@@ -129,6 +130,17 @@ final class Circuit implements Link {
             close();
             loop.node().closed(this);
         }
+    }
+
+    @Override
+    public void whenDrained(long bytes, Runnable task) {
+        loop.schedule(1_000_000, () -> {
+            if (!ended && backlogBytes() <= bytes) {
+                task.run();
+            } else if (!ended) {
+                whenDrained(bytes, task);
+            }
+        });
     }
 
     @Override

@@ -148,6 +148,17 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
     }
 
     @Override
+    public void whenDrained(long bytes, Runnable task) {
+        loop.schedule(1_000_000, () -> {
+            if (phase != Phase.ENDED && backlogBytes() <= bytes) {
+                task.run();
+            } else if (phase != Phase.ENDED) {
+                whenDrained(bytes, task);
+            }
+        });
+    }
+
+    @Override
     public void close() {
         // What was sent first, such as the reason, still goes out.
         write();

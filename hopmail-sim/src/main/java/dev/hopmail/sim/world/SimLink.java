@@ -74,6 +74,17 @@ final class SimLink implements Link {
     }
 
     @Override
+    public void whenDrained(long bytes, Runnable task) {
+        owner.schedule(1_000_000, () -> {
+            if (open && backlogBytes() <= bytes) {
+                task.run();
+            } else if (open) {
+                whenDrained(bytes, task);
+            }
+        });
+    }
+
+    @Override
     public void close() {
         if (open) {
             flush();
