@@ -188,7 +188,7 @@ final class Coordinator {
         createAgents();
         endPhase("create");
 
-        Groups.Counts counts = applyLoad(stage, locator);
+        Period counted = applyLoad(stage, locator);
         endPhase("load");
 
         Settling settling = new Settling(stage);
@@ -196,10 +196,11 @@ final class Coordinator {
         endPhase("settle");
 
         long readAt = board.now();
+        Groups.Counts settled = countsAt(readAt, groups);
         crew.ask(deployment.checkers(), new Task.ReadStates(quiet ? 30_000 : 10_000), Reply.Done.class, LONG_TASK);
         endPhase("read");
 
-        Tally tally = check(stage, Bounds.inquiry(workload, occurrences, quiet, readAt));
+        Tally tally = check(stage, Bounds.inquiry(workload, occurrences, quiet, settling.deadline(), readAt));
         List<String> remarks = settling.report(tally);
         endPhase("check");
         return new Evidence(
@@ -208,7 +209,9 @@ final class Coordinator {
                 tally,
                 occurrences,
                 gauges,
-                counts,
+                counted.atEnd.since(counted.atZero),
+                settled.since(counted.atZero),
+                readAt,
                 locator,
                 breaker,
                 stage.outsiders().refusals(),
@@ -267,8 +270,10 @@ final class Coordinator {
         }
     }
 
-    /** Returns what the servers counted in the measured period. */
-    private Groups.Counts applyLoad(Stage stage, Locator locator) throws InterruptedException {
+    /** What the servers had counted at each end of the measured period. */
+    private record Period(Groups.Counts atZero, Groups.Counts atEnd) {}
+
+    private Period applyLoad(Stage stage, Locator locator) throws InterruptedException {
         clocks.begin(Clocks.trueMicros() + SECOND / 4 + WAKE_MICROS * workload.agents() + workload.warmup());
         Receipt woken = Futures.await(
                 "waking the agents",
@@ -307,7 +312,7 @@ final class Coordinator {
                 thread.join();
             }
         }
-        return atEnd.since(atZero);
+        return new Period(atZero, atEnd);
     }
 
     private Groups.Counts countsAt(long time, Groups groups) throws InterruptedException {

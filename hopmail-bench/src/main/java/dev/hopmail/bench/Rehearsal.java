@@ -79,7 +79,8 @@ public final class Rehearsal {
                     0,
                     StartCache.SERVER.recordInto(recordings),
                     StartCache.HOST.recordInto(recordings),
-                    List.of());
+                    List.of(),
+                    false);
             Report report = Bench.lead(
                     Deployment.local(workload, choices), new Seating(0, null, recordings, null, false, true), _ -> {});
             if (!report.problems().isEmpty()) {

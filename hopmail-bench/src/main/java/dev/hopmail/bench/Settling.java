@@ -3,6 +3,7 @@ package dev.hopmail.bench;
 import dev.hopmail.bench.check.Tally;
 import dev.hopmail.bench.check.Violation;
 import dev.hopmail.bench.event.Stage;
+import dev.hopmail.bench.watch.Census;
 import dev.hopmail.bench.watch.Groups;
 import dev.hopmail.bench.workload.Workload;
 import dev.hopmail.core.call.DepotStatus;
@@ -17,24 +18,40 @@ final class Settling {
 
     private final Stage stage;
     private final List<String> outstanding = new ArrayList<>();
+    private long deadline;
     private long residents;
     private boolean countable;
 
     Settling(Stage stage) {
         this.stage = stage;
+        Workload workload = stage.deployment().workload();
+        deadline = workload.duration() + workload.settle();
     }
 
     /** Returns whether it went quiet before the end of {@code settle}. */
     boolean await() throws InterruptedException {
-        Workload workload = stage.deployment().workload();
-        while (true) {
-            boolean last = stage.board().now() >= workload.duration() + workload.settle();
-            look();
-            if (outstanding.isEmpty() || last) {
-                return outstanding.isEmpty();
+        Census census = stage.census();
+        long applied = census.applied();
+        for (long turns = census.turns(); ; Thread.sleep(100)) {
+            if (census.applied() > applied && stage.deployment().choices().untilDrained()) {
+                applied = census.applied();
+                deadline = stage.board().now() + stage.deployment().workload().settle();
             }
-            Thread.sleep(100);
+            boolean last = stage.board().now() >= deadline;
+            // A look makes each depot count all its agents, which would slow the draining.
+            if (last || census.turns() == turns) {
+                look();
+                if (last || outstanding.isEmpty()) {
+                    return outstanding.isEmpty();
+                }
+            }
+            turns = census.turns();
         }
+    }
+
+    /** When {@code settle} ends. */
+    long deadline() {
+        return deadline;
     }
 
     private void look() throws InterruptedException {

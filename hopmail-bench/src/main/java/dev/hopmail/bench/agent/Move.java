@@ -30,7 +30,6 @@ final class Move {
     private static final int WAKE_FANOUT = 32;
 
     // A late agent catches up over several turns, so that each stays small.
-    private static final int SENDS_PER_TURN = 128;
     private static final int SKIPS_PER_TURN = 1024;
     private static final int BYTES_PER_TURN = 4 << 20;
     private static final int PAGES_PER_TURN = 32;
@@ -212,7 +211,8 @@ final class Move {
     private void catchUp() {
         long now = world.now();
         int bytes = 0;
-        for (int sends = 0; control.nextSend <= now && sends < SENDS_PER_TURN && bytes < BYTES_PER_TURN; sends++) {
+        int most = script.sendsPerTurn(self);
+        for (int sends = 0; control.nextSend <= now && sends < most && bytes < BYTES_PER_TURN; sends++) {
             bytes += send(script.sendAt(self, control.nextSend), control.nextSend);
             control.nextSend = script.sendAfter(self, control.nextSend);
         }

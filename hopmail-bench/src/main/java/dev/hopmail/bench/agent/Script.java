@@ -85,6 +85,14 @@ public final class Script {
                 / workload.groups().get(stream.from()).agents().size();
     }
 
+    /**
+     * The most timer-driven messages that a late agent sends in one turn: a tenth of a second's worth, within bounds. So
+     * the cost of a turn does not rise with the backlog, and a fast sender can still keep its rate.
+     */
+    int sendsPerTurn(int agent) {
+        return Math.clamp((long) (agentRate[workload.groupOf(agent)] / 10), 16, 128);
+    }
+
     public long firstSend(int agent) {
         return sendAfter(agent, -workload.warmup() - 1);
     }

@@ -177,7 +177,7 @@ final class AgentAudit implements Note.Reader {
             if (!intact) {
                 report(Violation.DAMAGED, () -> message(id));
             }
-            if (time > script.workload().duration() + script.workload().settle()) {
+            if (time > inquiry.settledBy()) {
                 report(Violation.OUTSTANDING, () -> message(id) + " was applied only after settle");
             }
         }

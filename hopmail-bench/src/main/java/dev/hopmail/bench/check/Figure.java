@@ -13,6 +13,8 @@ public enum Figure {
     STREAM_LATENCY,
     /** By the second, from the start of warm-up, in which they fell due. */
     SECOND_LATENCY,
+    /** By the second, from the start of warm-up, in which they committed. */
+    SECOND_APPLIED,
     /** By window, as are the next two. */
     WINDOW_LATENCY,
     WINDOW_HOPS_DUE,

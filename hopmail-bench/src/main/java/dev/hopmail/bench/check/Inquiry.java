@@ -6,11 +6,13 @@ import java.util.List;
  * What the checker must know about a run, and what it is to measure.
  *
  * @param quiet whether every queue was empty before states were read. Only then is a missing message lost, not late.
+ * @param settledBy when {@code settle} ended. What commits later is infinitely late.
  * @param readAt when the reading of states began
  * @param outages when hosts were stopped or cut off
  * @param drains when hosts were drained
  */
-public record Inquiry(boolean quiet, long readAt, List<Window> windows, List<Spell> outages, List<Spell> drains) {
+public record Inquiry(
+        boolean quiet, long settledBy, long readAt, List<Window> windows, List<Spell> outages, List<Spell> drains) {
     /** Any stream, or any group. */
     public static final int ANY = -1;
 

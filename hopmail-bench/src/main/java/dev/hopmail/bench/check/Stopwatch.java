@@ -1,5 +1,6 @@
 package dev.hopmail.bench.check;
 
+import dev.hopmail.bench.workload.Timing;
 import dev.hopmail.bench.workload.Workload;
 import java.util.List;
 
@@ -9,27 +10,33 @@ final class Stopwatch {
 
     private final Workload workload;
     private final List<Inquiry.Window> windows;
+    private final long settledBy;
     private final Tally tally;
 
     Stopwatch(Workload workload, Inquiry inquiry, Tally tally) {
         this.workload = workload;
         this.windows = inquiry.windows();
+        this.settledBy = inquiry.settledBy();
         this.tally = tally;
+    }
+
+    private int second(long time) {
+        return (int) Math.max(0, Math.floorDiv(time, SECOND) + Math.ceilDiv(workload.warmup(), SECOND));
     }
 
     /** {@code commit} is {@link Timing#ENDLESS} for a message that was never applied. */
     void message(int stream, int sender, int receiver, long due, long commit) {
-        long latency = commit > workload.duration() + workload.settle() ? Histograms.NEVER : commit - due;
+        long latency = commit > settledBy ? Histograms.NEVER : commit - due;
         int group = workload.groupOf(receiver);
         int occurrence = stream - workload.traffic().size();
         if (occurrence >= 0) {
             tally.time(Figure.PROBE_LATENCY, occurrence * workload.groups().size() + group, latency);
             return;
         }
-        tally.time(
-                Figure.SECOND_LATENCY,
-                (int) Math.max(0, Math.floorDiv(due, SECOND) + Math.ceilDiv(workload.warmup(), SECOND)),
-                latency);
+        tally.time(Figure.SECOND_LATENCY, second(due), latency);
+        if (commit != Timing.ENDLESS) {
+            tally.add(Figure.SECOND_APPLIED, second(commit), 1);
+        }
         if (commit >= 0 && commit < workload.duration()) {
             tally.add(Figure.ACHIEVED, 0, 1);
         }

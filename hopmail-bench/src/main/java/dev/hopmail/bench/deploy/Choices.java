@@ -8,6 +8,7 @@ import java.util.List;
  * @param servers on one machine: how many run depots. On several, each server machine runs one.
  * @param homeServers how many servers run only homes
  * @param tuning {@code KEY=VALUE} overrides for servers and hosts
+ * @param untilDrained counts {@code settle} from the last progress, not from the end of the load
  */
 public record Choices(
         int districtSize,
@@ -17,10 +18,11 @@ public record Choices(
         int homeServers,
         List<String> serverJvm,
         List<String> hostJvm,
-        List<String> tuning) {
-    public static final Choices DEFAULT = new Choices(0, 0, 0, 0, 0, List.of(), List.of(), List.of());
+        List<String> tuning,
+        boolean untilDrained) {
+    public static final Choices DEFAULT = new Choices(0, 0, 0, 0, 0, List.of(), List.of(), List.of(), false);
 
     public Choices withDistrictSize(int hosts) {
-        return new Choices(hosts, servers, groupSize, homes, homeServers, serverJvm, hostJvm, tuning);
+        return new Choices(hosts, servers, groupSize, homes, homeServers, serverJvm, hostJvm, tuning, untilDrained);
     }
 }

@@ -14,10 +14,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,15 +23,13 @@ import org.jspecify.annotations.Nullable;
  * since a {@link Sender}'s refusal is final and later mail would pass the refused.
  */
 final class Correspondence {
-    private static final Executor AFTER_A_PAUSE =
-            CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS, Runnable::run);
-
     /** What all correspondences add up to. */
     record Totals(AtomicLong unacknowledged, Map<String, Long> refusals) {}
 
     private final Client client;
     private final Totals totals;
-    private final SortedMap<Long, Payload> unacknowledged = new TreeMap<>();
+    private final RetryQueue retries;
+    private final SortedMap<Long, Supplier<Payload>> unacknowledged = new TreeMap<>();
     private @Nullable Lane lane;
     private long last;
     private long next = 1;
@@ -44,18 +40,23 @@ final class Correspondence {
     /** Counts the fresh starts, so that the refusals of one round cause only one. */
     private int round;
 
-    Correspondence(Client client, String sender, String agent, Totals totals) {
+    /** The number whose answer ends the current retry, or 0. */
+    private long retried;
+
+    Correspondence(Client client, String sender, String agent, Totals totals, RetryQueue retries) {
+        this.retries = retries;
         this.client = client;
         this.totals = totals;
-        open(sender, agent);
+        open(sender, agent, () -> {});
     }
 
-    private void open(String sender, String agent) {
+    private void open(String sender, String agent, Runnable answered) {
         Futures.handle(client.openLane(sender, agent), (opened, failure) -> {
+            answered.run();
             if (failure == null) {
                 opened(opened);
             } else if (failure.getCause() instanceof HopmailException refusal && passes(refusal.problem())) {
-                AFTER_A_PAUSE.execute(() -> open(sender, agent));
+                retries.add(() -> open(sender, agent, retries::answered));
             }
         });
     }
@@ -65,7 +66,8 @@ final class Correspondence {
         pump();
     }
 
-    synchronized void send(Payload payload) {
+    /** The payload is made for each attempt, so that a backlog takes little memory. */
+    synchronized void send(Supplier<Payload> payload) {
         totals.unacknowledged().incrementAndGet();
         unacknowledged.put(++last, payload);
         pump();
@@ -79,15 +81,19 @@ final class Correspondence {
                 && window > 0) {
             long number = next++;
             int postedIn = round;
-            Payload payload = unacknowledged.get(number);
+            Supplier<Payload> payload = unacknowledged.get(number);
             if (payload != null) {
                 Futures.handle(
-                        client.post(lane, number, payload, null), (receipt, _) -> answered(number, postedIn, receipt));
+                        client.post(lane, number, payload.get(), null),
+                        (receipt, _) -> answered(number, postedIn, receipt));
             }
         }
     }
 
     private synchronized void answered(long number, int postedIn, Receipt receipt) {
+        if (number == retried && postedIn == round) {
+            endRetry();
+        }
         if (receipt.acknowledged()) {
             if (unacknowledged.remove(number) != null) {
                 totals.unacknowledged().decrementAndGet();
@@ -97,16 +103,28 @@ final class Correspondence {
         } else if (postedIn == round
                 && unacknowledged.containsKey(number)
                 && passes(Objects.requireNonNull(receipt.problem()))) {
+            endRetry();
             round++;
             window = 0;
-            AFTER_A_PAUSE.execute(this::startAgain);
+            retries.add(this::startAgain);
         }
     }
 
     private synchronized void startAgain() {
         next = unacknowledged.isEmpty() ? last + 1 : unacknowledged.firstKey();
         window = 1;
+        retried = next;
+        if (unacknowledged.isEmpty()) {
+            endRetry();
+        }
         pump();
+    }
+
+    private void endRetry() {
+        if (retried != 0) {
+            retried = 0;
+            retries.answered();
+        }
     }
 
     /** Counts a refusal. One that would only come again leaves its message unacknowledged, which fails the run. */

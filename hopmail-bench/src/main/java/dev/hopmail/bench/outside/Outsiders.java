@@ -25,6 +25,7 @@ public final class Outsiders {
         private final int number;
         private final String name;
         private final Map<Integer, Correspondence> receivers = new HashMap<>();
+        private final RetryQueue retries = new RetryQueue();
         private int sent;
 
         Voice(int number) {
@@ -40,8 +41,9 @@ public final class Outsiders {
             }
             receivers
                     .computeIfAbsent(
-                            receiver, _ -> new Correspondence(clients.get(number), name, script.name(receiver), totals))
-                    .send(probe ? letter.seal(receiver, 0) : script.seal(letter, receiver));
+                            receiver,
+                            _ -> new Correspondence(clients.get(number), name, script.name(receiver), totals, retries))
+                    .send(() -> probe ? letter.seal(receiver, 0) : script.seal(letter, receiver));
         }
     }
 

@@ -23,7 +23,8 @@ public final class Bounds {
     private Bounds() {}
 
     /** Each table has two windows: its own, and the time before it, for {@code slowdown}. */
-    public static Inquiry inquiry(Workload workload, List<Occurrence> occurrences, boolean quiet, long readAt) {
+    public static Inquiry inquiry(
+            Workload workload, List<Occurrence> occurrences, boolean quiet, long settledBy, long readAt) {
         List<Inquiry.Window> windows = new ArrayList<>();
         for (Expect expect : workload.expects()) {
             int stream = workload.traffic().stream().map(Traffic::name).toList().indexOf(expect.of());
@@ -43,6 +44,7 @@ public final class Bounds {
         }
         return new Inquiry(
                 quiet,
+                settledBy,
                 readAt,
                 windows,
                 spells(occurrences, action -> action.stops() || action.cutsOff()),

@@ -21,6 +21,8 @@ import org.HdrHistogram.Histogram;
  *
  * @param zero the coordinator's wall clock at time zero
  * @param counts the servers' counters, for the measured period
+ * @param countsUntilQuiet the same, with settling
+ * @param quietAt when settling ended
  */
 public record Evidence(
         Workload workload,
@@ -29,6 +31,8 @@ public record Evidence(
         List<Occurrence> occurrences,
         Gauges gauges,
         Groups.Counts counts,
+        Groups.Counts countsUntilQuiet,
+        long quietAt,
         Locator locator,
         Breaker breaker,
         Map<String, Long> externalRefusals,

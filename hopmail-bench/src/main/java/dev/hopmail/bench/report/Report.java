@@ -50,6 +50,8 @@ public record Report(
             List<String> examples,
             List<Verdict> bounds,
             Messages messages,
+            Goodput goodput,
+            Strain strain,
             Latency latency,
             Map<String, Latency> streams,
             Latency breakerLatency,
@@ -102,6 +104,19 @@ public record Report(
             long breakerOperations,
             long breakerRepeats,
             long breakerFenced) {}
+
+    /**
+     * What overload must not cause, from time zero to the end of settling. The ratios are to messages applied.
+     *
+     * @param linksCut links to hosts and servers that ended, once for each server that saw it
+     */
+    public record Strain(
+            double repeatsPerMessage,
+            double refusalsPerMessage,
+            double lookupsPerMessage,
+            long elections,
+            long hostsDeclaredDown,
+            long linksCut) {}
 
     /** {@code shareBetweenDepots} is that of changes of host which moved a mailbox. */
     public record Hops(

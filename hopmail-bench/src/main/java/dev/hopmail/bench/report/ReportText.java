@@ -92,6 +92,8 @@ public final class ReportText {
                         + (messages.externalRefusals().isEmpty()
                                 ? ""
                                 : "; external attempts refused: " + messages.externalRefusals()));
+        goodput(results.goodput());
+        strain(results.strain());
         item(
                 "Hops",
                 number(hops.duePerSecond()) + "/s due, " + number(hops.achievedPerSecond()) + "/s achieved, "
@@ -110,6 +112,35 @@ public final class ReportText {
                 "Breaker",
                 count(messages.breakerOperations()) + " operations, " + count(messages.breakerRepeats())
                         + " repeats ignored, " + count(messages.breakerFenced()) + " commands fenced");
+    }
+
+    private void goodput(Goodput goodput) {
+        item(
+                "Goodput",
+                "peak " + number(goodput.peak()) + "/s; deepest backlog " + count(goodput.deepestBacklog())
+                        + " messages");
+        phase("overloaded", goodput.overloaded(), goodput.peak());
+        phase("draining", goodput.draining(), goodput.peak());
+    }
+
+    private void phase(String name, Goodput.Phase phase, double peak) {
+        if (phase.seconds() > 0) {
+            item(
+                    "",
+                    name + " for " + count(phase.seconds()) + " s: " + number(phase.mean()) + "/s, "
+                            + number(100 * phase.mean() / peak) + "% of the peak; worst five seconds "
+                            + number(phase.worst()) + "/s");
+        }
+    }
+
+    private void strain(Report.Strain strain) {
+        item(
+                "Strain",
+                "for each message " + number(strain.repeatsPerMessage()) + " repeats, "
+                        + number(strain.refusalsPerMessage()) + " refusals, " + number(strain.lookupsPerMessage())
+                        + " home lookups; " + count(strain.elections()) + " elections, "
+                        + count(strain.hostsDeclaredDown()) + " hosts declared down, " + count(strain.linksCut())
+                        + " links cut");
     }
 
     private static String counter(Report.Results results, Counter counter) {

@@ -16,6 +16,7 @@ import dev.hopmail.bench.workload.Workload;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -97,6 +98,8 @@ public final class Reporter {
                         .toList(),
                 Bounds.judge(evidence),
                 messages,
+                goodput(),
+                strain(),
                 Latency.of(all),
                 streams,
                 latency(Figure.BREAKER_LATENCY, 0),
@@ -139,6 +142,32 @@ public final class Reporter {
                 tally.sum(Figure.OPERATIONS, 0),
                 evidence.breaker().repeats(),
                 evidence.breaker().fenced());
+    }
+
+    private Goodput goodput() {
+        int warmup = (int) Math.ceilDiv(workload.warmup(), SECOND);
+        List<Goodput.Sample> series = new ArrayList<>();
+        long backlog = 0;
+        for (int index = 0; index < warmup + evidence.quietAt() / SECOND; index++) {
+            long applied = tally.sum(Figure.SECOND_APPLIED, index);
+            backlog += tally.histogram(Figure.SECOND_LATENCY, index).getTotalCount() - applied;
+            if (index >= warmup) {
+                series.add(new Goodput.Sample(index - warmup, applied, backlog));
+            }
+        }
+        return Goodput.of(series);
+    }
+
+    private Report.Strain strain() {
+        Groups.Counts counts = evidence.countsUntilQuiet();
+        double applied = (double) counts.of(Counter.MESSAGES_APPLIED);
+        return new Report.Strain(
+                counts.of(Counter.MESSAGES_RESENT) / applied,
+                counts.of(Counter.MESSAGES_REFUSED) / applied,
+                counts.of(Counter.HOME_LOOKUPS) / applied,
+                counts.elections(),
+                counts.of(Counter.HOSTS_FAILED),
+                counts.of(Counter.LINKS_ENDED));
     }
 
     private Report.Hops hops() {

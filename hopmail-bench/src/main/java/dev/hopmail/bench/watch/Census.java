@@ -26,6 +26,7 @@ public final class Census {
     private final BitSet done = new BitSet();
     private final List<Consumer<Recorder.Landing>> listeners = new CopyOnWriteArrayList<>();
     private long turns;
+    private long applied;
     private long intervalTurns;
     private long landings;
     private Histogram latency = Histograms.empty();
@@ -54,7 +55,9 @@ public final class Census {
         turns += news.turns();
         intervalTurns += news.turns();
         landings += news.landings().size();
-        latency.add(Histograms.decode(news.latency()));
+        Histogram messages = Histograms.decode(news.latency());
+        applied += messages.getTotalCount();
+        latency.add(messages);
         news.ready().forEach(ready::set);
         news.done().forEach(done::set);
         for (Recorder.Landing landing : news.landings()) {
@@ -80,6 +83,10 @@ public final class Census {
 
     public synchronized long turns() {
         return turns;
+    }
+
+    public synchronized long applied() {
+        return applied;
     }
 
     public synchronized int ready() {

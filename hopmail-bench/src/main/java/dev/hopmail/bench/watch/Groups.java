@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Groups {
     private static final long ANSWER_MILLIS = 900;
     private static final String LEGS = "legs ";
+    private static final String ELECTIONS = "elections";
 
     /** The members that lead, as of one round of questions. */
     public record Leaders(Map<Integer, MemberStatus> byGroup) {
@@ -40,6 +41,7 @@ public final class Groups {
     private final Set<String> stopped = ConcurrentHashMap.newKeySet();
     private final Map<Member, Map<String, Long>> lastCounts = new HashMap<>();
     private final Map<Member, MemberStatus> latest = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> terms = new HashMap<>();
     private final Map<String, Long> totals = new HashMap<>();
     private volatile Topology topology;
     private volatile Leaders leaders = new Leaders(Map.of());
@@ -113,6 +115,7 @@ public final class Groups {
     /** All members' counts since the start, as of the last refresh. What a member counted just before it died is missed. */
     public synchronized Counts counts() {
         latest.forEach((member, status) -> {
+            terms.merge(member.group(), status.log().term(), Math::max);
             Map<String, Long> now = new HashMap<>(status.counters());
             List<Long> legs =
                     status.depot() == null ? List.of() : status.depot().legs();
@@ -127,6 +130,7 @@ public final class Groups {
                 last.merge(name, count, Math::max);
             });
         });
+        totals.put(ELECTIONS, terms.values().stream().mapToLong(Long::longValue).sum());
         return new Counts(Map.copyOf(totals));
     }
 
@@ -134,6 +138,11 @@ public final class Groups {
     public record Counts(Map<String, Long> byName) {
         public long of(Counter counter) {
             return byName.getOrDefault(counter.name(), 0L);
+        }
+
+        /** New terms in all groups, so a handover and a failed election count too. */
+        public long elections() {
+            return byName.getOrDefault(ELECTIONS, 0L);
         }
 
         /** How many messages landed after 0, 1, 2, … legs. */

@@ -75,7 +75,14 @@ class CheckerTest {
             rows.flush();
             return Checker.check(
                     run.script(),
-                    new Inquiry(quiet, Timing.ENDLESS, List.of(windows), List.of(), List.of()),
+                    new Inquiry(
+                            quiet,
+                            run.script().workload().duration()
+                                    + run.script().workload().settle(),
+                            Timing.ENDLESS,
+                            List.of(windows),
+                            List.of(),
+                            List.of()),
                     spool,
                     BUCKETS,
                     _ -> true,

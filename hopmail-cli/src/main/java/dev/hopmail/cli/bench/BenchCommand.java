@@ -51,6 +51,11 @@ public final class BenchCommand implements Callable<Integer> {
     private double rateScale = 1;
 
     @Option(
+            names = "--until-drained",
+            description = "Give a backlog the time that it takes: settle begins again whenever a message is applied.")
+    private boolean untilDrained;
+
+    @Option(
             names = "--district-size",
             paramLabel = "N",
             description = "The most hosts in a district. Default: to suit the load.")
@@ -157,7 +162,8 @@ public final class BenchCommand implements Callable<Integer> {
         require(rateScale > 0 && rateScale < 1e6, "--rate-scale must be above 0 and below a million");
         Workload read = WorkloadFile.read(file);
         Workload workload = read.adjusted(Objects.requireNonNullElse(seed, read.seed()), rateScale);
-        Choices choices = new Choices(districtSize, servers, groupSize, homes, homeServers, serverJvm, hostJvm, tuning);
+        Choices choices = new Choices(
+                districtSize, servers, groupSize, homes, homeServers, serverJvm, hostJvm, tuning, untilDrained);
         if (machines == null) {
             require(
                     prepare == null && cluster == null && index == null && !listenAll,

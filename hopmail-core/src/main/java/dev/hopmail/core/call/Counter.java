@@ -22,6 +22,7 @@ public enum Counter {
     HOME_LOOKUPS("Envelopes routed by homes"),
     LANES_FORGOTTEN("Lanes swept away"),
     HOSTS_FAILED("Hosts declared down"),
+    LINKS_ENDED("Links to hosts and servers that ended or could not be made"),
     AGENTS_RECOVERED("Agents moved off a failed host"),
     AGENTS_LOADED("Agents sent to a host"),
     EFFECTS_FINISHED("Effects with a committed outcome"),

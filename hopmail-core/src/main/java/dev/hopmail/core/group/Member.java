@@ -205,6 +205,10 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     @Override
     public void closed(Link link) {
+        Identity.Role role = link.peer().role();
+        if (role == Identity.Role.SERVER || role == Identity.Role.HOST) {
+            count(Counter.LINKS_ENDED);
+        }
         Peers.Peer peer = peers.closed(link);
         if (peer == null) {
             service.closed(link);
