@@ -48,4 +48,7 @@ public sealed interface ServerAnswer extends Answer {
 
     @Tag(7)
     record Audit(List<AuditEntry> entries) implements ServerAnswer {}
+
+    @Tag(8)
+    record Events(List<Event> events) implements ServerAnswer {}
 }

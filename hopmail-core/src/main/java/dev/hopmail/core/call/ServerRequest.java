@@ -41,4 +41,8 @@ public sealed interface ServerRequest extends Request {
     /** Of the leader of a depot or the roster: operators' latest actions. */
     @Tag(6)
     record GetAudit() implements ServerRequest {}
+
+    /** Of any member: the events that it has recorded lately. */
+    @Tag(7)
+    record GetEvents() implements ServerRequest {}
 }

@@ -55,4 +55,11 @@ public interface GroupContext<R> {
     boolean reportedDown(int depot, String host);
 
     void count(Counter counter);
+
+    /**
+     * Keeps an event for operators, and logs it at a bounded rate. It is not replicated.
+     *
+     * @param kind one of a few fixed words, since each kind has bounds of its own
+     */
+    void event(String kind, String subject, String text);
 }

@@ -45,6 +45,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final Service<R> service;
     private final Batches<R> batches;
     private final ReplicatedLog log;
+    private final EventLog events;
     private Topology topology;
     private boolean leading;
 
@@ -63,6 +64,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.topology = topology;
         this.observer = observer;
         this.tuning = tuning;
+        this.events = new EventLog(env, server);
         this.peers = new Peers(env, this::addressOf);
         this.leaders = new Leaders(this, peers);
         this.standbyLinks = new StandbyLinks(leaders);
@@ -92,6 +94,14 @@ public final class Member<R> implements Node, GroupContext<R> {
     private @Nullable String addressOf(String name) {
         ClusterMap.Server other = topology.server(name);
         return other == null ? null : other.address();
+    }
+
+    private String label() {
+        return topology.map().groups().stream()
+                .filter(each -> each.id() == group)
+                .map(ClusterMap.Group::label)
+                .findAny()
+                .orElse("group " + group);
     }
 
     private void tick() {
@@ -173,6 +183,8 @@ public final class Member<R> implements Node, GroupContext<R> {
             link.send(CallFrame.Return.of(call.id(), new ServerAnswer.Refused(Problem.DENIED, detail)));
         } else if (request instanceof ServerRequest.GetStatus) {
             service.depotStatus(depot -> link.send(CallFrame.Return.of(call.id(), status(depot))));
+        } else if (request instanceof ServerRequest.GetEvents) {
+            link.send(CallFrame.Return.of(call.id(), new ServerAnswer.Events(events.latest())));
         } else if (request instanceof ServerRequest.TrustDisk) {
             log.trustDisk();
             link.send(CallFrame.Return.of(call.id(), new ServerAnswer.Done()));
@@ -322,6 +334,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     @Override
+    public void event(String kind, String subject, String text) {
+        events.record(kind, subject, text);
+    }
+
+    @Override
     public void count(Counter counter) {
         counters[counter.ordinal()]++;
     }
@@ -366,6 +383,10 @@ public final class Member<R> implements Node, GroupContext<R> {
             }
             leading = leads;
             batches.abandon();
+            event(
+                    leads ? "leader-elected" : "leader-ended",
+                    label(),
+                    server + (leads ? " leads" : " no longer leads") + ", in term " + log.term());
             if (leads) {
                 leaders.lead();
                 leaders.tick(List.of());

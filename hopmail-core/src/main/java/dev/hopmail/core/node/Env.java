@@ -24,6 +24,9 @@ public interface Env extends Executor {
         return load() > 0.7;
     }
 
+    /** Writes a line in the process's log. The caller bounds the rate. */
+    default void log(String line) {}
+
     /** Runs a task on the node's thread, later. */
     void schedule(long delayNanos, Runnable task);
 

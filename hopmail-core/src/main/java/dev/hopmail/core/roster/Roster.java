@@ -275,6 +275,7 @@ public final class Roster implements Service<RosterRecord> {
         }
         ClusterMap map = state.map();
         watchers.push(map);
+        watchers.recordChanges(map, context);
         if (context.env().nanos() - reviewedNanos < REVIEW_NANOS || !watchers.complete() || deciding) {
             return;
         }

@@ -1,8 +1,10 @@
 package dev.hopmail.core.roster;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Link;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -17,6 +19,7 @@ final class Watchers {
     private final Env env;
     private final long sinceNanos;
     private final Map<String, Watcher> byServer = new TreeMap<>();
+    private final Set<String> down = new HashSet<>();
     private long pushedNanos;
 
     private static final class Watcher {
@@ -67,6 +70,20 @@ final class Watchers {
                 watcher.sentVersion = map.version();
                 watcher.sentNanos = env.nanos();
                 pushedNanos = env.nanos();
+            }
+        }
+    }
+
+    /** Records each server that has stopped answering, or has returned. */
+    void recordChanges(ClusterMap map, GroupContext<?> context) {
+        for (ClusterMap.Server server : map.servers()) {
+            Watcher watcher = byServer.get(server.name());
+            if ((watcher != null && !watcher.open) || silentNanos(server.name()) >= UP_NANOS) {
+                if (down.add(server.name())) {
+                    context.event("server-down", server.name(), server.address() + " does not answer");
+                }
+            } else if (down.remove(server.name())) {
+                context.event("server-up", server.name(), "it answers again");
             }
         }
     }

@@ -255,5 +255,8 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
     }
 
     @Override
+    public void event(String kind, String subject, String text) {}
+
+    @Override
     public void count(Counter counter) {}
 }

@@ -21,12 +21,15 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One node's thread, with all its links, timers and tasks. Each burst reads the sockets, runs what is due, lets the
  * node flush, and then writes once to each link that has something to send.
  */
 public final class NodeLoop implements Env, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeLoop.class);
 
     private static final long SECOND = 1_000_000_000;
 
@@ -111,6 +114,11 @@ public final class NodeLoop implements Env, AutoCloseable {
     @Override
     public RandomGenerator random() {
         return random;
+    }
+
+    @Override
+    public void log(String line) {
+        LOG.info("{}", line);
     }
 
     @Override

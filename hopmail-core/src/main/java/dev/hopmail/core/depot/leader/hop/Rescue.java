@@ -109,6 +109,7 @@ public final class Rescue {
 
     private void declareDown(HostSession session) {
         context.count(Counter.HOSTS_FAILED);
+        context.event("host-down", session.host, "declared down, with " + session.agents.size() + " agents");
         session.down = true;
         Uplinks.Uplink uplink = uplinks.of(session.host);
         if (uplink != null) {

@@ -93,6 +93,9 @@ public final class HostSessions {
             return;
         }
         boolean lost = session.down;
+        if (lost) {
+            context.event("host-up", session.host, "it has returned");
+        }
         session.ready = true;
         session.down = false;
         session.missing = false;

@@ -1,0 +1,10 @@
+package dev.hopmail.core.call;
+
+/**
+ * Something that happened to the cluster, as one member saw it.
+ *
+ * @param server whose member recorded it, and whose clock gave {@code micros}
+ * @param kind one of a few fixed words, such as {@code host-down}
+ * @param subject a group, a server, a host or an agent
+ */
+public record Event(long micros, String server, String kind, String subject, String text) {}
