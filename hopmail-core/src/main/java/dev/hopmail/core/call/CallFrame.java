@@ -13,7 +13,14 @@ public sealed interface CallFrame extends Frame {
      * @param onBehalfOf the client that a server's gateway has authenticated; ignored from any other peer
      */
     @Tag(30)
-    record Call(long id, Request request, @Nullable Identity onBehalfOf) implements CallFrame {}
+    record Call(long id, Request request, @Nullable Identity onBehalfOf) implements CallFrame {
+        @Override
+        public long orderKey() {
+            return request instanceof AgentRequest.ToAgent toAgent
+                    ? toAgent.agent().hashCode()
+                    : 0;
+        }
+    }
 
     /**
      * An answer.

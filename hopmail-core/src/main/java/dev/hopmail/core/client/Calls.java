@@ -209,6 +209,10 @@ final class Calls {
     }
 
     private void retry(Attempt call, long now) {
+        if (call.line != null && call.line.busy(now) && now - call.startedAt < call.timeoutNanos) {
+            retryAt(call, now + MIN_PATIENCE_NANOS);
+            return;
+        }
         if (call.line != null) {
             call.misses++;
             call.timeouts++;
@@ -226,7 +230,7 @@ final class Calls {
 
     void receive(Link link, Frame frame) {
         long now = env.nanos();
-        lines.heard(link, now);
+        lines.heard(link, now, false);
         Attempt call = frame instanceof CallFrame.Return answer
                 ? pending.get(answer.id())
                 : frame instanceof CallFrame.NotLeader other ? pending.get(other.id()) : null;
@@ -294,6 +298,10 @@ final class Calls {
     private void fail(Attempt call, Problem problem, String detail) {
         pending.remove(call.id);
         call.answer.completeExceptionally(new HopmailException(problem, detail));
+    }
+
+    void arriving(Link link) {
+        lines.heard(link, env.nanos(), true);
     }
 
     void closed(Link link) {

@@ -80,6 +80,11 @@ public final class ClientNode implements Node, Client {
     }
 
     @Override
+    public void arriving(Link link) {
+        calls.arriving(link);
+    }
+
+    @Override
     public void closed(Link link) {
         calls.closed(link);
     }

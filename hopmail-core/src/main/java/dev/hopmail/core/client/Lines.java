@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's links to servers, and its guess at each group's leader. */
 final class Lines {
+    private static final long ALIVE_NANOS = 1_000_000_000;
     private static final long DEAD_NANOS = 3_000_000_000L;
     // About 8 Mbit/s, in whole steps, so that a small frame is allowed nothing.
     private static final int STEP_BYTES = 64 << 10;
@@ -26,6 +27,7 @@ final class Lines {
         final Link link;
         private final Key key;
         private long heardAt;
+        private boolean crossing;
         private boolean awaiting;
         private long awaitingSince;
 
@@ -35,6 +37,11 @@ final class Lines {
             this.key = key;
             this.link = link;
             this.heardAt = now - 1;
+        }
+
+        /** Whether it lives but is taken up with large frames, so that a repeat would only wait behind them. */
+        boolean busy(long now) {
+            return now - heardAt < ALIVE_NANOS && (crossing || link.backlogBytes() > Frame.FRAGMENT_BYTES);
         }
     }
 
@@ -120,11 +127,13 @@ final class Lines {
         return crossedAt;
     }
 
-    void heard(Link link, long now) {
+    /** {@code partly} says that it was only of a large frame on its way. */
+    void heard(Link link, long now, boolean partly) {
         Line line = byLink.get(link);
         if (line != null) {
             line.heardAt = now;
             line.awaiting = false;
+            line.crossing = partly;
         }
     }
 

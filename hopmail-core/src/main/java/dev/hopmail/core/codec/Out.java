@@ -89,6 +89,12 @@ public final class Out {
         return Arrays.copyOf(buffer, size);
     }
 
+    /** Drops the bytes past that size, or adds some for the caller to fill. */
+    public void resize(int newSize) {
+        reserve(newSize - size);
+        size = newSize;
+    }
+
     public void clear() {
         size = 0;
     }

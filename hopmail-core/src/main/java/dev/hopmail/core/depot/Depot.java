@@ -161,6 +161,11 @@ public final class Depot implements Service<DepotRecord> {
     }
 
     @Override
+    public void arriving(Link link) {
+        uplinks.arriving(link);
+    }
+
+    @Override
     public void closed(Link link) {
         drain();
         uplinks.closed(link);

@@ -105,7 +105,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     private void tick() {
-        peers.tick(_ -> {});
+        peers.tick(this::closed);
         batches.tick();
         service.tick();
         if (leading) {
@@ -213,6 +213,15 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     private ServerAnswer.MemberStatus status(@Nullable DepotStatus depot) {
         return new ServerAnswer.MemberStatus(group, server, leading, log.status(), counters(), service.agents(), depot);
+    }
+
+    @Override
+    public void arriving(Link link) {
+        if (link.peer().role() != Identity.Role.SERVER || link.peerGroup() == Link.SUPERVISOR) {
+            service.arriving(link);
+        } else if (peers.heard(link).group == group) {
+            log.arriving(link.peer().name());
+        }
     }
 
     @Override

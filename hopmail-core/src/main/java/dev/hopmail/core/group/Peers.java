@@ -3,8 +3,10 @@ package dev.hopmail.core.group;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,6 +28,7 @@ public final class Peers {
         private @Nullable Link link;
         private long heardAt;
         private long unansweredSince = NEVER;
+        private long linkUnansweredSince = NEVER;
         private long redialAt;
         private long redialNanos;
 
@@ -55,13 +58,28 @@ public final class Peers {
         return peers.computeIfAbsent(new Key(server, group), _ -> new Peer(server, group, now));
     }
 
-    public void send(Peer peer, Frame frame) {
+    /** False if there is no link and it is too soon to dial again, so that the frame is lost. */
+    public boolean send(Peer peer, Frame frame) {
         Link link = peer.link != null ? peer.link : dial(peer);
-        if (link != null) {
-            link.send(frame);
-            if (peer.unansweredSince == NEVER) {
-                peer.unansweredSince = now;
-            }
+        if (link == null) {
+            return false;
+        }
+        link.send(frame);
+        if (peer.unansweredSince == NEVER) {
+            peer.unansweredSince = now;
+        }
+        if (peer.linkUnansweredSince == NEVER) {
+            peer.linkUnansweredSince = now;
+        }
+        return true;
+    }
+
+    /** As {@link Link#whenDrained}. With no link, the task runs soon. */
+    public void whenDrained(Peer peer, long bytes, Runnable task) {
+        if (peer.link == null) {
+            env.execute(task);
+        } else {
+            peer.link.whenDrained(bytes, task);
         }
     }
 
@@ -84,13 +102,19 @@ public final class Peers {
     /** Notes a frame from another node, and adopts its link if there is no live one. */
     public Peer heard(Link link) {
         Peer peer = byLink.get(link);
+        boolean fresh = peer == null;
         if (peer == null) {
             peer = peer(link.peer().name(), link.peerGroup());
             byLink.put(link, peer);
         }
-        if (peer.link == null || link.equals(peer.link) || now - peer.heardAt > REPLACE_NANOS) {
+        // Two that dial at once have two links. A change from one that is merely idle would reorder what it carries.
+        long silentSince = fresh ? peer.heardAt : peer.linkUnansweredSince;
+        if (peer.link == null
+                || link.equals(peer.link)
+                || (silentSince != NEVER && now - silentSince > REPLACE_NANOS)) {
             peer.link = link;
             peer.heardAt = now;
+            peer.linkUnansweredSince = NEVER;
         }
         peer.unansweredSince = NEVER;
         peer.redialNanos = 0;
@@ -104,22 +128,25 @@ public final class Peers {
             return null;
         }
         peer.link = null;
+        peer.linkUnansweredSince = NEVER;
         peer.unansweredSince = NEVER;
         peer.redialAt = now + peer.redialNanos;
         peer.redialNanos = Math.min(peer.redialNanos + REDIAL_NANOS, MAX_REDIAL_NANOS);
         return peer;
     }
 
-    /** Gives {@code givenUp} each link that it closes for want of an answer. */
+    /** Gives {@code givenUp} each link that it closes for want of an answer, to pass on to {@link #closed}. */
     public void tick(Consumer<Link> givenUp) {
         now = env.nanos();
+        List<Link> silent = new ArrayList<>();
         for (Peer peer : peers.values()) {
-            Link link = peer.link;
-            if (link != null && peer.unansweredSince != NEVER && now - peer.unansweredSince > UNANSWERED_NANOS) {
-                link.close();
-                closed(link);
-                givenUp.accept(link);
+            if (peer.link != null && peer.unansweredSince != NEVER && now - peer.unansweredSince > UNANSWERED_NANOS) {
+                silent.add(peer.link);
             }
+        }
+        for (Link link : silent) {
+            link.close();
+            givenUp.accept(link);
         }
     }
 }

@@ -48,6 +48,9 @@ public interface Service<R> {
     /** Any frame other than the log's and clients' calls, whether leading or not. */
     default void receive(Link link, Frame frame) {}
 
+    /** As {@code Node.arriving}, for a link that is not another member's. */
+    default void arriving(Link link) {}
+
     default void closed(Link link) {}
 
     /** Every {@link GroupContext#TICK_NANOS}, whether leading or not. */

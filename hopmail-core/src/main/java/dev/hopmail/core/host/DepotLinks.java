@@ -91,15 +91,19 @@ final class DepotLinks {
             }
             return;
         }
+        alive(link);
+        if (frame instanceof DepotFrame.Redistricted update) {
+            adopt(update.district());
+        }
+    }
+
+    void alive(Link link) {
         for (Line line : lines) {
             if (link.equals(line.link)) {
                 line.silentBeats = 0;
                 line.failures = 0;
                 lonelyBeats = 0;
             }
-        }
-        if (frame instanceof DepotFrame.Redistricted update) {
-            adopt(update.district());
         }
     }
 

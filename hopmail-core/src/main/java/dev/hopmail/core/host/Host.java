@@ -208,6 +208,11 @@ public final class Host implements Node {
     }
 
     @Override
+    public void arriving(Link link) {
+        depotLinks.alive(link);
+    }
+
+    @Override
     public void closed(Link link) {
         depotLinks.closed(link);
     }

@@ -50,6 +50,10 @@ final class Follower implements Role {
             heardAt = replica.now();
             gainedAt = heardAt;
             install(piece);
+        } else if (frame instanceof LogFrame.Heartbeat heartbeat) {
+            heardAt = replica.now();
+            round = Math.max(round, heartbeat.round());
+            ackDue = true;
         } else if (frame instanceof TakeOver) {
             Candidate candidate = Candidate.afterSilence(replica);
             if (candidate.obstacle().isEmpty()) {
@@ -143,6 +147,15 @@ final class Follower implements Role {
             Candidate candidate = Candidate.after(replica, 0);
             replica.become(candidate);
             candidate.tick();
+        }
+    }
+
+    /** The network may hold seconds of an entry, which no heartbeat can pass. */
+    @Override
+    public void arriving(String member) {
+        if (member.equals(leader)) {
+            heardAt = replica.now();
+            ackDue |= heardAt - ackedAt >= replica.tuning.heartbeatMillis();
         }
     }
 

@@ -60,6 +60,10 @@ public sealed interface LogFrame extends Frame {
     @Tag(10)
     record PiecesWritten(long term, int attempt, int count) implements LogFrame, Control {}
 
+    /** Stands in for an empty {@link Append}, which must keep its place, while entries wait for the link. */
+    @Tag(29)
+    record Heartbeat(long term, long round) implements LogFrame, Control {}
+
     /** Tells a deposed leader of a later term. */
     @Tag(11)
     record LaterTerm(long term) implements LogFrame, Control {}

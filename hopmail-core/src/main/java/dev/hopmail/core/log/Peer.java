@@ -4,6 +4,7 @@ import dev.hopmail.core.log.LogFrame.Ack;
 import dev.hopmail.core.log.LogFrame.Append;
 import dev.hopmail.core.log.LogFrame.PiecesWritten;
 import dev.hopmail.core.log.LogFrame.Reject;
+import dev.hopmail.core.node.Frame;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,8 @@ final class Peer {
     private long sentAt = LONG_AGO;
     private long sentRound;
     private long sentCommit;
+    private long beatAt = LONG_AGO;
+    private long beatRound;
 
     Peer(Replica replica, String name) {
         this.name = name;
@@ -206,6 +209,12 @@ final class Peer {
         boolean worthAsking = round > sentRound && (streaming() || heardWithin(replica.tuning.silenceMillis()));
         if (awaitsVerdict || worthAsking || replica.now() - sentAt >= replica.tuning.heartbeatMillis()) {
             send(Math.max(next - 1, log.base()), List.of());
+        }
+        boolean beatDue = round > beatRound || replica.now() - beatAt >= replica.tuning.heartbeatMillis();
+        if (beatDue && replica.network.backlogBytes(name) > Frame.FRAGMENT_BYTES) {
+            beatAt = replica.now();
+            beatRound = round;
+            replica.network.send(name, new LogFrame.Heartbeat(term, round));
         }
     }
 

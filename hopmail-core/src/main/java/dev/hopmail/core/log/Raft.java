@@ -79,6 +79,11 @@ public final class Raft implements ReplicatedLog {
     }
 
     @Override
+    public void arriving(String member) {
+        replica().role().arriving(member);
+    }
+
+    @Override
     public void linkClosed(String member) {
         replica().role().linkClosed(member);
     }

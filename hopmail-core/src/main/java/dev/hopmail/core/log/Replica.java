@@ -115,7 +115,8 @@ final class Replica {
             voter.answer(member, poll);
             return;
         }
-        boolean fromLeader = frame instanceof Append || frame instanceof SnapshotPiece;
+        boolean fromLeader =
+                frame instanceof Append || frame instanceof LogFrame.Heartbeat || frame instanceof SnapshotPiece;
         if (frame.term() > term()) {
             log.save(new Ballot(frame.term(), 0));
             if (!(role instanceof Candidate candidate && candidate.polling())) {

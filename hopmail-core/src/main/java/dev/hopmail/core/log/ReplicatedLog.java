@@ -24,6 +24,9 @@ public interface ReplicatedLog {
 
     void receive(String member, LogFrame frame);
 
+    /** Part of a large frame has come from that member. */
+    void arriving(String member);
+
     /** The link to that member closed, which hints that it died. */
     void linkClosed(String member);
 

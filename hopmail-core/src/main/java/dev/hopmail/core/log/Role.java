@@ -27,6 +27,8 @@ sealed interface Role permits Follower, Candidate, Leader {
     /** More of the log has been applied. */
     default void applied() {}
 
+    default void arriving(String member) {}
+
     default void linkClosed(String member) {}
 
     /** How far the leader that it follows has committed, which may be past this log's end. */

@@ -1,5 +1,7 @@
 package dev.hopmail.core.node;
 
+import dev.hopmail.api.Limits;
+
 /** Who a peer has proved to be. */
 public record Identity(Role role, String name) {
     /** A client's role includes those before it. */
@@ -8,7 +10,16 @@ public record Identity(Role role, String name) {
         HOST,
         READ,
         SEND,
-        ADMIN
+        ADMIN;
+
+        /** The largest frame that a peer in this role has any reason to send. */
+        public int mostFrameBytes() {
+            return switch (this) {
+                case SERVER, HOST -> Frame.MAX_BYTES;
+                // A reader too, so that one that tries to send is told why it may not.
+                case READ, SEND, ADMIN -> Limits.MESSAGE_BYTES + (64 << 10);
+            };
+        }
     }
 
     /** Whether this is a client with at least that role. */

@@ -90,7 +90,7 @@ final class Trunks implements Node {
     @Override
     public void start() {
         loop.every(TICK_NANOS, () -> {
-            peers.tick(link -> exchange.lost(link.peer().name()));
+            peers.tick(this::closed);
             trunks.values().forEach(trunk -> trunk.unwrittenBytes = peers.backlogBytes(peer(trunk)));
         });
         loop.every(RECEIPT_NANOS, () -> {

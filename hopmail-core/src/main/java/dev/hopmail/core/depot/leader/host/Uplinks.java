@@ -4,7 +4,6 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
@@ -36,6 +35,11 @@ public final class Uplinks {
             this.host = host;
             this.link = link;
         }
+
+        private void heard() {
+            longestSilence = Math.max(longestSilence, silentTicks);
+            silentTicks = 0;
+        }
     }
 
     private final GroupContext<DepotRecord> context;
@@ -62,8 +66,7 @@ public final class Uplinks {
             uplink = new Uplink(name, link);
             byHost.put(name, uplink);
         }
-        uplink.longestSilence = Math.max(uplink.longestSilence, uplink.silentTicks);
-        uplink.silentTicks = 0;
+        uplink.heard();
         if (frame instanceof HostFrame.Beat beat) {
             uplink.longestSilence = Math.max(0, uplink.longestSilence - 1);
             uplink.clockOffsetMicros = beat.micros() - context.env().micros();
@@ -83,13 +86,24 @@ public final class Uplinks {
     }
 
     public void closed(Link link) {
-        Uplink uplink = link.peer().role() == Identity.Role.HOST
-                ? byHost.get(link.peer().name())
-                : null;
-        if (uplink != null && uplink.link.equals(link)) {
+        Uplink uplink = on(link);
+        if (uplink != null) {
             uplink.open = false;
             uplink.silentTicks = 0;
         }
+    }
+
+    /** Part of a large frame is a sign of life too. */
+    public void arriving(Link link) {
+        Uplink uplink = on(link);
+        if (uplink != null) {
+            uplink.heard();
+        }
+    }
+
+    private @Nullable Uplink on(Link link) {
+        Uplink uplink = byHost.get(link.peer().name());
+        return uplink != null && uplink.link.equals(link) ? uplink : null;
     }
 
     public long ticks() {
