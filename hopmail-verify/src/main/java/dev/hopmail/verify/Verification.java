@@ -5,14 +5,15 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Planner;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.runtime.Hopmail;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.LocalCluster;
 import dev.hopmail.runtime.cluster.Ports;
-import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.verify.evidence.Evidence;
 import dev.hopmail.verify.evidence.Recorder;
 import dev.hopmail.verify.fault.Fault;
 import dev.hopmail.verify.fault.Nemesis;
+import dev.hopmail.verify.fault.WitnessJar;
 import dev.hopmail.verify.load.Crew;
 import dev.hopmail.verify.load.Devices;
 import dev.hopmail.verify.load.HostClocks;
@@ -43,8 +44,8 @@ public record Verification(long seed, Duration duration, int rate, Consumer<Stri
      */
     public Evidence onThisMachine(Path place, int districtSize, List<Fault> faults) throws IOException {
         Recorder recorder = new Recorder(progress);
-        ClusterMap map = Planner.local(
-                REGION_HOSTS, Ports.free(3), Layout.DEFAULT.withDistrictSize(districtSize), List.of(Witness.TYPE));
+        ClusterMap map =
+                Planner.local(REGION_HOSTS, Ports.free(3), Layout.DEFAULT.withDistrictSize(districtSize), List.of());
         try (Devices devices =
                 new Devices(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), recorder, seed)) {
             ClusterFolder folder = ClusterFolder.create(place, map, devices.localConnectors());
@@ -57,6 +58,7 @@ public record Verification(long seed, Duration duration, int rate, Consumer<Stri
                 cluster.start();
                 try (ClientNode client = cluster.connect();
                         Load load = new Load(target, devices, recorder, seed)) {
+                    WitnessJar.deploy(client, 0);
                     Nemesis nemesis = new Nemesis(cluster, client, recorder, seed);
                     return load.run(rate, () -> nemesis.run(faults, duration), nemesis);
                 }
@@ -66,6 +68,9 @@ public record Verification(long seed, Duration duration, int rate, Consumer<Stri
 
     /** Loads a cluster that is running already, while someone else breaks it. */
     public Evidence against(Target target, InetSocketAddress devicesAddress) throws IOException {
+        try (ClientNode admin = Hopmail.connect(target.seeds(), target.admin())) {
+            WitnessJar.deploy(admin, 0);
+        }
         Recorder recorder = new Recorder(progress);
         try (Devices devices = new Devices(devicesAddress, recorder, seed);
                 Load load = new Load(target, devices, recorder, seed)) {

@@ -18,6 +18,7 @@ import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Memory;
+import dev.hopmail.core.uplink.TurnLimits;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -38,9 +39,6 @@ import org.jspecify.annotations.Nullable;
  * handler that throws leaves the copy half changed, so the host drops it and the depot loads a new one.
  */
 final class LiveTurn implements Turn {
-    private static final int ACTION_BYTES = 32;
-    // Below this many actions, sends are not counted by receiver: so few cannot matter to a cap.
-    private static final int UNCOUNTED_ACTIONS = 64;
 
     private final Guest guest;
     private final Workshop workshop;
@@ -128,15 +126,13 @@ final class LiveTurn implements Turn {
         return true;
     }
 
-    private void record(Action action, long size) {
+    private void record(Action action) {
         if (over) {
             throw new IllegalStateException("this turn is over; use a turn only inside the handler that was given it");
         }
-        require(
-                bytes + size + ACTION_BYTES <= Limits.TURN_BYTES,
-                "the bytes that one turn writes and sends",
-                Limits.TURN_BYTES);
-        bytes += size + ACTION_BYTES;
+        long total = bytes + TurnLimits.measure(action);
+        TurnLimits.checkTotal(total);
+        bytes = total;
         actions.add(action);
     }
 
@@ -148,19 +144,10 @@ final class LiveTurn implements Turn {
         memory.apply(action);
     }
 
-    private void write(Action action, long size, long growth) {
-        require(
-                growth <= 0 || memory.bytes() + growth <= Limits.STATE_BYTES,
-                "the bytes of an agent's state",
-                Limits.STATE_BYTES);
-        record(action, size);
+    private void write(Action action, long growth) {
+        TurnLimits.checkState(memory, growth);
+        record(action);
         change(action);
-    }
-
-    private static void require(boolean within, String what, int limit) {
-        if (!within) {
-            throw new IllegalArgumentException(what + " would be over the limit of " + limit);
-        }
     }
 
     private static Instant instant(long micros) {
@@ -201,18 +188,15 @@ final class LiveTurn implements Turn {
     @Override
     public <T> void set(StateKey<T> key, T value) {
         byte[] old = memory.value(key.name());
-        String name = old == null ? Limits.checkText("a key's", key.name()) : key.name();
+        String name = key.name();
         byte[] encoded = key.encode(value);
-        write(
-                new Action.Put(name, encoded),
-                Memory.size(name, encoded),
-                Memory.size(name, encoded) - Memory.size(name, old));
+        write(new Action.Put(name, encoded), Memory.size(name, encoded) - Memory.size(name, old));
     }
 
     @Override
     public void remove(StateKey<?> key) {
         if (memory.value(key.name()) != null) {
-            write(new Action.Remove(key.name()), key.name().length(), 0);
+            write(new Action.Remove(key.name()), 0);
         }
     }
 
@@ -229,10 +213,7 @@ final class LiveTurn implements Turn {
     @Override
     public void patch(StateKey<byte[]> key, int offset, byte[] patch) {
         range(key, offset, patch.length);
-        write(
-                new Action.Patch(key.name(), offset, patch.clone()),
-                patch.length + (long) key.name().length(),
-                0);
+        write(new Action.Patch(key.name(), offset, patch.clone()), 0);
     }
 
     private byte[] range(StateKey<byte[]> key, int offset, int length) {
@@ -251,30 +232,28 @@ final class LiveTurn implements Turn {
 
     @Override
     public void create(String name, String type, String host, Object firstMessage) {
-        post(name, firstMessage, new Spawn(Limits.checkText("a type's", type), Limits.checkText("a host's", host)));
+        post(name, firstMessage, new Spawn(type, host));
     }
 
     private void post(String receiver, Object message, @Nullable Spawn spawn) {
-        Limits.checkName("an agent's", receiver);
+
         Payload payload = payload(message);
         DepotFrame.Backlog backlog = backlogs.get(receiver);
-        if (backlog != null || actions.size() >= UNCOUNTED_ACTIONS) {
+        if (backlog != null || actions.size() >= TurnLimits.UNCOUNTED_ACTIONS) {
             sent = sent == null ? new HashMap<>() : sent;
             int count = sent.merge(receiver, 1, Integer::sum);
-            require(count <= Limits.OUTBOX_MESSAGES, "one turn's messages to " + receiver, Limits.OUTBOX_MESSAGES);
+            TurnLimits.checkSends(receiver, count);
             if (backlog != null
                     && (backlog.messages() + count > Limits.OUTBOX_MESSAGES || backlog.bytes() >= Limits.QUEUE_BYTES)) {
                 throw new OutboxFullException(receiver);
             }
         }
-        record(
-                new Action.Send(receiver, payload, letter == null ? null : letter.traceparent(), spawn),
-                payload.bytes().length + (long) receiver.length());
+        record(new Action.Send(receiver, payload, letter == null ? null : letter.traceparent(), spawn));
     }
 
     /** A copy if the caller could still change it, since it is encoded later on another thread. */
     private static Payload payload(Object message) {
-        Payload payload = Limits.checkSize(Payload.of(message));
+        Payload payload = Payload.of(message);
         return message instanceof Payload
                 ? new Payload(payload.kind(), payload.bytes().clone())
                 : payload;
@@ -287,7 +266,7 @@ final class LiveTurn implements Turn {
         }
         if (letter.fromOutside()) {
             Payload payload = payload(message);
-            record(new Action.Reply(payload), payload.bytes().length);
+            record(new Action.Reply(payload));
         } else {
             send(letter.sender(), message);
         }
@@ -300,19 +279,18 @@ final class LiveTurn implements Turn {
             return;
         }
         Action.SetTimer old = memory.timer(name);
-        require(old != null || memory.timerCount() < Limits.TIMERS, "an agent's timers", Limits.TIMERS);
+        TurnLimits.require(old != null || memory.timerCount() < Limits.TIMERS, "an agent's timers", Limits.TIMERS);
         Payload payload = Payload.EMPTY.equals(value) ? Payload.EMPTY : payload(value);
         long size = Memory.size(name, payload.bytes());
         write(
                 new Action.SetTimer(name, micros(due), payload),
-                size,
                 size - (old == null ? 0 : Memory.size(name, old.payload().bytes())));
     }
 
     @Override
     public void cancelTimer(String name) {
         if (memory.timer(name) != null) {
-            write(new Action.CancelTimer(name), name.length(), 0);
+            write(new Action.CancelTimer(name), 0);
         }
     }
 
@@ -329,18 +307,12 @@ final class LiveTurn implements Turn {
                     "host " + workshop.host() + " has no connector named " + effect.connector() + "; it has "
                             + new TreeSet<>(workshop.connectors().keySet()));
         }
-        require(guest.unfinishedEffects + effects < Limits.EFFECTS, "an agent's unfinished effects", Limits.EFFECTS);
+        TurnLimits.checkEffects(guest.unfinishedEffects + effects + 1);
         Payload command = payload(effect.command());
         Instant deadline = effect.deadline();
-        String device = Limits.checkText("a device's", effect.device());
-        record(
-                new Action.Act(
-                        effect.connector(),
-                        device,
-                        command,
-                        deadline == null ? 0 : micros(deadline),
-                        !connector.storesIds()),
-                command.bytes().length + (long) device.length());
+        String device = effect.device();
+        record(new Action.Act(
+                effect.connector(), device, command, deadline == null ? 0 : micros(deadline), !connector.storesIds()));
         return Action.Act.id(guest.name, guest.effects + ++effects);
     }
 
@@ -351,6 +323,6 @@ final class LiveTurn implements Turn {
 
     @Override
     public void note(byte[] note) {
-        record(new Action.Note(note.clone()), note.length);
+        record(new Action.Note(note.clone()));
     }
 }

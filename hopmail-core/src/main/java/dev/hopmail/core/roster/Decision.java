@@ -32,6 +32,10 @@ final class Decision {
     }
 
     void audit(String action, String subject, String detail) {
-        records.add(new RosterRecord.Audited(new AuditEntry(micros, caller, action, subject, detail)));
+        audit(action, subject, detail, false);
+    }
+
+    void audit(String action, String subject, String detail, boolean byHost) {
+        records.add(new RosterRecord.Audited(new AuditEntry(micros, caller, action, subject, detail), byHost));
     }
 }

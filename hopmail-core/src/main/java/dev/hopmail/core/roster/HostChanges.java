@@ -139,7 +139,7 @@ final class HostChanges {
         if (!stopping.isEmpty()) {
             decision.records.add(new RosterRecord.Stopping(stopping, false));
         }
-        setDraining(changed, draining, "");
+        setDraining(changed, draining, false);
     }
 
     /** A host's own drain as it is shut down, which ends when it starts again. */
@@ -152,18 +152,20 @@ final class HostChanges {
             throw new HopmailException(Problem.CONFLICT, "every other host is draining");
         }
         decision.records.add(new RosterRecord.Stopping(List.of(name), stopping));
-        setDraining(List.of(host), stopping, stopping ? "it is being shut down" : "it has started again");
+        setDraining(List.of(host), stopping, true);
     }
 
-    private void setDraining(List<Host> hosts, boolean draining, String why) {
+    private void setDraining(List<Host> hosts, boolean draining, boolean byHost) {
         if (!hosts.isEmpty()) {
+            String why = draining ? "it is being shut down" : "it has started again";
             decision.records.add(RosterRecord.Edited.ofHosts(
                     List.of(),
                     hosts.stream().map(host -> host.withDraining(draining)).toList()));
             decision.audit(
                     draining ? "drain" : "undo drain",
                     Names.summary(hosts.stream().map(Host::name).toList()),
-                    why);
+                    byHost ? why : "",
+                    byHost);
         }
     }
 

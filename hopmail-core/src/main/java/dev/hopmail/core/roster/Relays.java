@@ -20,6 +20,8 @@ import java.util.function.Consumer;
 final class Relays {
     private static final long PATIENCE_NANOS = 2_000_000_000L;
     private static final int MOST_WAITING = 20_000;
+    // Or one host could fill the roster's queue, and the order to revoke it would be refused.
+    private static final int MOST_OF_A_CALLER = 16;
     private static final int MOST_PIECES = Bundle.MAX_BYTES / Bundle.PIECE_BYTES;
 
     private final Env env;
@@ -27,9 +29,11 @@ final class Relays {
     private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
     private final Map<SupervisorRequest, Waiting> fetching = new HashMap<>();
     private final SequencedMap<SupervisorRequest, Answer> pieces = new LinkedHashMap<>();
+    private final Map<Identity, Integer> byCaller = new HashMap<>();
     private long lastId;
 
-    private record Waiting(SupervisorRequest request, long sinceNanos, List<Consumer<Answer>> replies) {}
+    private record Waiting(
+            Identity caller, SupervisorRequest request, long sinceNanos, List<Consumer<Answer>> replies) {}
 
     Relays(Env env, RosterLink roster) {
         this.env = env;
@@ -50,9 +54,12 @@ final class Relays {
 
     /** Drops the request if it cannot be passed on. Its caller repeats it. */
     void pass(Identity caller, SupervisorRequest request, Consumer<Answer> reply) {
-        if (waiting.size() < MOST_WAITING && roster.send(new RosterFrame.Relay(++lastId, caller, request))) {
-            Waiting relay = new Waiting(request, env.nanos(), new ArrayList<>(List.of(reply)));
+        if (waiting.size() < MOST_WAITING
+                && byCaller.getOrDefault(caller, 0) < MOST_OF_A_CALLER
+                && roster.send(new RosterFrame.Relay(++lastId, caller, request))) {
+            Waiting relay = new Waiting(caller, request, env.nanos(), new ArrayList<>(List.of(reply)));
             waiting.put(lastId, relay);
+            byCaller.merge(caller, 1, Integer::sum);
             if (request instanceof SupervisorRequest.FetchPiece) {
                 fetching.put(request, relay);
             }
@@ -64,7 +71,7 @@ final class Relays {
         if (relay == null) {
             return;
         }
-        fetching.remove(relay.request());
+        ended(relay);
         if (answer.answer() instanceof RosterAnswer.Piece) {
             pieces.put(relay.request(), answer.answer());
             if (pieces.size() > MOST_PIECES) {
@@ -81,7 +88,12 @@ final class Relays {
                 return;
             }
             oldestFirst.remove();
-            fetching.remove(relay.request());
+            ended(relay);
         }
+    }
+
+    private void ended(Waiting relay) {
+        fetching.remove(relay.request());
+        byCaller.computeIfPresent(relay.caller(), (_, count) -> count == 1 ? null : count - 1);
     }
 }

@@ -40,6 +40,7 @@ public final class Roster implements Service<RosterRecord> {
 
     private final GroupContext<RosterRecord> context;
     private final ArrayDeque<Task> queue = new ArrayDeque<>();
+    private final ShutdownLimit shutdowns = new ShutdownLimit();
     private RosterState state = new RosterState();
     private Watchers watchers;
     private boolean deciding;
@@ -144,8 +145,12 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.PutToken token -> new AccessChanges(decision).put(token);
             case RosterRequest.PutPiece piece -> new BundleChanges(decision).put(piece);
             case RosterRequest.Note note -> decision.audit(note.action(), note.subject(), note.detail());
-            case SupervisorRequest.Stopping stopping ->
+            case SupervisorRequest.Stopping stopping -> {
                 new HostChanges(decision, watchers.up()).stopping(decision.caller, stopping.stopping());
+                if (stopping.stopping() && !decision.records.isEmpty()) {
+                    shutdowns.count(decision.caller, context.env().nanos());
+                }
+            }
             default -> {
                 return decideWithAnswer(decision, request);
             }
@@ -165,7 +170,7 @@ public final class Roster implements Service<RosterRecord> {
             }
             case RosterRequest.ListBundles _ -> state::bundles;
             case RosterRequest.ReadMap _ -> () -> new ServerAnswer.CurrentMap(state.map());
-            case ServerRequest.GetAudit _ -> () -> new ServerAnswer.Audit(List.copyOf(state.audit));
+            case ServerRequest.GetAudit _ -> () -> new ServerAnswer.Audit(state.audit.entries());
             case SupervisorRequest.FetchPiece fetch -> constant(BundleChanges.fetch(state.shelf, fetch));
             case SupervisorRequest.Redeem redeem -> constant(new AccessChanges(decision).redeem(redeem.attempt()));
             default ->

@@ -2,6 +2,7 @@ package dev.hopmail.core.roster;
 
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import java.util.List;
 
@@ -61,8 +62,9 @@ public sealed interface RosterRecord {
     @Tag(7)
     record Activated(long version) implements RosterRecord {}
 
+    /** {@code byHost} is for what a host did to itself. */
     @Tag(8)
-    record Audited(AuditEntry entry) implements RosterRecord {}
+    record Audited(AuditEntry entry, @Since(3) boolean byHost) implements RosterRecord {}
 
     /** Only in snapshots, where it comes last: the map, and what the records above do not restore. */
     @Tag(9)

@@ -1,12 +1,10 @@
 package dev.hopmail.core.roster;
 
-import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Host;
 import dev.hopmail.core.cluster.ClusterMap.Server;
 import dev.hopmail.core.node.Identity;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,13 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The roster's replicated state. Only records change it. */
 final class RosterState {
-    private static final int AUDIT_ENTRIES = 2_000;
 
     final BundleShelf shelf = new BundleShelf();
     final Map<String, RosterRecord.Token> tokens = new LinkedHashMap<>();
     final Set<String> stopping = new TreeSet<>();
     final Set<String> owed = new TreeSet<>();
-    final ArrayDeque<AuditEntry> audit = new ArrayDeque<>();
+    final AuditTrail audit = new AuditTrail();
     private @Nullable ClusterMap map;
     private List<String> builtInTypes = List.of();
     private long previousBundle;
@@ -71,12 +68,7 @@ final class RosterState {
             case RosterRecord.Uploaded piece -> shelf.put(piece);
             case RosterRecord.Stored stored -> shelf.store(stored.bundle());
             case RosterRecord.Activated activated -> activate(activated.version());
-            case RosterRecord.Audited audited -> {
-                audit.add(audited.entry());
-                if (audit.size() > AUDIT_ENTRIES) {
-                    audit.remove();
-                }
-            }
+            case RosterRecord.Audited audited -> audit.add(audited);
             case RosterRecord.Restored last -> {
                 map = last.map();
                 builtInTypes = last.builtInTypes();
@@ -152,7 +144,7 @@ final class RosterState {
         records.addAll(tokens.values());
         records.add(new RosterRecord.Stopping(List.copyOf(stopping), true));
         owed.forEach(server -> records.add(new RosterRecord.Owed(server, true)));
-        audit.forEach(entry -> records.add(new RosterRecord.Audited(entry)));
+        audit.asRecords().forEach(records::add);
         if (map != null) {
             records.add(new RosterRecord.Restored(map, builtInTypes, previousBundle));
         }

@@ -34,6 +34,11 @@ public sealed interface HostFrame extends Frame {
             }
             return weight;
         }
+
+        /** The failure that stands in for it if it breaks a limit. */
+        public Failed refused(IllegalArgumentException breach) {
+            return new Failed(attachment, input, "its depot refused the turn: " + breach.getMessage());
+        }
     }
 
     /** A handler threw or hung. The host has dropped its copy. */

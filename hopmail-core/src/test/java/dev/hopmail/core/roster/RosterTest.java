@@ -257,6 +257,38 @@ class RosterTest {
     }
 
     @Test
+    void aHostThatTogglesItsOwnDrainErasesNobodyElsesAuditEntries() {
+        leader.ask(new RosterRequest.Note("issue", "ops", ""));
+        leader.relay("host-1", new SupervisorRequest.Stopping(true));
+        for (int i = 0; i < 1_100; i++) {
+            assertThat(leader.relay("host-0", new SupervisorRequest.Stopping(true)))
+                    .isInstanceOf(ServerAnswer.Done.class);
+            leader.relay("host-0", new SupervisorRequest.Stopping(false));
+            leader.pass(7);
+        }
+
+        assertThat(((ServerAnswer.Audit) leader.ask(new ServerRequest.GetAudit())).entries())
+                .extracting(entry -> entry.action() + " " + entry.subject())
+                .containsExactly("issue ops", "drain host-1", "drain host-0", "undo drain host-0");
+    }
+
+    @Test
+    void aHostChangesTheMapOnlySoOften() {
+        long before = leader.version();
+        for (int i = 0; i < 100; i++) {
+            leader.relay("host-0", new SupervisorRequest.Stopping(true));
+            leader.relay("host-0", new SupervisorRequest.Stopping(false));
+        }
+
+        assertThat(leader.version() - before).isEqualTo(20);
+        assertThat(refusal(leader.relay("host-0", new SupervisorRequest.Stopping(true))))
+                .contains("10 times in a minute");
+        assertThat(draining("host-0")).isFalse();
+        leader.relay("host-1", new SupervisorRequest.Stopping(true));
+        assertThat(draining("host-1")).isTrue();
+    }
+
+    @Test
     void aTokenWorksOnceAndExpires() {
         leader.ask(new RosterRequest.PutToken("join-1", "host-0", new byte[] {7}, 10));
         leader.ask(new RosterRequest.PutToken("join-2", "host-1", new byte[] {8}, 10));

@@ -43,7 +43,7 @@ public final class Api {
         try {
             Identity caller = door.identify(context);
             checkQuery(route, context);
-            try (Allowance.Share share = allowance.admit(context, route.bodyBytes())) {
+            try (Allowance.Share share = allowance.admit(context, caller.name(), route.bodyBytes())) {
                 route.handler().accept(new Call(context, caller, door.clientFor(caller), share));
             }
         } catch (RuntimeException failure) {

@@ -2,29 +2,60 @@ package dev.hopmail.gateway.http;
 
 import dev.hopmail.client.Problem;
 import io.javalin.http.Context;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.concurrent.Semaphore;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.Map;
 
-/** Bounds the memory of requests in progress, since a gateway shares its heap with a server's groups. */
+/**
+ * Bounds the memory of requests in progress, since a gateway shares its heap with a server's groups. A body is charged as
+ * it arrives, so a slow upload holds only what it has sent.
+ */
 public final class Allowance {
-    private static final int TOTAL_BYTES = 128 << 20;
     /** Charged even without a body, which allows 4,096 requests at once. */
     private static final int LEAST_BYTES = 32 << 10;
 
-    private final Semaphore bytes = new Semaphore(TOTAL_BYTES);
+    private final long sharedBytes;
+    private final Map<String, Long> byCaller = new HashMap<>();
+    private long usedBytes;
 
-    /** Reserves room for a request whose body may be that large, or refuses it. */
-    public Share admit(Context context, int bodyLimit) {
+    /** An eighth of the heap, but always enough for the largest bundle. */
+    public Allowance() {
+        this(Math.clamp(Runtime.getRuntime().maxMemory() / 8, 72 << 20, 128 << 20));
+    }
+
+    Allowance(long sharedBytes) {
+        this.sharedBytes = sharedBytes;
+    }
+
+    /** Admits a request whose body may be that large, or refuses it. */
+    public Share admit(Context context, String caller, int bodyLimit) {
         long declared = context.req().getContentLengthLong();
         if (declared > bodyLimit) {
             throw tooLarge(bodyLimit);
         }
-        boolean chunked = context.header("Transfer-Encoding") != null;
-        int charge = Math.max(LEAST_BYTES, chunked ? bodyLimit : (int) declared);
-        if (!bytes.tryAcquire(charge)) {
+        // Refused now if it is unlikely to fit, rather than halfway through its upload.
+        requireRoom(caller, declared);
+        Share share = new Share(context, caller, bodyLimit);
+        share.cover(LEAST_BYTES);
+        return share;
+    }
+
+    /** Past the shared room, half as much again is kept for callers that hold little, so that none can shut out another. */
+    private synchronized void requireRoom(String caller, long bytes) {
+        boolean modest = byCaller.getOrDefault(caller, 0L) + bytes <= sharedBytes / 8;
+        if (usedBytes + bytes > (modest ? sharedBytes * 3 / 2 : sharedBytes)) {
             throw HttpProblem.of(Problem.OVERLOADED, "this gateway has too many requests in progress; try again");
         }
-        return new Share(context, bodyLimit, charge);
+    }
+
+    private synchronized void change(String caller, long bytes) {
+        if (bytes > 0) {
+            requireRoom(caller, bytes);
+        }
+        usedBytes += bytes;
+        byCaller.merge(caller, bytes, (held, more) -> held + more == 0 ? null : held + more);
     }
 
     private static HttpProblem tooLarge(int limit) {
@@ -34,30 +65,45 @@ public final class Allowance {
     /** One request's room. */
     public final class Share implements AutoCloseable {
         private final Context context;
+        private final String caller;
         private final int limit;
-        private final int charge;
+        private long charge;
 
-        private Share(Context context, int limit, int charge) {
+        private Share(Context context, String caller, int limit) {
             this.context = context;
+            this.caller = caller;
             this.limit = limit;
-            this.charge = charge;
+        }
+
+        /** Raises its charge to that much, or refuses the request. */
+        public void cover(long bytes) {
+            if (bytes > charge) {
+                change(caller, bytes - charge);
+                charge = bytes;
+            }
         }
 
         public byte[] readBody() {
+            ByteArrayOutputStream body = new ByteArrayOutputStream();
+            byte[] buffer = new byte[8 << 10];
             try {
-                byte[] body = context.bodyInputStream().readNBytes(limit + 1);
-                if (body.length > limit) {
-                    throw tooLarge(limit);
+                InputStream in = context.bodyInputStream();
+                for (int read = in.read(buffer); read >= 0; read = in.read(buffer)) {
+                    if (body.size() + read > limit) {
+                        throw tooLarge(limit);
+                    }
+                    cover((long) body.size() + read);
+                    body.write(buffer, 0, read);
                 }
-                return body;
             } catch (IOException e) {
                 throw HttpProblem.invalid("the body did not arrive whole: " + e.getMessage());
             }
+            return body.toByteArray();
         }
 
         @Override
         public void close() {
-            bytes.release(charge);
+            change(caller, -charge);
         }
     }
 }

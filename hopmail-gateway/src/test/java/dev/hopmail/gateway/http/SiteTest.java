@@ -15,15 +15,20 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class SiteTest {
-    private final Allowance allowance = new Allowance();
+    private static final int TOTAL_BYTES = 1 << 20;
+
+    private final Allowance allowance = new Allowance(TOTAL_BYTES);
     private final List<Allowance.Share> held = new CopyOnWriteArrayList<>();
     private final Javalin site = Site.start(address(0), null, config -> {
         config.routes.post("/small", context -> {
-            try (Allowance.Share share = allowance.admit(context, 4)) {
+            try (Allowance.Share share = allowance.admit(context, String.valueOf(context.queryParam("as")), 4)) {
                 context.result(share.readBody());
             }
         });
-        config.routes.post("/held", context -> held.add(allowance.admit(context, 64 << 20)));
+        config.routes.post("/held", context -> {
+            held.add(allowance.admit(context, "hog", TOTAL_BYTES));
+            held.getLast().readBody();
+        });
     });
 
     private static InetSocketAddress address(int port) {
@@ -46,7 +51,9 @@ class SiteTest {
 
     private String chunked(String path, String body) throws IOException {
         return exchange(
-                "POST " + path, "Transfer-Encoding: chunked\r\n\r\n" + body.length() + "\r\n" + body + "\r\n0\r\n\r\n");
+                "POST " + path,
+                "Transfer-Encoding: chunked\r\n\r\n" + Integer.toHexString(body.length()) + "\r\n" + body
+                        + "\r\n0\r\n\r\n");
     }
 
     @Test
@@ -61,12 +68,24 @@ class SiteTest {
     }
 
     @Test
-    void requestsAreRefusedWhileOthersHoldAllTheRoom() throws IOException {
-        chunked("/held", "a");
-        chunked("/held", "b");
-        assertThat(chunked("/small", "c")).startsWith("HTTP/1.1 429").contains("Retry-After: 1");
+    void aCallerThatHoldsAllTheRoomIsRefusedAndOthersAreNot() throws IOException {
+        chunked("/held", "a".repeat(TOTAL_BYTES / 2));
+        chunked("/held", "b".repeat(TOTAL_BYTES / 2));
+        assertThat(chunked("/small?as=hog", "c")).startsWith("HTTP/1.1 429").contains("Retry-After: 1");
+        assertThat(chunked("/small?as=other", "c")).startsWith("HTTP/1.1 200");
+
         held.getFirst().close();
-        assertThat(chunked("/small", "c")).startsWith("HTTP/1.1 200");
+        assertThat(chunked("/small?as=hog", "c")).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void anUploadHoldsOnlyWhatHasArrived() throws IOException {
+        for (int i = 0; i < 16; i++) {
+            assertThat(exchange("POST /held", "Content-Length: " + TOTAL_BYTES / 2 + "\r\n\r\nslow"))
+                    .contains("did not arrive whole");
+        }
+        assertThat(held).hasSize(16);
+        assertThat(chunked("/small?as=hog", "c")).startsWith("HTTP/1.1 200");
     }
 
     @Test

@@ -5,7 +5,6 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
-import dev.hopmail.runtime.bundle.Bundles;
 import dev.hopmail.runtime.cluster.LocalCluster;
 import dev.hopmail.runtime.fault.NetworkFaults;
 import dev.hopmail.runtime.fault.Puppet;
@@ -245,8 +244,7 @@ public final class Nemesis implements HostClocks {
     }
 
     private void deploy() {
-        Path jar = cluster.folder().path().resolve("witness.jar");
-        var _ = io(() -> new Bundles(client).deploy(WitnessJar.write(jar, random.nextLong()), "witness.jar", false));
+        var _ = io(() -> WitnessJar.deploy(client, random.nextLong()));
     }
 
     private interface Io<T> {

@@ -1,5 +1,8 @@
 package dev.hopmail.verify.fault;
 
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.runtime.bundle.Bundles;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.agent.Witness;
@@ -12,12 +15,21 @@ import java.util.Objects;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 
-/** Packs the witness as a bundle, which hosts prefer to their built-in copy. */
-final class WitnessJar {
+/** Deploys the witness as a bundle. It does whatever a message says, so no host has it built in. */
+public final class WitnessJar {
     private WitnessJar() {}
 
-    /** Jars of different editions differ, so each is a new version. */
-    static Path write(Path file, long edition) throws IOException {
+    /** Jars of different editions differ, so each is a new version. It is refused where it would displace other agents' code. */
+    public static RosterAnswer.Bundles deploy(ClientNode client, long edition) throws IOException {
+        Path jar = Files.createTempFile("witness-", ".jar");
+        try {
+            return new Bundles(client).deploy(write(jar, edition), "witness.jar", false);
+        } finally {
+            Files.delete(jar);
+        }
+    }
+
+    private static Path write(Path file, long edition) throws IOException {
         try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(file))) {
             jar.putNextEntry(new JarEntry("edition-" + edition));
             for (Class<?> outer : List.of(Witness.class, Errand.class, Step.class)) {

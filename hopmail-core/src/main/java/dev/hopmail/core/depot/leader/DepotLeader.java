@@ -15,6 +15,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.hop.Departures;
 import dev.hopmail.core.depot.leader.hop.Reports;
 import dev.hopmail.core.depot.leader.hop.Rescue;
+import dev.hopmail.core.depot.leader.host.HostFrameGuard;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Releases;
@@ -201,7 +202,8 @@ public final class DepotLeader implements DepotEvents {
     /** A host speaks only for the agents that are seated on it. */
     public void fromHost(Uplinks.Uplink uplink, HostFrame frame) {
         HostSession session = hosts.welcome(uplink);
-        switch (frame) {
+        switch (HostFrameGuard.screen(frame)) {
+            case null -> {}
             case HostFrame.Beat _ -> uplink.link.send(hosts.pulse());
             case HostFrame.Offer offer -> {
                 if (offer.term() == context.term()) {

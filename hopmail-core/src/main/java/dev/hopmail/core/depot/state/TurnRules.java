@@ -11,6 +11,7 @@ import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
+import dev.hopmail.core.uplink.TurnLimits;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,9 @@ final class TurnRules {
             rules.reattach(agent);
             return;
         }
+        if (rules.format >= 3 && breaksLimit(agent, turn)) {
+            return;
+        }
         agent.turns++;
         Entry consumed = queued ? agent.consume(input) : null;
         if (!queued) {
@@ -78,6 +82,17 @@ final class TurnRules {
         }
         rules.events.turned(agent, input, consumed);
         rules.endIfDrained(agent);
+    }
+
+    /** Only here is the state that the turn ran on at hand, since a host runs many turns ahead of their commits. */
+    private boolean breaksLimit(Resident agent, HostFrame.Turned turn) {
+        try {
+            TurnLimits.checkResult(turn.actions(), turn.input(), agent.memory, agent.effects.size());
+            return false;
+        } catch (IllegalArgumentException breach) {
+            fail(turn.refused(breach));
+            return true;
+        }
     }
 
     /** Renames its input to the mailbox's number. Left as it is, the input matches nothing, and the turn is fenced. */

@@ -1,0 +1,56 @@
+package dev.hopmail.core.depot.leader.host;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.Input;
+import dev.hopmail.core.uplink.TurnLimits;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps whatever is past a limit out of the log, whatever a host sends. */
+public final class HostFrameGuard {
+    private static final int TEXT_CHARS = 4_000;
+
+    private HostFrameGuard() {}
+
+    /**
+     * The frame itself if it is within the limits. A turn that is not becomes its agent's failure, which tells an operator
+     * why. Null for a frame that can be about nothing.
+     */
+    public static @Nullable HostFrame screen(HostFrame frame) {
+        return switch (frame) {
+            case HostFrame.Turned turn -> possible(turn.input()) ? screenTurn(turn) : null;
+            case HostFrame.Starting starting -> possible(starting.input()) ? frame : null;
+            case HostFrame.Failed failure ->
+                possible(failure.input())
+                        ? new HostFrame.Failed(failure.attachment(), failure.input(), clip(failure.error()))
+                        : null;
+            case HostFrame.Performed attempt ->
+                new HostFrame.Performed(
+                        attempt.agent(),
+                        attempt.incarnation(),
+                        attempt.number(),
+                        attempt.status(),
+                        clip(attempt.detail()));
+            // Nothing of the rest is logged.
+            default -> frame;
+        };
+    }
+
+    private static HostFrame screenTurn(HostFrame.Turned turn) {
+        try {
+            TurnLimits.check(turn.actions());
+            return turn;
+        } catch (IllegalArgumentException breach) {
+            return turn.refused(breach);
+        }
+    }
+
+    /** An outside sender's name has an {@code @} before it. */
+    private static boolean possible(Input input) {
+        return input.key().length() <= Limits.NAME_CHARS + 1;
+    }
+
+    private static String clip(String text) {
+        return text.substring(0, Math.min(text.length(), TEXT_CHARS));
+    }
+}

@@ -1,0 +1,217 @@
+package dev.hopmail.core.uplink;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The limits of a turn. A host applies them so that the handler hears of a breach, and the depot applies them again
+ * because a host's key may be stolen. Each check throws {@link IllegalArgumentException}, naming the limit.
+ */
+public final class TurnLimits {
+    /** No legal turn encodes to more. */
+    public static final int FRAME_BYTES = Limits.TURN_BYTES + 4_096;
+
+    /** Below this many actions, a host does not count sends by receiver: so few cannot matter to a cap. */
+    public static final int UNCOUNTED_ACTIONS = 64;
+
+    // More than any action's tag, lengths and numbers encode to.
+    private static final int ACTION_BYTES = 32;
+
+    // A retirement and a hop are added after the handler has returned, when it is too late to refuse them.
+    private static final int CLOSING_BYTES = 2 * ACTION_BYTES + 3 * Limits.NAME_CHARS;
+
+    private TurnLimits() {}
+
+    /** Checks one action, and gives what it counts toward its turn: never less than it encodes to. */
+    public static long measure(Action action) {
+        return ACTION_BYTES
+                + switch (action) {
+                    case Action.Patch patch -> name("a key's", patch.key()) + patch.bytes().length;
+                    case Action.Send send -> measureSend(send);
+                    case Action.Put put -> name("a key's", put.key()) + put.value().length;
+                    case Action.SetTimer timer -> name("a timer's", timer.name()) + payload(timer.payload());
+                    case Action.CancelTimer cancel -> name("a timer's", cancel.name());
+                    case Action.Remove remove -> name("a key's", remove.key());
+                    case Action.Reply reply -> payload(reply.payload());
+                    case Action.Hop hop -> name("a host's", hop.host());
+                    case Action.Act act ->
+                        name("a connector's", act.connector())
+                                + name("a device's", act.device())
+                                + payload(act.command());
+                    case Action.Note note -> note.note().length;
+                    case Action.Retire _ -> 0;
+                };
+    }
+
+    private static long measureSend(Action.Send send) {
+        long size = name("an agent's", send.receiver()) + payload(send.payload());
+        if (send.receiver().charAt(0) == '@') {
+            Limits.checkName("an agent's", send.receiver());
+        }
+        if (send.traceparent() != null) {
+            require(send.traceparent().length() <= Limits.NAME_CHARS, "a traceparent's length", Limits.NAME_CHARS);
+            size += encoded(send.traceparent());
+        }
+        if (send.spawn() != null) {
+            size += name("a type's", send.spawn().type())
+                    + name("a host's", send.spawn().host());
+        }
+        return size;
+    }
+
+    private static long payload(Payload payload) {
+        return Limits.checkSize(payload).bytes().length + encoded(payload.kind());
+    }
+
+    private static long name(String what, String name) {
+        boolean usual = !name.isEmpty() && name.length() <= Limits.NAME_CHARS && printableAscii(name);
+        return usual ? name.length() : encoded(Limits.checkText(what, name));
+    }
+
+    private static long encoded(String text) {
+        return printableAscii(text) ? text.length() : text.getBytes(StandardCharsets.UTF_8).length;
+    }
+
+    private static boolean printableAscii(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) < ' ' || text.charAt(i) > '~') {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Checks the sum of a turn's {@link #measure}s. */
+    public static void checkTotal(long bytes) {
+        require(bytes <= Limits.TURN_BYTES, "the bytes that one turn writes and sends", Limits.TURN_BYTES);
+    }
+
+    /** Checks all that does not depend on the agent's state. */
+    public static void check(List<Action> actions) {
+        long bytes = 0;
+        for (int i = 0; i < actions.size(); i++) {
+            bytes += measure(actions.get(i));
+        }
+        checkTotal(bytes - CLOSING_BYTES);
+        if (actions.size() > Limits.OUTBOX_MESSAGES) {
+            Map<String, Integer> sent = new HashMap<>();
+            for (Action action : actions.subList(UNCOUNTED_ACTIONS, actions.size())) {
+                if (action instanceof Action.Send send) {
+                    checkSends(send.receiver(), sent.merge(send.receiver(), 1, Integer::sum));
+                }
+            }
+        }
+    }
+
+    public static void checkSends(String receiver, int count) {
+        if (count > Limits.OUTBOX_MESSAGES) {
+            throw over("one turn's messages to " + receiver, Limits.OUTBOX_MESSAGES);
+        }
+    }
+
+    /** Checks what a turn that has passed {@link #check} would leave. An agent far from every limit costs no pass. */
+    public static void checkResult(List<Action> actions, Input input, Memory memory, int effects) {
+        if (memory.bytes() <= Limits.STATE_BYTES - FRAME_BYTES
+                && memory.timerCount() + actions.size() <= Limits.TIMERS
+                && effects + actions.size() <= Limits.EFFECTS) {
+            return;
+        }
+        Change change = Change.of(actions, input, memory);
+        checkState(memory, change.bytes);
+        require(
+                change.timers <= 0 || memory.timerCount() + change.timers <= Limits.TIMERS,
+                "an agent's timers",
+                Limits.TIMERS);
+        if (change.effects > 0) {
+            checkEffects(effects + change.effects);
+        }
+    }
+
+    public static void checkState(Memory memory, long growth) {
+        require(
+                growth <= 0 || memory.bytes() + growth <= Limits.STATE_BYTES,
+                "the bytes of an agent's state",
+                Limits.STATE_BYTES);
+    }
+
+    public static void checkEffects(int unfinished) {
+        require(unfinished <= Limits.EFFECTS, "an agent's unfinished effects", Limits.EFFECTS);
+    }
+
+    public static void require(boolean within, String what, int limit) {
+        if (!within) {
+            throw over(what, limit);
+        }
+    }
+
+    private static IllegalArgumentException over(String what, int limit) {
+        return new IllegalArgumentException(what + " would be over the limit of " + limit);
+    }
+
+    /** What a turn would add to an agent's state, timers and effects, worked out without changing them. */
+    public static final class Change {
+        private final Memory memory;
+        private final Map<String, Long> valueSizes = new HashMap<>();
+        private final Map<String, Long> timerSizes = new HashMap<>();
+        private long bytes;
+        private int values;
+        private int timers;
+        private int effects;
+
+        private Change(Memory memory) {
+            this.memory = memory;
+        }
+
+        public static Change of(List<Action> actions, Input input, Memory memory) {
+            Change change = new Change(memory);
+            if (input.kind() == Input.Kind.TIMER) {
+                change.timer(input.key(), null);
+            }
+            for (Action action : actions) {
+                switch (action) {
+                    case Action.Put put -> change.value(put.key(), put.value());
+                    case Action.Remove remove -> change.value(remove.key(), null);
+                    case Action.SetTimer timer -> change.timer(timer.name(), timer);
+                    case Action.CancelTimer cancel -> change.timer(cancel.name(), null);
+                    case Action.Act _ -> change.effects++;
+                    default -> {}
+                }
+            }
+            return change;
+        }
+
+        private void value(String key, byte @Nullable [] value) {
+            values += resize(valueSizes, key, Memory.size(key, memory.value(key)), Memory.size(key, value));
+        }
+
+        private void timer(String name, Action.@Nullable SetTimer timer) {
+            timers += resize(timerSizes, name, size(memory.timer(name)), size(timer));
+        }
+
+        private static long size(Action.@Nullable SetTimer timer) {
+            return timer == null ? 0 : Memory.size(timer.name(), timer.payload().bytes());
+        }
+
+        /** Gives the change in the count. Only what is absent has the size 0. */
+        private int resize(Map<String, Long> sizes, String key, long committed, long size) {
+            Long earlier = sizes.put(key, size);
+            long old = earlier == null ? committed : earlier;
+            bytes += size - old;
+            return Long.signum(size) - Long.signum(old);
+        }
+
+        public long bytes() {
+            return bytes;
+        }
+
+        /** Values and timers. */
+        public int items() {
+            return values + timers;
+        }
+    }
+}

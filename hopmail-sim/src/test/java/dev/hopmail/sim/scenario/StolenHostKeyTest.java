@@ -1,0 +1,155 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.mail.Spawn;
+import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.TurnLimits;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The depot keeps a turn's limits by itself, whatever a host sends. */
+class StolenHostKeyTest {
+    private static final int MIB = 1 << 20;
+    private static final String LONG_NAME = "n".repeat(5_000);
+
+    private final Rig rig = new Rig();
+    private List<Action> forged = List.of();
+
+    @BeforeEach
+    void forgeTheTurnsOfOneHost() {
+        rig.create("victim", "host-1");
+        rig.create("neighbour", "host-2");
+        rig.network.tap((from, _, frame, _) -> {
+            if (frame instanceof HostFrame.Turned turn && from.name().equals("host-1")) {
+                turn.actions().addAll(forged);
+            }
+            return true;
+        });
+    }
+
+    static Stream<Arguments> breaches() {
+        Payload none = Payload.EMPTY;
+        return Stream.of(
+                breach("a key's name", new Action.Put(LONG_NAME, new byte[1])),
+                breach("unprintable", new Action.Put("a\nb", new byte[1])),
+                breach("a timer's name", new Action.SetTimer(LONG_NAME, 1, none)),
+                breach("a host's name", new Action.Hop(LONG_NAME)),
+                breach("an agent's name", new Action.Send(LONG_NAME, none, null, null)),
+                breach("must not start with @", new Action.Send("@ops", none, null, null)),
+                breach("a type's name", new Action.Send("new", none, null, new Spawn(LONG_NAME, "host-1"))),
+                breach("traceparent", new Action.Send("neighbour", none, LONG_NAME, null)),
+                breach("kind", new Action.Reply(new Payload(LONG_NAME, new byte[0]))),
+                breach("a message of", new Action.Reply(new Payload("", new byte[Limits.MESSAGE_BYTES + 1]))),
+                arguments("one turn writes", Collections.nCopies(25, new Action.Put("k", new byte[MIB]))),
+                arguments("messages to x", Collections.nCopies(21_000, new Action.Send("x", none, null, null))));
+    }
+
+    private static Arguments breach(String reason, Action action) {
+        return arguments(reason, List.of(action));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("breaches")
+    void aTurnPastALimitNeverReachesTheLog(String reason, List<Action> actions) {
+        long logged = rig.count(Counter.LOG_BYTES);
+        expectRefusal(reason, actions);
+        assertThat(rig.count(Counter.LOG_BYTES) - logged).isLessThan(LONG_NAME.length());
+    }
+
+    @Test
+    void turnsDoNotAddUpToMoreStateThanTheLimit() {
+        for (String key : List.of("a", "b", "c")) {
+            forged = List.of(new Action.Put(key, new byte[21 * MIB]));
+            rig.await(rig.sender.ask("victim", "fits"));
+        }
+        expectRefusal("an agent's state", List.of(new Action.Put("d", new byte[2 * MIB])));
+
+        forged = List.of(new Action.Put("d", new byte[2 * MIB]), new Action.Remove("a"));
+        rig.await(rig.client.resume("victim"));
+        assertThat(rig.await(rig.client.read("victim")).values()).containsKey("d");
+    }
+
+    @Test
+    void norToMoreTimers() {
+        expectRefusal(
+                "an agent's timers",
+                many(Limits.TIMERS + 1, i -> new Action.SetTimer("t" + i, Long.MAX_VALUE, Payload.EMPTY)));
+    }
+
+    @Test
+    void norToMoreEffects() {
+        rig.breakerDelay = Long.MAX_VALUE / 4;
+        List<Action> recorded = new ArrayList<>();
+        Runnable stop = rig.drop(frame -> {
+            if (frame instanceof HostFrame.Turned turn && recorded.isEmpty()) {
+                turn.actions().stream().filter(Action.Act.class::isInstance).forEach(recorded::add);
+            }
+            return false;
+        });
+        rig.on("trip", (turn, _) -> turn.effect(Effect.of("breaker", "b", "open")));
+        rig.await(rig.sender.ask("victim", "trip"));
+        stop.run();
+
+        expectRefusal("unfinished effects", Collections.nCopies(Limits.EFFECTS, recorded.getFirst()));
+    }
+
+    private static List<Action> many(int count, IntFunction<Action> action) {
+        return IntStream.range(0, count).mapToObj(action).toList();
+    }
+
+    private void expectRefusal(String reason, List<Action> actions) {
+        AgentInfo before = rig.inspect("victim");
+        forged = actions;
+        rig.send("victim", "go");
+        rig.until(() -> rig.inspect("victim").phase() == AgentInfo.Phase.PAUSED);
+
+        AgentInfo after = rig.inspect("victim");
+        assertThat(after.problem()).contains("its depot refused the turn", reason);
+        assertThat(after.turns()).isEqualTo(before.turns());
+        assertThat(after.stateBytes()).isEqualTo(before.stateBytes());
+        assertThat(after.mailbox()).isEqualTo(1);
+        rig.await(rig.sender.ask("neighbour", "well"));
+    }
+
+    /** Kinds and names count as the bytes that they encode to. */
+    @Test
+    void theLargestTurnThatAHandlerCanMakeFitsAFrame() {
+        Payload longKind = new Payload("€".repeat(Limits.NAME_CHARS), new byte[0]);
+        List<String> refusals = new ArrayList<>();
+        rig.on("fat", (turn, _) -> {
+            try {
+                for (int i = 0; i < 200_000; i++) {
+                    turn.setTimer("t", turn.now().plusSeconds(3_600), longKind);
+                }
+            } catch (IllegalArgumentException limit) {
+                refusals.add(limit.getMessage());
+            }
+        });
+        int[] largest = {0};
+        rig.network.tap((_, _, frame, bytes) -> {
+            largest[0] = Math.max(largest[0], frame instanceof HostFrame.Turned ? bytes : 0);
+            return true;
+        });
+        rig.await(rig.sender.ask("neighbour", "fat"));
+
+        assertThat(refusals).singleElement().asString().contains(String.valueOf(Limits.TURN_BYTES));
+        assertThat(largest[0]).isBetween(20 * MIB, TurnLimits.FRAME_BYTES);
+    }
+}
