@@ -9,18 +9,20 @@
 //   3. A snapshot is a committed prefix. It may land at any time, even after later
 //      terms, and replaces the log only if the log does not hold its last entry.
 //   4. One disk is bad at a time, whether or not its member is still a voter.
+//   5. A member that is no voter by its own last roll stands once a worse log has asked
+//      for its vote. Its own vote does not count. Safety is checked as if it always stood.
 #include "explore.h"
 
 template <int N> struct Membership {
   static constexpr int CAMPAIGNS = 6, LOG = 6, FOUNDERS = 7;
   int campaigns = option("campaigns", 3), entries = option("entries", 3), restarts = option("restarts", 1);
-  bool emptyOnly = option("empty-only");
+  bool emptyOnly = option("empty-only"), powerCuts = option("power-cuts");  // every restart is of all members
 
   // Each of these removes or misreads one rule.
   bool anyVoters = option("several-voters-at-once"), overlap = option("change-before-last-commits"),
        inherited = option("change-before-own-commit"), forgiven = option("removed-disks-do-not-count"),
        dropSuffix = option("snapshot-always-replaces-log"), anySnapshot = option("any-snapshot-verifies"),
-       anyLearner = option("promote-unverified");
+       anyLearner = option("promote-unverified"), votersOnly = option("only-voters-stand");
 
   struct Log { u8 size, by[LOG]; };
   struct Campaign { u8 term, won, commit, voters[LOG]; Log log; };  // voters: of the rolls that it wrote
@@ -176,7 +178,7 @@ template <int N> struct Membership {
       const Member& x = s.m[i];
       Member& m = t.m[i];
       int name = 'A' + i, mine = x.running;
-      if (s.campaigns < campaigns && votersOf(s, x.log) >> i & 1)
+      if (s.campaigns < campaigns && (votersOf(s, x.log) >> i & 1 || (x.log.size && !votersOnly)))
         t = s, campaign(t, m), emit(t, "campaign %d: %c stands in term %d", t.campaigns, name, m.term);
       if (mine && !s.c[mine].won && win(t = s, mine)) emit(t, "win: %c leads term %d", name, x.term);
       if (mine && s.c[mine].won) {
@@ -193,8 +195,31 @@ template <int N> struct Membership {
           emit(t, "snapshot: %c installs campaign %d's through entry %d", name, c, k + 1);
         if (x.unverified && s.c[c].term <= x.term && verify(t = s, m, c)) emit(t, "verified: %c", name);
       }
-      if (s.restarts < restarts) restartSteps(s, i, emit);
+      if (s.restarts < restarts && !powerCuts) restartSteps(s, i, emit);
     }
+    if (s.restarts < restarts && powerCuts) FOR(unsynced, 2) {
+      t = s, t.restarts++;
+      for (auto& m : t.m) {
+        // A leader sends an entry while it syncs it, so others may hold one that it loses.
+        const Campaign& l = t.c[m.running];
+        if (unsynced && l.won && m.log.size > l.commit && m.log.by[m.log.size - 1] == m.running) m.log = prefix(m.log, m.log.size - 1);
+        follow(t, m), m.unverified = 1, memset(m.fresh, 0, CAMPAIGNS);
+      }
+      emit(t, unsynced ? "power cut: all restart, and leaders lose their last entry" : "power cut: all restart");
+    }
+  }
+
+  // With everyone up on a good network, some member that stands has a quorum of votes.
+  bool canElect(const State& s) {
+    int standing = 0, verified = 0;
+    FOR(i, N) standing |= votersOf(s, s.m[i].log) & 1 << i, verified |= !s.m[i].unverified << i;
+    FOR(pass, N) FOR(i, N) if (standing >> i & 1) {
+      int voters = votersOf(s, s.m[i].log), granted = 0;
+      FOR(j, N) granted |= (rank(s, s.m[j].log) <= rank(s, s.m[i].log)) << j;
+      if (quorum(voters, granted & verified, granted)) return true;
+      if (!votersOnly) standing |= voters & ~granted;
+    }
+    return false;
   }
 
   const char* check(const State& s) {
@@ -203,7 +228,7 @@ template <int N> struct Membership {
         if (b.term == a.term) return "two-leaders";
         if (b.term > a.term && memcmp(a.log.by, b.log.by, a.commit)) return "entry-lost";
       }
-    return nullptr;
+    return canElect(s) ? nullptr : "stuck";
   }
 };
 

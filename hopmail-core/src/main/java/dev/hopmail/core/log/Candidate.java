@@ -33,6 +33,7 @@ final class Candidate implements Role {
     private long votedAt = LONG_AGO;
     private boolean voteSyncing;
     private boolean gaveWay;
+    private boolean outranksPoller;
 
     private Candidate(Replica replica, long waitMillis) {
         this.replica = replica;
@@ -77,6 +78,14 @@ final class Candidate implements Role {
         return phase == Phase.POLLING;
     }
 
+    /**
+     * A member that needs this one's vote has a worse log. If a learner with the newest entry did not stand then, nobody
+     * could win after a power cut. It needs a quorum of its roll's voters, like anyone.
+     */
+    void outranksPoller() {
+        outranksPoller = true;
+    }
+
     /** Why this member may not stand, or empty. */
     String obstacle() {
         LocalLog log = replica.log;
@@ -87,7 +96,7 @@ final class Candidate implements Role {
         boolean foundedElsewhere = log.lastIndex() == 0
                 && !replica.verified
                 && !Set.copyOf(replica.aim.members()).equals(Set.copyOf(replica.founders));
-        if (foundedElsewhere || !log.roll().voters().contains(replica.self)) {
+        if (foundedElsewhere || !(outranksPoller || log.roll().voters().contains(replica.self))) {
             return "a leader, to bring " + replica.self + " into the group";
         }
         if (log.roll().voters().size() == 1 && !replica.verified && !replica.damage.isEmpty()) {

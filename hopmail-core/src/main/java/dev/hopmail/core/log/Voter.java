@@ -28,6 +28,9 @@ final class Voter {
             // The leader is silent, and the member that noticed first cannot win.
             replica.become(Candidate.after(replica, 0));
         }
+        if (lead > 0 && replica.role() instanceof Candidate candidate) {
+            candidate.outranksPoller();
+        }
     }
 
     /** After a cold start nobody wins without every vote, so the preferred member need only withhold its own. */

@@ -318,4 +318,33 @@ class RaftTest {
         assertThat(group.leaderOfTerm).isEmpty();
         assertThat(group.member(3).log.status().waitingFor()).isEqualTo("a leader, to bring s3 into the group");
     }
+
+    @Test
+    void aLearnerThatAloneHoldsTheNewestEntryAfterAPowerCutLeads() {
+        TestGroup group = TestGroup.running(1, 3);
+        TestMember learner = group.add("s3");
+        List<TestMember> followers = List.of(group.member(1), group.member(2));
+        group.aimFor(List.of("s0", "s1", "s3"));
+        learner.start();
+        group.await("a verified learner", () -> learner.log.status().verified());
+        group.isolate("s0");
+        group.await(
+                "a promotion that nobody else holds",
+                () -> group.member(0).log.status().voters().size() == 4);
+        group.await("a new leader", () -> followers.stream().anyMatch(member -> member.log.elected()));
+        // Of the new term's roll, only the learner's copy is synced in time.
+        List<MemoryStorage> synced =
+                followers.stream().map(member -> member.disk.copy()).toList();
+        followers.forEach(member -> member.disk.syncDelay(20 * MILLI, 20 * MILLI));
+        group.run(10);
+        group.members.values().forEach(TestMember::powerCut);
+        group.member(1).disk = synced.get(0);
+        group.member(2).disk = synced.get(1);
+        group.heal();
+        group.members.values().forEach(TestMember::start);
+
+        group.commit();
+        assertThat(group.leader()).isSameAs(learner);
+        group.awaitAgreement();
+    }
 }

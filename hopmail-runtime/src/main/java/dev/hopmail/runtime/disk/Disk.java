@@ -12,7 +12,6 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +27,10 @@ final class Disk {
 
     private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
     private static final int READ_STEP_BYTES = 8 << 20;
+
+    // More than a few bad sectors means that the device is gone. Its files may be whole, and must not be recycled.
+    private static final int MOST_UNREADABLE_BLOCKS = 256;
+
     private static final byte[] ZEROS = new byte[BLOCK_BYTES];
 
     private final DiskFaults faults;
@@ -106,11 +109,11 @@ final class Disk {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             sync(channel);
         }
+        faults.afterSync(path);
     }
 
     void rename(Path from, Path to) throws IOException {
-        faults.beforeChange();
-        Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+        faults.rename(from, to);
     }
 
     /** Gives a file a second name, if the file system can. */
@@ -141,40 +144,61 @@ final class Disk {
     /** Reads what is on the device, whatever the page cache holds. */
     ByteBuffer readUncached(Path file, long position, int bytes) throws IOException {
         try (FileChannel channel = open(file, StandardOpenOption.READ)) {
-            return readBlocks(channel, position, bytes);
+            return readBlocks(file, channel, position, bytes);
         }
     }
 
     /** For a channel from {@link #open}. */
-    static ByteBuffer readBlocks(FileChannel channel, long position, int bytes) throws IOException {
+    ByteBuffer readBlocks(Path file, FileChannel channel, long position, int bytes) throws IOException {
         int skipped = (int) (position % BLOCK_BYTES);
         // For a buffer on the heap the JDK would take a native one from its cache, and it leaks unaligned ones.
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment blocks = arena.allocate(wholeBlocks((long) skipped + bytes), BLOCK_BYTES);
-            if (channel.read(blocks.asByteBuffer(), position - skipped) < skipped + bytes) {
+            if (read(file, channel, blocks, position - skipped) < skipped + bytes) {
                 throw new EOFException("the file ends early");
             }
             return ByteBuffer.wrap(blocks.asSlice(skipped, bytes).toArray(ValueLayout.JAVA_BYTE));
         }
     }
 
+    /** A file's bytes, with zeros for the blocks that could not be read. */
+    record Contents(MemorySegment bytes, int unreadableBlocks) {}
+
     /**
      * Reads all of a file that way. A mapping would show what the cache holds, and would turn an unreadable sector into a
      * signal that can end the JVM.
      */
-    MemorySegment readUncached(Path file, SegmentAllocator memory) throws IOException {
+    Contents readUncached(Path file, SegmentAllocator memory) throws IOException {
         try (FileChannel channel = open(file, StandardOpenOption.READ)) {
             long size = channel.size();
             MemorySegment blocks = memory.allocate(wholeBlocks(size), BLOCK_BYTES);
+            int unreadable = 0;
+            long stepBytes = READ_STEP_BYTES;
             for (long at = 0; at < size; ) {
-                long step = Math.min(READ_STEP_BYTES, blocks.byteSize() - at);
-                int count = channel.read(blocks.asSlice(at, step).asByteBuffer(), at);
+                MemorySegment step = blocks.asSlice(at, Math.min(stepBytes, blocks.byteSize() - at));
+                int count = BLOCK_BYTES;
+                try {
+                    count = read(file, channel, step, at);
+                } catch (IOException e) {
+                    if (stepBytes > BLOCK_BYTES) {
+                        stepBytes = BLOCK_BYTES;
+                        continue;
+                    } else if (++unreadable > MOST_UNREADABLE_BLOCKS) {
+                        throw e;
+                    }
+                    step.fill((byte) 0);
+                }
                 if (count < 0) {
                     throw new EOFException("the file ends early");
                 }
                 at += count;
             }
-            return blocks.asSlice(0, size);
+            return new Contents(blocks.asSlice(0, size), unreadable);
         }
+    }
+
+    private int read(Path file, FileChannel channel, MemorySegment blocks, long position) throws IOException {
+        faults.beforeRead(file, position, blocks.byteSize());
+        return channel.read(blocks.asByteBuffer(), position);
     }
 }

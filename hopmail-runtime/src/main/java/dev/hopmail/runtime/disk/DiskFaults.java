@@ -1,16 +1,26 @@
 package dev.hopmail.runtime.disk;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a {@link FileStorage} misbehave, for tests. Inert until one of its methods is called, from any thread. */
 public final class DiskFaults {
+    private record BadSector(Path name, long position) {}
+
+    private final List<BadSector> badSectors = new CopyOnWriteArrayList<>();
     private final AtomicInteger syncsToFail = new AtomicInteger();
     private final AtomicInteger stepsToPowerCut = new AtomicInteger(-1);
     private volatile long syncDelayNanos;
     private volatile boolean full;
+    private @Nullable UnsyncedRenames renames;
 
     /** Adds this much to every sync. */
     public void delaySyncs(Duration delay) {
@@ -31,11 +41,19 @@ public final class DiskFaults {
      * Lets nothing more reach the disk. Log writes stay in this process's memory until the moment of their sync, so all
      * that is unsynced is gone once the process is killed.
      */
-    public void cutPower() {
-        cutPowerAfter(0);
+    public synchronized void cutPower() {
+        stepsToPowerCut.set(0);
+        if (renames != null) {
+            renames.undo();
+        }
     }
 
-    /** Cuts the power after that many more writes, syncs, renames and deletions. */
+    /** From now on, a power cut also undoes the renames whose folder has not been synced. */
+    public synchronized void trackRenames() {
+        renames = new UnsyncedRenames();
+    }
+
+    /** Cuts the power just before the write, sync, rename or deletion of that number, counting from 1. */
     void cutPowerAfter(int steps) {
         stepsToPowerCut.set(steps);
     }
@@ -44,9 +62,47 @@ public final class DiskFaults {
         return stepsToPowerCut.get() == 0;
     }
 
+    /** Makes every read of that byte of a file fail, as a bad sector does. */
+    void makeUnreadable(Path file, long position) {
+        badSectors.add(new BadSector(file.getFileName(), position));
+    }
+
+    void beforeRead(Path file, long position, long bytes) throws IOException {
+        for (BadSector bad : badSectors) {
+            if (bad.name.equals(file.getFileName()) && position <= bad.position && bad.position < position + bytes) {
+                throw new IOException("Input/output error (injected)");
+            }
+        }
+    }
+
     void beforeChange() throws IOException {
-        if (stepsToPowerCut.getAndUpdate(steps -> steps > 0 ? steps - 1 : steps) == 0) {
+        int steps = stepsToPowerCut.getAndUpdate(left -> left > 0 ? left - 1 : left);
+        if (steps == 1) {
+            cutPower();
+        }
+        requirePower();
+    }
+
+    private void requirePower() throws IOException {
+        if (powerIsCut()) {
             throw new IOException("the power is cut (injected)");
+        }
+    }
+
+    synchronized void rename(Path from, Path to) throws IOException {
+        beforeChange();
+        if (renames != null) {
+            renames.move(from, to);
+        } else {
+            Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+        }
+    }
+
+    synchronized void afterSync(Path path) throws IOException {
+        // A cut during the sync has undone the renames that its caller would take for durable.
+        requirePower();
+        if (renames != null) {
+            renames.synced(path);
         }
     }
 

@@ -7,8 +7,6 @@ import dev.hopmail.core.log.Storage;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Invariant;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
-import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
@@ -123,7 +121,7 @@ final class MemberStorage implements Storage {
                 T result = read.run();
                 asked.post(() -> found.accept(result));
             } catch (IOException e) {
-                if (isDamage(e)) {
+                if (DamageException.isDamage(e)) {
                     asked.post(() -> dropDamaged(e.toString(), ofSnapshot));
                 } else {
                     LOG.warn("Group {} cannot open its files, and will try again: {}", group, e.toString());
@@ -131,11 +129,6 @@ final class MemberStorage implements Storage {
                 }
             }
         });
-    }
-
-    /** A file that exists and cannot be opened, say for want of descriptors, has lost nothing. */
-    private static boolean isDamage(IOException e) {
-        return e instanceof NoSuchFileException || !(e instanceof FileSystemException);
     }
 
     /** Forgets the log, and the snapshot too if it is damaged or about to be replaced. */

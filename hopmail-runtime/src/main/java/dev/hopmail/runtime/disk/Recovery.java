@@ -69,6 +69,9 @@ final class Recovery {
             } else {
                 replay(scan);
             }
+            if (scan.unreadable()) {
+                damage = scan.segment().file() + " has unreadable sectors";
+            }
         }
         if (!damage.isEmpty()) {
             holdings.values().forEach(holding -> holding.damage = damage);

@@ -12,11 +12,13 @@ import java.util.List;
  * @param end where the last sound batch ends
  * @param holed whether something unsound lies before a sound batch. One write is under way at a time, so that is damage
  *     and not a torn tail.
+ * @param unreadable whether some block could not be read. Even past the end, it may have held a batch.
  */
-record SegmentScan(Segment segment, List<Found> records, long end, boolean holed) {
+record SegmentScan(Segment segment, List<Found> records, long end, boolean holed, boolean unreadable) {
     record Found(WalRecord record, Place place) {}
 
-    static SegmentScan of(Segment segment, MemorySegment file) {
+    static SegmentScan of(Segment segment, Disk.Contents contents) {
+        MemorySegment file = contents.bytes();
         List<Found> records = new ArrayList<>();
         long end = 0;
         boolean holed = false;
@@ -33,7 +35,7 @@ record SegmentScan(Segment segment, List<Found> records, long end, boolean holed
                 offset += Disk.BLOCK_BYTES;
             }
         }
-        return new SegmentScan(segment, records, end, holed);
+        return new SegmentScan(segment, records, end, holed, contents.unreadableBlocks() > 0);
     }
 
     private static boolean readBatch(Segment segment, ByteBuffer batch, long offset, List<Found> records) {

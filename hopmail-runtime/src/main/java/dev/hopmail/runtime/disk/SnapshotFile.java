@@ -31,6 +31,7 @@ final class SnapshotFile implements AutoCloseable {
     static final int HEADER_BYTES = 8;
     static final Codec<Snapshot> DESCRIPTIONS = Codec.of(Snapshot.class);
 
+    private final Disk disk;
     private final Path file;
     private final FileChannel channel;
     private final long size;
@@ -39,6 +40,7 @@ final class SnapshotFile implements AutoCloseable {
     private ByteBuffer window = ByteBuffer.allocate(0);
 
     SnapshotFile(Disk disk, Path file) throws IOException {
+        this.disk = disk;
         this.file = file;
         this.channel = disk.open(file, StandardOpenOption.READ);
         this.size = channel.size();
@@ -102,7 +104,8 @@ final class SnapshotFile implements AutoCloseable {
             throw damaged();
         }
         if (window.remaining() < bytes) {
-            window = Disk.readBlocks(channel, position, (int) Math.min(size - position, Math.max(bytes, readAhead)));
+            window = disk.readBlocks(
+                    file, channel, position, (int) Math.min(size - position, Math.max(bytes, readAhead)));
         }
         ByteBuffer taken = window.slice(window.position(), bytes);
         window.position(window.position() + bytes);

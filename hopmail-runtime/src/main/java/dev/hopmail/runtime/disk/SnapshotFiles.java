@@ -72,7 +72,10 @@ final class SnapshotFiles {
             try (SnapshotFile file = new SnapshotFile(disk, finished(group))) {
                 holding.snapshot = file.description();
                 holding.snapshotBytes = file.size();
-            } catch (DamageException e) {
+            } catch (IOException e) {
+                if (!DamageException.isDamage(e)) {
+                    throw e;
+                }
                 setAside(group);
             }
         }

@@ -24,6 +24,9 @@ public final class ControlChannel {
 
     private ControlChannel(boolean testing) {
         faults = new Faults(testing, () -> report(new Report.Ready()));
+        if (testing) {
+            faults.disk().trackRenames();
+        }
     }
 
     /** Takes over standard input and output, and returns once the parent's standing orders are in force. */

@@ -198,6 +198,7 @@ class FileStorageTest {
                 assertThat(log.last).isGreaterThanOrEqualTo(synced);
                 assertThat(log.recovered.ballot().term()).isGreaterThanOrEqualTo(syncedTerm);
                 assertThat(log.recovered.damage()).isEmpty();
+                faults.trackRenames();
                 faults.cutPowerAfter(steps);
                 log.giveUp = faults::powerIsCut;
                 for (int round = 1; !faults.powerIsCut(); round++) {
@@ -289,6 +290,66 @@ class FileStorageTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void anUnreadableSectorIsDamageEvenInTheLastBatch(int entry) throws IOException {
+        Path segment = writeThreeBatches();
+        scan(segment).records().stream()
+                .filter(found -> found.record().index() == entry)
+                .forEach(found -> faults.makeUnreadable(segment, found.place().offset()));
+        try (FileStorage files = FileStorage.open(folder, faults, SMALL)) {
+            TestLog log = new TestLog(files, 1).verify();
+            assertThat(log.last).isEqualTo(entry - 1);
+            assertThat(log.recovered.damage()).endsWith(segment.getFileName() + " has unreadable sectors");
+            log.nextTerm().append(1).sync();
+        }
+        try (FileStorage files = FileStorage.open(folder, faults, SMALL)) {
+            assertThat(new TestLog(files, 1).verify().last).isEqualTo(entry);
+        }
+    }
+
+    @Test
+    void anUnreadableSnapshotIsSetAside() throws IOException {
+        try (FileStorage files = open()) {
+            assertThat(new TestLog(files, 1).nextTerm().append(3).sync().snapshot())
+                    .isTrue();
+        }
+        faults.makeUnreadable(files(".snapshot").getFirst(), 0);
+        try (FileStorage files = FileStorage.open(folder, faults, SMALL)) {
+            TestLog log = new TestLog(files, 1).verify();
+            assertThat(log.last).isEqualTo(3);
+            assertThat(log.recovered.damage()).contains("set aside");
+        }
+    }
+
+    @Test
+    void aDeviceThatCannotBeReadAtAllStopsTheStartAndKeepsItsFiles() throws IOException {
+        try (FileStorage files = FileStorage.open(folder, faults)) {
+            new TestLog(files, 1).nextTerm().append(600).sync();
+        }
+        Path segment = files(".log").getFirst();
+        for (long at = 0; at < Files.size(segment); at += Disk.BLOCK_BYTES) {
+            faults.makeUnreadable(segment, at);
+        }
+        assertThatThrownBy(() -> FileStorage.open(folder, faults)).hasMessageContaining("cannot read the log");
+        try (FileStorage files = open()) {
+            assertThat(new TestLog(files, 1).last).isEqualTo(600);
+        }
+    }
+
+    @Test
+    void aPowerCutUndoesOnlyTheRenamesThatWereNotSynced() throws IOException {
+        Path name = Files.writeString(folder.resolve("name"), "first");
+        Disk disk = new Disk(name, faults);
+        faults.trackRenames();
+        disk.rename(Files.writeString(folder.resolve("draft"), "second"), name);
+        disk.sync(folder);
+        disk.rename(Files.writeString(folder.resolve("draft"), "third"), name);
+        faults.cutPower();
+        assertThat(name).hasContent("second");
+        assertThat(folder.resolve("draft")).hasContent("third");
+    }
+
     @Test
     void damageFoundWhileRunningRestartsTheMember() throws IOException {
         Path segment = writeThreeBatches();
@@ -303,7 +364,8 @@ class FileStorageTest {
     }
 
     private static SegmentScan scan(Path segment) throws IOException {
-        return SegmentScan.of(Segment.of(segment), MemorySegment.ofArray(Files.readAllBytes(segment)));
+        return SegmentScan.of(
+                Segment.of(segment), new Disk.Contents(MemorySegment.ofArray(Files.readAllBytes(segment)), 0));
     }
 
     private static long secondEntry(Path segment) throws IOException {
