@@ -22,6 +22,11 @@ public final class Limits {
     /** The latest numbers for which an outside lane remembers a digest and a reply. */
     public static final int LANE_WINDOW = 256;
 
+    /** The latest skipped messages that an agent keeps, within {@link #SKIPPED_BYTES}. */
+    public static final int SKIPPED_MESSAGES = 32;
+
+    public static final int SKIPPED_BYTES = 8 << 20;
+
     private Limits() {}
 
     /** Checks the name of an agent or a sender, and returns it. */

@@ -34,7 +34,7 @@ public interface Client extends AutoCloseable {
     /** Sends one numbered message. Repeating the call with the same number and content is always safe. */
     CompletableFuture<Receipt> post(Lane lane, long number, Payload payload, @Nullable String traceparent);
 
-    /** Waits until that message has been handled. Empty if its turn gave no reply. */
+    /** Waits until that message has been handled. Empty if its turn gave no reply, and fails if it was skipped. */
     CompletableFuture<Optional<Payload>> awaitReply(Lane lane, long number);
 
     /** Forgets a lane. Its next opening starts from number 1 again. */
@@ -60,8 +60,26 @@ public interface Client extends AutoCloseable {
     /** Lets a paused agent run again, starting with whatever it failed on. */
     CompletableFuture<Void> resume(String agent);
 
-    /** Drops the message or timer that a paused agent failed on, and resumes it. The audit trail records it. */
-    CompletableFuture<Void> skip(String agent);
+    /**
+     * Resumes a paused agent, and completes once what it failed on has been handled. Fails with {@link Problem#CONFLICT}
+     * if it was not paused, or is paused again.
+     */
+    CompletableFuture<Void> retry(String agent);
+
+    /** Says what an agent failed on, what its mail waits for, which timers it has, and what was skipped. */
+    CompletableFuture<Diagnosis> diagnose(String agent);
+
+    /** What an agent is paused on, or something that was skipped, with all its content. */
+    CompletableFuture<Failure> failure(String agent, String failureId);
+
+    /**
+     * Drops the message or timer with that {@link Failure#id}, if the agent is paused on it, and resumes the agent. A
+     * repeat drops nothing more. The audit trail records it.
+     */
+    CompletableFuture<Void> skip(String agent, String failureId);
+
+    /** Puts a skipped message at the end of the agent's mailbox. A repeat adds nothing more. */
+    CompletableFuture<Void> resend(String agent, String failureId);
 
     /** As {@code Turn.retire}. */
     CompletableFuture<Void> retire(String agent);

@@ -24,5 +24,7 @@ public enum Problem {
     /** The present state of things does not allow it, such as a skip for an agent that has not failed. */
     CONFLICT,
     /** No answer came in time. The call may or may not have taken effect. */
-    TIMEOUT
+    TIMEOUT,
+    /** The message was saved, but an operator skipped it, so it took no effect. */
+    SKIPPED
 }

@@ -145,7 +145,8 @@ class TestClusterTest {
         cluster.send("a", new Add(Integer.MAX_VALUE));
         assertThat(cluster.inspect("a").phase()).isEqualTo(AgentInfo.Phase.PAUSED);
 
-        cluster.await(cluster.client().skip("a"));
+        String failure = cluster.await(cluster.client().diagnose("a")).failure().id();
+        cluster.await(cluster.client().skip("a", failure));
         assertThat(cluster.ask("a", new Add(1), Integer.class)).isEqualTo(2);
     }
 

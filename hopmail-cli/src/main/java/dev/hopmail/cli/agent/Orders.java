@@ -89,9 +89,12 @@ public final class Orders {
     /** {@code hopmail skip}. */
     @Command(name = "skip", description = "Drop the message or timer that a paused agent fails on, and resume it.")
     public static final class Skip extends AgentCommand {
+        @Parameters(index = "1", paramLabel = "ID", description = "The failure's id, as hopmail inspect shows it.")
+        private String id = "";
+
         @Override
         protected void run(ClientNode client) {
-            client.skip(agent).join();
+            client.skip(agent, id).join();
             done("skipped", "Dropped what " + agent + " failed on, and resumed it. The audit trail records this.");
         }
     }

@@ -3,6 +3,8 @@ package dev.hopmail.core.call;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
+import dev.hopmail.client.Diagnosis;
+import dev.hopmail.client.Failure;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.codec.Tag;
 import org.jspecify.annotations.Nullable;
@@ -30,4 +32,22 @@ public sealed interface AgentAnswer extends Answer {
     /** The lane was not opened, because it has this epoch and not the one expected. */
     @Tag(26)
     record Held(long epoch) implements AgentAnswer {}
+
+    @Tag(35)
+    record Diagnosed(Diagnosis diagnosis) implements AgentAnswer {}
+
+    @Tag(36)
+    record Failed(Failure failure) implements AgentAnswer {}
+
+    /** To an offer: send the message. */
+    @Tag(37)
+    record Wanted() implements AgentAnswer {}
+
+    /** To a repeat: the call is here, and waits for the agent. */
+    @Tag(38)
+    record Pending() implements AgentAnswer {}
+
+    /** Refuses a request that its home may have sent on twice, so that the other copy may yet succeed. */
+    @Tag(39)
+    record CopyRefused(ServerAnswer.Refused refusal) implements AgentAnswer {}
 }

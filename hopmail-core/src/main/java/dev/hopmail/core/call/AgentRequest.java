@@ -13,7 +13,7 @@ public sealed interface AgentRequest extends Request {
         @Override
         public Identity.Role needs() {
             return switch (op) {
-                case Look _ -> Identity.Role.READ;
+                case Look _, ReadFailure _ -> Identity.Role.READ;
                 case LaneOp _ -> Identity.Role.SEND;
                 case Command _ -> Identity.Role.ADMIN;
             };
@@ -43,7 +43,8 @@ public sealed interface AgentRequest extends Request {
         INFO,
         STATE,
         /** The state, once the mail saved so far has been handled. */
-        SETTLED_STATE
+        SETTLED_STATE,
+        DIAGNOSIS
     }
 
     @Tag(1)
@@ -66,13 +67,20 @@ public sealed interface AgentRequest extends Request {
         public static final long ANY = 0;
     }
 
+    /** A message, or the offer of one. */
+    sealed interface Numbered extends LaneOp {
+        long epoch();
+
+        long number();
+    }
+
     @Tag(3)
     record Post(
             String sender,
             long epoch,
             long number,
             Payload payload,
-            @Nullable String traceparent) implements LaneOp {}
+            @Nullable String traceparent) implements Numbered {}
 
     @Tag(4)
     record AwaitReply(String sender, long epoch, long number) implements LaneOp {}
@@ -88,10 +96,24 @@ public sealed interface AgentRequest extends Request {
         SKIP,
         RETIRE,
         RESOLVE_ACTED,
-        RESOLVE_NOT_ACTED
+        RESOLVE_NOT_ACTED,
+        /** As RESUME, but answered once what failed has passed or has failed again. */
+        RETRY,
+        RESEND
     }
 
     /** An operator's order. A repeat carries the same {@code token}, and is not obeyed twice. */
     @Tag(6)
     record Command(Verb verb, String argument, long token) implements Op {}
+
+    /** Reads what the agent is paused on, or something that was skipped. */
+    @Tag(12)
+    record ReadFailure(String id) implements Op {}
+
+    /**
+     * Asks, without the payload, whether a {@link Post} would be taken now. It changes nothing, and is answered with
+     * {@link AgentAnswer.Wanted} or with the refusal that would pass.
+     */
+    @Tag(13)
+    record Offer(String sender, long epoch, long number) implements Numbered {}
 }

@@ -259,6 +259,8 @@ final class Calls {
         switch (answer.answer()) {
             case AgentAnswer.Held(long epoch) -> laneHeld(call, epoch, now);
             case ServerAnswer.Refused(Problem problem, String detail) -> refused(call, problem, detail, now);
+            case AgentAnswer.CopyRefused copy ->
+                refused(call, copy.refusal().problem(), copy.refusal().detail(), now);
             case Answer result -> succeed(call, result, now);
         }
     }

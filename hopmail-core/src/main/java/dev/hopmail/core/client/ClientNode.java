@@ -5,6 +5,8 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Client;
+import dev.hopmail.client.Diagnosis;
+import dev.hopmail.client.Failure;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Location;
@@ -279,8 +281,30 @@ public final class ClientNode implements Node, Client {
     }
 
     @Override
-    public CompletableFuture<Void> skip(String agent) {
-        return done(order(agent, AgentRequest.Verb.SKIP, ""));
+    public CompletableFuture<Void> retry(String agent) {
+        return done(order(agent, AgentRequest.Verb.RETRY, ""));
+    }
+
+    @Override
+    public CompletableFuture<Diagnosis> diagnose(String agent) {
+        return ask(agent, new AgentRequest.Look(AgentRequest.View.DIAGNOSIS), AgentAnswer.Diagnosed.class)
+                .thenApply(AgentAnswer.Diagnosed::diagnosis);
+    }
+
+    @Override
+    public CompletableFuture<Failure> failure(String agent, String failureId) {
+        return ask(agent, new AgentRequest.ReadFailure(failureId), AgentAnswer.Failed.class)
+                .thenApply(AgentAnswer.Failed::failure);
+    }
+
+    @Override
+    public CompletableFuture<Void> skip(String agent, String failureId) {
+        return done(order(agent, AgentRequest.Verb.SKIP, failureId));
+    }
+
+    @Override
+    public CompletableFuture<Void> resend(String agent, String failureId) {
+        return done(order(agent, AgentRequest.Verb.RESEND, failureId));
     }
 
     @Override

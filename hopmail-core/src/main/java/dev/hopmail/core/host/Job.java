@@ -95,10 +95,9 @@ final class Job {
     private void fail(Step step, Throwable thrown) {
         running = null;
         LOG.warn("Agent {} failed on {}", guest.name, step.input().describe(), thrown);
-        String error = thrown.toString();
-        workshop.env()
-                .execute(() ->
-                        listener.failed(this, step.input(), error.substring(0, Math.min(error.length(), ERROR_CHARS))));
+        String message = thrown.toString();
+        String error = message.substring(0, Math.min(message.length(), ERROR_CHARS)) + StackTraces.of(thrown);
+        workshop.env().execute(() -> listener.failed(this, step.input(), error));
     }
 
     /** Called now and then on the host's thread. Gives the step that has been running for over the limit, if any. */

@@ -19,7 +19,9 @@ public final class OutsideLane {
         WAITING,
         HANDLED,
         /** Handled, with a reply that was dropped to make room. */
-        FORGOTTEN
+        FORGOTTEN,
+        /** Dropped by an operator. */
+        SKIPPED
     }
 
     /**
@@ -79,11 +81,11 @@ public final class OutsideLane {
         }
     }
 
-    /** Records that an entry's turn committed. */
-    public void handled(long entry, @Nullable Payload reply) {
+    /** Records how far an entry has come. */
+    public void reached(long entry, Stage stage, @Nullable Payload reply) {
         for (int i = 0; i < window.size() && window.get(i).entry() <= entry; i++) {
             if (window.get(i).entry() == entry) {
-                window.set(i, new Slot(entry, window.get(i).digest(), Stage.HANDLED, reply));
+                window.set(i, new Slot(entry, window.get(i).digest(), stage, reply));
                 if (reply != null) {
                     forgetOldReplies(i);
                 }

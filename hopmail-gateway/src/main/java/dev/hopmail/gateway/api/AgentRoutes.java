@@ -27,7 +27,10 @@ final class AgentRoutes {
             Route.post("/v1/agents/{agent}/resolve", AgentRoutes::resolve),
             action("pause", Client::pause),
             action("resume", Client::resume),
-            action("skip", Client::skip),
+            Route.post(
+                    "/v1/agents/{agent}/skip",
+                    call -> call.finish(
+                            call.client().skip(call.agent(), call.body("id").text("id")))),
             action("retire", Client::retire));
 
     record Page(List<AgentView> agents, @Nullable String next) {}

@@ -38,7 +38,7 @@ public final class HttpProblem extends RuntimeException {
             case DENIED -> 403;
             case UNKNOWN_AGENT -> 404;
             case NAME_TAKEN, FENCED, OUT_OF_ORDER, CONFLICT -> 409;
-            case RETIRED, TOO_OLD -> 410;
+            case RETIRED, TOO_OLD, SKIPPED -> 410;
             case UNKNOWN_TYPE, UNKNOWN_HOST, NUMBER_REUSED -> 422;
             case OVERLOADED -> 429;
             case TIMEOUT -> 504;

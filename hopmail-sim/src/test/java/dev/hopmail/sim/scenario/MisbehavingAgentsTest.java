@@ -73,7 +73,8 @@ class MisbehavingAgentsTest {
         assertThat(rig.inspect("bad").mailbox()).isEqualTo(2);
         assertThat(rig.diary("bad")).isEmpty();
 
-        rig.await(rig.client.skip("bad"));
+        rig.await(rig.client.skip(
+                "bad", rig.await(rig.client.diagnose("bad")).failure().id()));
         assertThat(rig.awaitDiary("bad", 1)).containsExactly("next");
         assertThat(rig.await(rig.client.audit())).anySatisfy(entry -> {
             assertThat(entry.action()).isEqualToIgnoringCase("skip");

@@ -105,7 +105,7 @@ final class Ending {
     private String work(String agent, ToLongFunction<String> excused) {
         AgentInfo info = attend(agent);
         if (Skipper.mustSkip(info)) {
-            JavaDoor.await(client.skip(agent));
+            Skipper.skip(client, agent);
         }
         Long before = turns.put(agent, info.turns());
         boolean idle = info.phase() == AgentInfo.Phase.RUNNING

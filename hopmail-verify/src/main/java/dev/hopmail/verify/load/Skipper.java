@@ -1,6 +1,8 @@
 package dev.hopmail.verify.load;
 
 import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.Client;
+import dev.hopmail.client.Failure;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.verify.agent.Errand.Task;
@@ -36,11 +38,20 @@ final class Skipper implements Runnable {
         return info.phase() == AgentInfo.Phase.PAUSED && info.problem().contains(Witness.POISONED);
     }
 
+    /** Twice, since a repeat must drop nothing more. */
+    static void skip(Client client, String agent) {
+        Failure failure = JavaDoor.await(client.diagnose(agent)).failure();
+        if (failure != null) {
+            JavaDoor.await(client.skip(agent, failure.id()));
+            JavaDoor.await(client.skip(agent, failure.id()));
+        }
+    }
+
     @Override
     public void run() {
         AgentInfo info = new Watcher(recorder).inspect(client, script.taster);
         if (mustSkip(info)) {
-            JavaDoor.await(client.skip(script.taster));
+            skip(client, script.taster);
             recorder.tried(Via.JAVA, Trial.AUDITED_SKIP, script.taster, findsNewSkip() ? Guard.ACCEPTED : "no entry");
         } else if (info.mailbox() == 0) {
             Task letter = Task.of(Verb.SEND, script.any(script.agents));

@@ -438,7 +438,7 @@ public final class DepotLeader implements DepotEvents {
         if (answer == null) {
             inquiries.await(agent, envelope);
         } else {
-            inquiries.answer(agent, ticket, answer);
+            inquiries.answer(agent, envelope, answer);
         }
         if (answer instanceof AgentAnswer.Posted) {
             distributions.landed(envelope.legs());

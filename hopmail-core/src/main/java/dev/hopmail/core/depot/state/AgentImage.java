@@ -3,6 +3,7 @@ package dev.hopmail.core.depot.state;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
@@ -38,7 +39,8 @@ public record AgentImage(
         List<AgentInfo.Hop> trail,
         List<Long> orders,
         boolean ended,
-        long weight)
+        long weight,
+        @Since(3) List<Skips.Kept> skipped)
         implements Cargo {
 
     static AgentImage of(Newborn newborn, long micros) {
@@ -65,6 +67,7 @@ public record AgentImage(
                 List.of(new AgentInfo.Hop(micros, newborn.host(), 1, Arrival.Cause.CREATED)),
                 List.of(),
                 false,
-                newborn.weight());
+                newborn.weight(),
+                List.of());
     }
 }

@@ -1,6 +1,8 @@
 package dev.hopmail.core.depot.state;
 
 import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
+import dev.hopmail.client.Failure;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
@@ -13,6 +15,7 @@ import dev.hopmail.core.route.Body;
 import dev.hopmail.core.uplink.Input;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Applies what clients ask of an agent: outside senders' lanes, and operators' orders. */
@@ -27,7 +30,7 @@ public final class ClientRules {
         this.effects = effects;
     }
 
-    /** The answer, or null for a move that has yet to happen. */
+    /** The answer, or null for a move or a retry that has yet to happen. */
     @Nullable
     Answer apply(Resident agent, Body.Query query) {
         return switch (query.op()) {
@@ -42,7 +45,8 @@ public final class ClientRules {
             }
             case AgentRequest.Command command ->
                 order(agent, command, query.ticket().caller());
-            case AgentRequest.Look _, AgentRequest.AwaitReply _ -> null;
+            case AgentRequest.Look _, AgentRequest.AwaitReply _, AgentRequest.ReadFailure _, AgentRequest.Offer _ ->
+                null;
         };
     }
 
@@ -94,8 +98,7 @@ public final class ClientRules {
             return retired(agent);
         }
         if (post.number() > lane.last() + 1) {
-            return new ServerAnswer.Refused(
-                    Problem.OUT_OF_ORDER, "number " + (lane.last() + 1) + " must be saved first");
+            return outOfOrder(lane);
         }
         if (rules.fullFor(agent, "@" + post.sender())) {
             return full(agent);
@@ -112,11 +115,20 @@ public final class ClientRules {
             if (agent.ended) {
                 return retired(agent);
             }
-            Input failed = agent.health.failed();
-            String detail =
-                    command.verb() == AgentRequest.Verb.SKIP && failed != null ? failed.describe() : command.argument();
+            if (agent.orders.contains(~command.token())) {
+                return new ServerAnswer.Refused(
+                        Problem.CONFLICT, "an earlier copy of this order was refused; look again");
+            }
+            if (doneAlready(agent, command)) {
+                return DONE;
+            }
+            String detail = detail(agent, command);
             String obstacle = obey(agent, command, operator);
             if (obstacle != null) {
+                if (rules.format >= 3) {
+                    // Or a late copy could be obeyed after its caller was told that it was refused.
+                    agent.noteOrder(~command.token());
+                }
                 return new ServerAnswer.Refused(Problem.CONFLICT, obstacle);
             }
             agent.noteOrder(command.token());
@@ -124,7 +136,65 @@ public final class ClientRules {
             rules.state.audit(new AuditEntry(rules.micros, operator, action, agent.name, detail));
             rules.endIfDrained(agent);
         }
-        return command.verb() == AgentRequest.Verb.MOVE ? null : DONE;
+        return command.verb() == AgentRequest.Verb.MOVE || command.verb() == AgentRequest.Verb.RETRY ? null : DONE;
+    }
+
+    /** Whether another order, such as a script's retry or a second tab's, has done this very thing. */
+    private static boolean doneAlready(Resident agent, AgentRequest.Command command) {
+        Skips.Kept kept = Skips.kept(agent, command.argument());
+        if (kept == null) {
+            return false;
+        }
+        Failure failure = Skips.current(agent);
+        return command.verb() == AgentRequest.Verb.SKIP
+                ? !kept.resent() && (failure == null || !failure.id().equals(kept.id()))
+                : command.verb() == AgentRequest.Verb.RESEND && kept.resent();
+    }
+
+    /** What the audit trail says of an order. */
+    private String detail(Resident agent, AgentRequest.Command command) {
+        Failure failure = command.verb() == AgentRequest.Verb.SKIP ? Skips.current(agent) : null;
+        if (failure == null) {
+            return command.argument();
+        }
+        if (rules.format < 3) {
+            return Objects.requireNonNull(agent.health.failed()).describe();
+        }
+        Payload content = failure.content();
+        return failure.id() + ": " + failure.what()
+                + (content == null || content.kind().isEmpty() ? "" : ", " + content.kind());
+    }
+
+    private @Nullable String skip(Resident agent, String id, String operator) {
+        Failure failure = Skips.current(agent);
+        if (failure == null) {
+            return agent.name + " is not paused on a failure, so there is nothing to skip";
+        }
+        Input input = Objects.requireNonNull(agent.health.failed());
+        if (rules.format < 3) {
+            // Older logs' skips name nothing, and kept nothing.
+            agent.handled(agent.consume(input), null);
+        } else if (failure.id().equals(id)) {
+            Skips.skip(agent, failure, input, rules.micros, operator);
+        } else {
+            return agent.name + " is now paused on something else, so nothing was skipped: " + failure.what()
+                    + ", with the id " + failure.id();
+        }
+        resume(agent);
+        return null;
+    }
+
+    private @Nullable String resend(Resident agent, String id) {
+        Skips.Kept kept = Skips.kept(agent, id);
+        if (kept == null) {
+            return agent.name + " keeps no skipped message with that id";
+        } else if (kept.entry() == null) {
+            return "only a message can be sent again, and this was " + kept.what();
+        } else if (agent.mailbox.closed() || agent.mailbox.full()) {
+            return "the mailbox of " + agent.name + (agent.mailbox.closed() ? " is closed" : " is full");
+        }
+        Skips.resend(rules, agent, kept, kept.entry());
+        return null;
     }
 
     /** Obeys an order, or says why it cannot. */
@@ -136,13 +206,18 @@ public final class ClientRules {
                 rules.detach(agent);
             }
             case RESUME -> resume(agent);
-            case SKIP -> {
-                Input failed = agent.health.failed();
-                if (!agent.health.isPaused() || failed == null || !agent.has(failed)) {
-                    return agent.name + " is not paused on a failure, so there is nothing to skip";
+            case RETRY -> {
+                if (!agent.health.isPaused()) {
+                    return agent.name + " is not paused, so there is nothing to retry";
                 }
-                agent.handled(agent.consume(failed), null);
-                resume(agent);
+                agent.health = Skips.current(agent) == null ? agent.health.resumed() : agent.health.retried();
+                rules.reattach(agent);
+            }
+            case SKIP -> {
+                return skip(agent, command.argument(), operator);
+            }
+            case RESEND -> {
+                return resend(agent, command.argument());
             }
             case RETIRE -> {
                 agent.retire();
@@ -168,6 +243,10 @@ public final class ClientRules {
     public static Answer fenced(String sender) {
         return new ServerAnswer.Refused(
                 Problem.FENCED, "the lane of " + sender + " was closed, or opened again by another client");
+    }
+
+    public static Answer outOfOrder(OutsideLane lane) {
+        return new ServerAnswer.Refused(Problem.OUT_OF_ORDER, "number " + (lane.last() + 1) + " must be saved first");
     }
 
     public static Answer tooOld(long number) {

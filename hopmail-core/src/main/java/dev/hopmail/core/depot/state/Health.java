@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An agent's record of failures, which decides when it is paused.
  *
- * @param paused why, or empty
+ * @param paused why, with any stack trace, or empty
  * @param attempts how often its handler has failed on {@code failed}
  * @param losses hosts that died under it since it last made headway
  * @param starting the announced turn that is running now
@@ -21,6 +21,7 @@ public record Health(
         int strikes) {
     static final Health FINE = new Health("", 0, null, 0, null, 0);
 
+    private static final String ORDER = "paused by ";
     private static final int MAX_ATTEMPTS = 3;
     private static final int SUSPECT_LOSSES = 2;
     private static final int MAX_STRIKES = 2;
@@ -32,6 +33,17 @@ public record Health(
 
     public boolean isPaused() {
         return !paused.isEmpty();
+    }
+
+    /** Why it is paused, without the stack trace. */
+    public String reason() {
+        int trace = paused.indexOf("\n\tat ");
+        return trace < 0 ? paused : paused.substring(0, trace);
+    }
+
+    /** Whether that {@link #reason} is an operator's order, and no failure. */
+    public static boolean isOrder(String reason) {
+        return reason.startsWith(ORDER);
     }
 
     public boolean careful() {
@@ -70,11 +82,16 @@ public record Health(
     }
 
     Health pausedBy(String operator) {
-        return isPaused() ? this : new Health("paused by " + operator, attempts, failed, losses, null, strikes);
+        return isPaused() ? this : new Health(ORDER + operator, attempts, failed, losses, null, strikes);
     }
 
     /** A suspected killer stays suspected, so that resuming it risks as few hosts as possible. */
     Health resumed() {
         return new Health("", 0, null, losses, null, 0);
+    }
+
+    /** As {@link #resumed}, but {@code failed} stays until its turn has passed, which is how a retry knows. */
+    Health retried() {
+        return new Health("", 0, failed, losses, null, 0);
     }
 }

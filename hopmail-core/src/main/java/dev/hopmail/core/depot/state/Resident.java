@@ -60,6 +60,9 @@ public final class Resident {
     private byte[] trail;
     /** The tokens of operators' latest orders. */
     public List<Long> orders;
+
+    /** Oldest first. */
+    public List<Skips.Kept> skipped;
     /** Retired and drained. It has no host, and stays only until its lanes are swept. */
     public boolean ended;
 
@@ -88,6 +91,7 @@ public final class Resident {
         chain = image.chain();
         trail = Trail.pack(image.trail());
         orders = image.orders();
+        skipped = image.skipped().isEmpty() ? List.of() : image.skipped();
         ended = image.ended();
     }
 
@@ -124,11 +128,12 @@ public final class Resident {
                 trail(),
                 orders,
                 ended,
-                weight());
+                weight(),
+                skipped);
     }
 
     public long weight() {
-        return memory.bytes() + mailbox.bytes() + 32L * (lanes.size() + mailbox.size()) + 512;
+        return memory.bytes() + mailbox.bytes() + Skips.bytes(skipped) + 32L * (lanes.size() + mailbox.size()) + 512;
     }
 
     public WorkingCopy workingCopy() {
@@ -196,10 +201,14 @@ public final class Resident {
 
     /** Lets an outside sender that waits for this entry's reply have it. */
     void handled(@Nullable Entry entry, @Nullable Payload reply) {
+        reached(entry, OutsideLane.Stage.HANDLED, reply);
+    }
+
+    void reached(@Nullable Entry entry, OutsideLane.Stage stage, @Nullable Payload reply) {
         if (entry instanceof Entry.Letter letter && letter.fromOutside()) {
             OutsideLane lane = outside.get(letter.sender().substring(1));
             if (lane != null) {
-                lane.handled(letter.seq(), reply);
+                lane.reached(letter.seq(), stage, reply);
             }
         }
     }

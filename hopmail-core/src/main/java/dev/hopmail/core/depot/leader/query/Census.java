@@ -149,7 +149,7 @@ public final class Census {
 
     private static void addAlerts(Resident agent, List<DepotStatus.Alert> alerts) {
         if (agent.health.isPaused()) {
-            alerts.add(new DepotStatus.Alert("paused", agent.name, agent.health.paused()));
+            alerts.add(new DepotStatus.Alert("paused", agent.name, agent.health.reason()));
         }
         for (Effects.Pending effect : agent.effects.heads()) {
             if (effect.unknown()) {

@@ -48,8 +48,13 @@ public final class Inquiries {
     public void take(Resident agent, Envelope envelope, Body.Query query) {
         Answer refusal = refusal(agent, query.op());
         if (refusal != null) {
-            answer(agent, query.ticket(), refusal);
-        } else if (query.op() instanceof AgentRequest.Look || query.op() instanceof AgentRequest.AwaitReply) {
+            answer(agent, envelope, refusal);
+        } else if (query.op() instanceof AgentRequest.Offer offer) {
+            // Behind what is proposed, so that a message that is only slow to commit is not asked for again.
+            context.afterCommit(() -> answer(agent, envelope, offered(agent, offer)));
+        } else if (query.op() instanceof AgentRequest.Look
+                || query.op() instanceof AgentRequest.AwaitReply
+                || query.op() instanceof AgentRequest.ReadFailure) {
             // A deposed leader's state is committed, but it may be old.
             context.confirm(() -> {
                 if (agent.session == null) {
@@ -64,9 +69,12 @@ public final class Inquiries {
     }
 
     private @Nullable Answer refusal(Resident agent, AgentRequest.Op op) {
-        if (op instanceof AgentRequest.Post post && (agent.fullFor("@" + post.sender()) || context.overloaded())) {
+        if (op instanceof AgentRequest.Numbered post && (agent.fullFor("@" + post.sender()) || context.overloaded())) {
             OutsideLane lane = agent.outside.get(post.sender());
-            if (lane != null && post.number() > lane.last()) {
+            if (lane != null
+                    && lane.epoch() == post.epoch()
+                    && post.number() > lane.last()
+                    && !agent.mailbox.closed()) {
                 context.count(Counter.MESSAGES_REFUSED);
                 return agent.fullFor("@" + post.sender())
                         ? ClientRules.full(agent)
@@ -88,8 +96,25 @@ public final class Inquiries {
         return null;
     }
 
-    public void answer(Resident agent, Ticket ticket, Answer answer) {
-        desk.answer(ticket, answer, router.placeOf(agent));
+    /** Whatever is final is left to the message itself, whose answer is committed. */
+    private static Answer offered(Resident agent, AgentRequest.Offer offer) {
+        OutsideLane lane = agent.outside.get(offer.sender());
+        return lane != null
+                        && lane.epoch() == offer.epoch()
+                        && offer.number() > lane.last() + 1
+                        && !agent.mailbox.closed()
+                ? ClientRules.outOfOrder(lane)
+                : new AgentAnswer.Wanted();
+    }
+
+    public void answer(Resident agent, Envelope envelope, Answer answer) {
+        // A home keeps a copy of an envelope that has missed, and may send that too.
+        desk.answer(
+                ((Body.Query) envelope.body()).ticket(),
+                envelope.missed() && answer instanceof ServerAnswer.Refused refusal
+                        ? new AgentAnswer.CopyRefused(refusal)
+                        : answer,
+                router.placeOf(agent));
     }
 
     /** Answers a query now if it can be, and otherwise when it can. */
@@ -99,10 +124,12 @@ public final class Inquiries {
         if (!settle(agent, waiter)) {
             List<Waiter> waiters = AgentSession.of(agent).waiters;
             // A repeat keeps the first call's place, or a read would never catch up with a busy mailbox.
-            if (waiters.stream()
-                    .noneMatch(other ->
-                            other.query().ticket().equals(waiter.query().ticket()))) {
+            Ticket ticket = waiter.query().ticket();
+            if (waiters.stream().noneMatch(other -> other.query().ticket().sameCall(ticket))) {
                 waiters.add(waiter);
+            }
+            if (ticket.repeat()) {
+                answer(agent, envelope, new AgentAnswer.Pending());
             }
             if (waiters.size() > MAX_WAITERS) {
                 waiters.removeFirst();
@@ -126,12 +153,14 @@ public final class Inquiries {
         Answer answer = switch (waiter.query().op()) {
             case AgentRequest.Look look -> look(agent, look.view(), waiter.taken());
             case AgentRequest.AwaitReply await -> reply(agent, await);
-            case AgentRequest.Command move -> moved(agent, move.argument());
-            case AgentRequest.Open _, AgentRequest.Post _, AgentRequest.Close _ ->
+            case AgentRequest.ReadFailure read -> Diagnoses.failure(agent, read.id());
+            case AgentRequest.Command order ->
+                order.verb() == AgentRequest.Verb.RETRY ? retried(agent) : moved(agent, order.argument());
+            case AgentRequest.Open _, AgentRequest.Numbered _, AgentRequest.Close _ ->
                 throw new IllegalStateException("these never wait: " + waiter.query());
         };
         if (answer != null) {
-            answer(agent, waiter.query().ticket(), answer);
+            desk.answer(waiter.query().ticket(), answer, router.placeOf(agent));
         }
         return answer != null;
     }
@@ -144,6 +173,7 @@ public final class Inquiries {
         return switch (view) {
             case LOCATION -> new AgentAnswer.Located(location);
             case INFO -> new AgentAnswer.Info(Census.describe(agent, context.group(), true));
+            case DIAGNOSIS -> new AgentAnswer.Diagnosed(Diagnoses.of(agent));
             case STATE, SETTLED_STATE -> new AgentAnswer.State(new AgentState(location, agent.memory.values()));
         };
     }
@@ -160,13 +190,24 @@ public final class Inquiries {
         return switch (slot == null ? OutsideLane.Stage.FORGOTTEN : slot.stage()) {
             case WAITING -> agent.health.isPaused() ? paused(agent) : null;
             case HANDLED -> new AgentAnswer.Replied(Objects.requireNonNull(slot).reply());
+            case SKIPPED ->
+                new ServerAnswer.Refused(
+                        Problem.SKIPPED, "an operator skipped number " + await.number() + ", so it took no effect");
             case FORGOTTEN -> ClientRules.tooOld(await.number());
         };
     }
 
     private static Answer paused(Resident agent) {
         return new ServerAnswer.Refused(
-                Problem.CONFLICT, "saved mail waits for " + agent.name + " to be resumed: " + agent.health.paused());
+                Problem.CONFLICT, "saved mail waits for " + agent.name + " to be resumed: " + agent.health.reason());
+    }
+
+    private static @Nullable Answer retried(Resident agent) {
+        if (agent.health.isPaused()) {
+            return new ServerAnswer.Refused(
+                    Problem.CONFLICT, agent.name + " is paused again: " + agent.health.reason());
+        }
+        return agent.health.failed() == null ? new ServerAnswer.Done() : null;
     }
 
     private @Nullable Answer moved(Resident agent, String host) {

@@ -1,0 +1,34 @@
+package dev.hopmail.core.host;
+
+/** A failure's stack trace for operators, short enough to be logged with the agent. */
+final class StackTraces {
+    private static final int CAUSES = 5;
+    private static final int FRAMES = 20;
+    private static final int LINE_CHARS = 300;
+
+    private StackTraces() {}
+
+    /** What follows the failure's own message. Each cause is cut by itself, since the last is often the telling one. */
+    static String of(Throwable thrown) {
+        StringBuilder trace = new StringBuilder();
+        Throwable each = thrown;
+        for (int depth = 0; each != null && depth < CAUSES; depth++, each = each.getCause()) {
+            if (depth > 0) {
+                line(trace, "Caused by: " + each);
+            }
+            StackTraceElement[] frames = each.getStackTrace();
+            for (int i = 0; i < Math.min(frames.length, FRAMES); i++) {
+                // From here down it is Hopmail calling the handler.
+                if (frames[i].getClassName().equals(Job.class.getName())) {
+                    break;
+                }
+                line(trace, "\tat " + frames[i]);
+            }
+        }
+        return trace.toString();
+    }
+
+    private static void line(StringBuilder trace, String line) {
+        trace.append('\n').append(line, 0, Math.min(line.length(), LINE_CHARS));
+    }
+}
