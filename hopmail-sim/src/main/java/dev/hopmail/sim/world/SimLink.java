@@ -61,6 +61,7 @@ final class SimLink implements Link {
         if (!open || broken || !owner.alive()) {
             return;
         }
+        owner.processor().charge(bytes.length);
         if (unsent.isEmpty()) {
             owner.flushLater(this);
         }
@@ -141,7 +142,7 @@ final class SimLink implements Link {
 
     /** Tells the owner that the link has ended, after the frames that it has already been handed. */
     void fail() {
-        owner.deliver(() -> {
+        owner.deliver(this, 0, () -> {
             if (open) {
                 world.trace(() -> owner + " loses its link to " + peer.name() + "/" + peerGroup);
                 abandon(false);
@@ -189,7 +190,7 @@ final class SimLink implements Link {
             return;
         }
         if (!frames.isEmpty()) {
-            target.owner.deliver(() -> frames.forEach(target::receive));
+            target.owner.deliver(target, size(frames), () -> frames.forEach(target::receive));
         }
         if (last) {
             target.fail();
@@ -202,6 +203,7 @@ final class SimLink implements Link {
         }
         Frame frame = CODEC.decode(bytes);
         world.witness(bytes);
+        owner.processor().charge(bytes.length);
         if (network.admit(remote, local(), frame, bytes.length)) {
             world.trace(() -> Objects.requireNonNull(far).owner + " > " + owner + " " + Printer.print(frame));
             owner.node().receive(this, frame);

@@ -24,6 +24,7 @@ public final class SimNode implements Env {
     private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
     private final Set<SimLink> links = new LinkedHashSet<>();
     private final List<SimLink> unflushed = new ArrayList<>();
+    private final Processor processor;
     private @Nullable Node node;
     private boolean alive = true;
     private boolean awake;
@@ -35,12 +36,27 @@ public final class SimNode implements Env {
         this.process = process;
         this.group = group;
         random = world.dice().split();
+        processor = new Processor(world.capacity());
     }
 
     public void run(Node started) {
         node = started;
         inbox.addFirst(started::start);
         wake();
+    }
+
+    /** Changes its capacity, until it ends. */
+    public void limit(Capacity capacity) {
+        processor.limit(capacity);
+    }
+
+    Processor processor() {
+        return processor;
+    }
+
+    long queuedBytes() {
+        return processor.unreadBytes()
+                + links.stream().mapToLong(SimLink::backlogBytes).sum();
     }
 
     boolean alive() {
@@ -97,6 +113,16 @@ public final class SimNode implements Env {
         }
     }
 
+    /** As {@link #deliver(Runnable)}, for what arrives on a link. It keeps its order only with that link's. */
+    void deliver(SimLink link, long bytes, Runnable read) {
+        if (!processor.queues()) {
+            deliver(read);
+        } else if (alive) {
+            processor.add(link, bytes, read);
+            wake();
+        }
+    }
+
     private void wake() {
         if (!awake) {
             awake = true;
@@ -113,15 +139,27 @@ public final class SimNode implements Env {
         for (int left = inbox.size(); left > 0 && alive; left--) {
             inbox.remove().run();
         }
+        if (alive && processor.hasUnread()) {
+            processor.read();
+        }
         if (alive) {
             node().flush();
         }
+        long spent = processor.takeSpentNanos();
+        if (spent == 0) {
+            endBurst();
+        } else {
+            world.after(spent, this::endBurst);
+        }
+    }
+
+    private void endBurst() {
         if (alive) {
             unflushed.forEach(SimLink::flush);
             unflushed.clear();
             busyUntil = world.now() + world.dice().between(1, BURST_NANOS);
             awake = false;
-            if (!inbox.isEmpty()) {
+            if (!inbox.isEmpty() || processor.hasUnread()) {
                 wake();
             }
         }

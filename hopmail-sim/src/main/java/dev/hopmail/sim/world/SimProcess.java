@@ -78,6 +78,11 @@ public final class SimProcess {
         return nodes.values().stream().mapToInt(SimNode::links).sum();
     }
 
+    /** The bytes of frames that its nodes have yet to read, or have sent and not got rid of. */
+    public long queuedBytes() {
+        return nodes.values().stream().mapToLong(SimNode::queuedBytes).sum();
+    }
+
     void end(boolean closingLinks) {
         alive = false;
         nodes.values().forEach(node -> node.end(closingLinks));

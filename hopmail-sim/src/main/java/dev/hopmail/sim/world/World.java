@@ -30,6 +30,7 @@ public final class World {
     private final Dice dice;
     private final SortedMap<String, Long> reached = new TreeMap<>();
     private @Nullable Consumer<String> tracer;
+    private Capacity capacity = Capacity.UNLIMITED;
     private long now;
     private long scheduled;
     private long fingerprint;
@@ -45,6 +46,15 @@ public final class World {
 
     public Dice dice() {
         return dice;
+    }
+
+    /** Sets the capacity of the nodes that start from now on. */
+    public void limit(Capacity each) {
+        capacity = each;
+    }
+
+    Capacity capacity() {
+        return capacity;
     }
 
     public void after(long delayNanos, Runnable action) {
