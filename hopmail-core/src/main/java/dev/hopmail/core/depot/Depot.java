@@ -71,8 +71,8 @@ public final class Depot implements Service<DepotRecord> {
     }
 
     @Override
-    public Iterator<byte[]> snapshot() {
-        return machine.rules.state.snapshot();
+    public Iterator<byte[]> snapshot(int stepBytes) {
+        return machine.rules.state.snapshot(stepBytes);
     }
 
     @Override

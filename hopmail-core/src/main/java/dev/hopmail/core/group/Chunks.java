@@ -18,17 +18,16 @@ public final class Chunks<T> implements Iterator<byte[]> {
     // them.
     private static final int CHUNK_BYTES = 1_800 << 10;
 
-    // Its member does nothing else while items are pulled, and each may be in cold memory.
-    private static final int PULLED_BYTES = 64 << 10;
-
     private final Codec<T> codec;
+    private final int pulledBytes;
     private final Iterator<? extends T> items;
     // Roomy, since an array that it outgrew would keep its chunks from the young collections.
     private final ArrayDeque<byte[]> ready = new ArrayDeque<>(1024);
     private final Out open = new Out(4096);
 
-    /** Items are pulled only as chunks are. */
-    public Chunks(Class<T> type, Iterator<? extends T> items) {
+    /** Items are pulled only as chunks are, about {@code pulledBytes} of them for each. */
+    public Chunks(Class<T> type, int pulledBytes, Iterator<? extends T> items) {
+        this.pulledBytes = pulledBytes;
         this.codec = Codec.of(type);
         this.items = items;
     }
@@ -51,7 +50,7 @@ public final class Chunks<T> implements Iterator<byte[]> {
 
     @Override
     public boolean hasNext() {
-        while (ready.isEmpty() && open.size() < PULLED_BYTES && items.hasNext()) {
+        while (ready.isEmpty() && open.size() < pulledBytes && items.hasNext()) {
             add(items.next());
         }
         if (ready.isEmpty() && open.size() > 0) {

@@ -11,6 +11,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.LogStatus;
+import dev.hopmail.core.log.MembershipGoal;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.log.StateMachine;
 import dev.hopmail.core.node.Env;
@@ -87,7 +88,9 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (group != ClusterMap.ROSTER) {
             leaders.topologyChanged();
         }
-        log.aimFor(topology.members(group), topology.map().version());
+        boolean moving = topology.map().groups().stream()
+                .anyMatch(each -> each.id() == group && !each.leaving().isEmpty());
+        log.aimFor(new MembershipGoal(topology.members(group), topology.map().version(), moving));
         service.topologyChanged();
     }
 
@@ -371,8 +374,8 @@ public final class Member<R> implements Node, GroupContext<R> {
         }
 
         @Override
-        public Iterator<byte[]> snapshot() {
-            return service.snapshot();
+        public Iterator<byte[]> snapshot(int stepBytes) {
+            return service.snapshot(stepBytes);
         }
 
         @Override

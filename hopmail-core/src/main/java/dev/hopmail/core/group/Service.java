@@ -30,7 +30,7 @@ public interface Service<R> {
     default void expect(List<R> records) {}
 
     /** As {@code StateMachine.snapshot}. */
-    Iterator<byte[]> snapshot();
+    Iterator<byte[]> snapshot(int stepBytes);
 
     void clear();
 

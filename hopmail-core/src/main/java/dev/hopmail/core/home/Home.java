@@ -84,12 +84,12 @@ public final class Home implements Service<HomeRecord> {
     }
 
     @Override
-    public Iterator<byte[]> snapshot() {
+    public Iterator<byte[]> snapshot(int stepBytes) {
         List<HomeItem> items = new ArrayList<>(names.values());
         items.addAll(denied);
         items.add(new HomeItem.Issued(outbound.issued()));
         outbound.parcels().forEach(parcel -> items.add(new HomeItem.Shipping(parcel)));
-        return new Chunks<>(HomeItem.class, items.iterator());
+        return new Chunks<>(HomeItem.class, stepBytes, items.iterator());
     }
 
     @Override

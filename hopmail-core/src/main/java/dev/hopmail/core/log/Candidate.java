@@ -205,7 +205,7 @@ final class Candidate implements Role {
     /** The wait for the outcome starts once the vote is durable, so that a slow disk cannot time an election out. */
     void castVote(Ballot ballot, Runnable durable) {
         voteSyncing = true;
-        replica.log.save(ballot);
+        replica.save(ballot);
         replica.storage.sync(() -> {
             voteSyncing = false;
             votedAt = replica.now();

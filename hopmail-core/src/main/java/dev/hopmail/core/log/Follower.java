@@ -50,6 +50,10 @@ final class Follower implements Role {
             heardAt = replica.now();
             gainedAt = heardAt;
             install(piece);
+        } else if (frame instanceof LogFrame.PiecesSent sent) {
+            if (!acknowledgeIfHeld(sent.snapshot())) {
+                replica.network.send(leader, replica.snapshots.answer(sent));
+            }
         } else if (frame instanceof LogFrame.Heartbeat heartbeat) {
             heardAt = replica.now();
             round = Math.max(round, heartbeat.round());
@@ -110,19 +114,21 @@ final class Follower implements Role {
     }
 
     private void install(SnapshotPiece piece) {
-        Snapshot snapshot = piece.snapshot();
-        Runnable held = () -> {
-            matched = Math.max(matched, snapshot.index());
-            ackDue = true;
-        };
-        if (log.holds(snapshot.index(), snapshot.term())) {
-            held.run();
-        } else {
+        if (!acknowledgeIfHeld(piece.snapshot())) {
             replica.snapshots.receive(
                     piece,
                     count -> replica.network.send(leader, new PiecesWritten(term, piece.attempt(), count)),
-                    held);
+                    () -> acknowledgeIfHeld(piece.snapshot()));
         }
+    }
+
+    private boolean acknowledgeIfHeld(Snapshot snapshot) {
+        boolean held = log.holds(snapshot.index(), snapshot.term());
+        if (held) {
+            matched = Math.max(matched, snapshot.index());
+            ackDue = true;
+        }
+        return held;
     }
 
     @Override
@@ -184,10 +190,5 @@ final class Follower implements Role {
     @Override
     public String waitingFor() {
         return "";
-    }
-
-    @Override
-    public void end() {
-        replica.snapshots.abandonReceived();
     }
 }

@@ -60,7 +60,9 @@ final class Leader implements Role {
     }
 
     private void callRoll() {
-        callRoll(log.roll().voters(), log.roll().learners(), log.roll().aimVersion());
+        // A move that release 0.1.0 finished left no version behind.
+        long aimVersion = Math.max(log.roll().aimVersion(), replica.aim.version());
+        callRoll(log.roll().voters(), log.roll().learners(), aimVersion);
     }
 
     /** Appends a roll that names every boot that this leader knows of. */
@@ -257,7 +259,9 @@ final class Leader implements Role {
             return;
         }
         Membership next = Membership.of(log.roll()).stepToward(replica.aim.members(), replica.self, this::caughtUp);
-        if (!next.equals(Membership.of(log.roll()))) {
+        boolean unrecorded =
+                replica.aim.moving() && replica.aim.version() > log.roll().aimVersion();
+        if (unrecorded || !next.equals(Membership.of(log.roll()))) {
             callRoll(next.voters(), next.learners(), replica.aim.version());
         } else if (!replica.aim.members().contains(replica.self)) {
             chooseSuccessor();

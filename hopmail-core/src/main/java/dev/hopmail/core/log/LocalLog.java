@@ -36,6 +36,7 @@ final class LocalLog {
     private Snapshot snapshot;
     private MembershipEntry roll;
     private boolean unflushed;
+    private long appendedBytes;
 
     // base <= snapshot.index() <= commit <= last. Whatever is not in the cache is synced.
     private long base;
@@ -100,6 +101,11 @@ final class LocalLog {
         return synced;
     }
 
+    /** Since this boot began. */
+    long appendedBytes() {
+        return appendedBytes;
+    }
+
     /** The roll in force. */
     MembershipEntry roll() {
         return roll;
@@ -162,6 +168,7 @@ final class LocalLog {
         note(entry);
         storage.append(last, previousTerm, entry);
         cache.add(entry);
+        appendedBytes += entry.bytes();
         unflushed = true;
     }
 

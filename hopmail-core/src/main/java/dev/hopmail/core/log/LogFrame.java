@@ -51,10 +51,27 @@ public sealed interface LogFrame extends Frame {
     record Reject(long term, long boot, boolean verified, long round, int attempt, long hintIndex, long hintTerm)
             implements LogFrame, Control {}
 
-    /** Part of a snapshot. The pieces of an attempt are numbered from 0. */
+    /**
+     * Part of a snapshot. The pieces of an attempt are numbered from 0.
+     *
+     * @param cut whether the last chunk goes on in the next piece's first
+     */
     @Tag(9)
-    record SnapshotPiece(long term, int attempt, Snapshot snapshot, int number, List<byte[]> chunks, boolean last)
+    record SnapshotPiece(
+            long term, int attempt, Snapshot snapshot, int number, List<byte[]> chunks, boolean cut, boolean last)
             implements LogFrame {}
+
+    /**
+     * Follows that many pieces, so any that the member lacks when it arrives are lost and not merely queued.
+     *
+     * @param pass rises each time the leader goes back, so that it goes back once for each loss
+     */
+    @Tag(12)
+    record PiecesSent(long term, int attempt, Snapshot snapshot, int pass, int count) implements LogFrame {}
+
+    /** The sender has only that many of the pieces that were sent. */
+    @Tag(13)
+    record PiecesLost(long term, int attempt, int pass, int received) implements LogFrame, Control {}
 
     /** The sender has written that many of the attempt's pieces. */
     @Tag(10)

@@ -6,6 +6,8 @@ import java.util.List;
  * One member's account of its log.
  *
  * @param leader empty if it knows of none
+ * @param mapVersion a leader whose map is older than this changes no members
+ * @param appendedBytes since the member started
  * @param waitingFor why the group cannot commit, naming the members, or empty
  */
 public record LogStatus(
@@ -14,6 +16,8 @@ public record LogStatus(
         boolean verified,
         List<String> voters,
         List<String> learners,
+        long mapVersion,
         long lastIndex,
         long appliedIndex,
+        long appendedBytes,
         String waitingFor) {}

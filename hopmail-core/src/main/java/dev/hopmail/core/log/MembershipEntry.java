@@ -8,7 +8,7 @@ import java.util.Map;
  * starts each term, and one follows each restart and each change of membership. It is in force from when it is appended.
  */
 public record MembershipEntry(List<String> voters, List<String> learners, Map<String, Long> boots) {
-    /** A key in {@code boots} that is no member's name. Its value is the version of the aim that last changed the group. */
+    /** A key in {@code boots} that is no member's name. Its value is the version of the newest aim that a leader has recorded. */
     static final String AIM = "";
 
     long aimVersion() {

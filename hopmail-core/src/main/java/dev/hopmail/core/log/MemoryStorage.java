@@ -204,16 +204,19 @@ public final class MemoryStorage implements Storage {
 
     @Override
     public SnapshotWriter writeSnapshot(Snapshot next, boolean urgent, Runnable failed) {
-        return new Draft(next, failed);
+        // A member's own snapshot is paced, so that its state changes while it is pulled.
+        return new Draft(next, urgent ? 1 : 1 << random.nextInt(8), failed);
     }
 
     private final class Draft implements SnapshotWriter {
         private final Snapshot described;
+        private final int slowness;
         private final Runnable failed;
         private final List<byte[]> written = new ArrayList<>();
         private boolean over;
 
-        Draft(Snapshot described, Runnable failed) {
+        Draft(Snapshot described, int slowness, Runnable failed) {
+            this.slowness = slowness;
             this.described = described;
             this.failed = failed;
         }
@@ -221,7 +224,7 @@ public final class MemoryStorage implements Storage {
         @Override
         public void write(List<byte[]> more, Runnable done) {
             written.addAll(more);
-            step(readNanos(), done);
+            step(slowness * readNanos(), done);
         }
 
         @Override

@@ -125,6 +125,8 @@ final class Peer {
             }
         } else if (frame instanceof PiecesWritten written && written.attempt() == attempt && transfer != null) {
             transfer.written(written.count());
+        } else if (frame instanceof LogFrame.PiecesLost lost && lost.attempt() == attempt && transfer != null) {
+            transfer.lost(lost);
         }
     }
 
@@ -201,7 +203,7 @@ final class Peer {
     void replicate(long leadersRound) {
         round = leadersRound;
         if (transfer != null) {
-            transfer.advance();
+            transfer.advance(windowBytes);
         } else if (!probing) {
             stream();
         }

@@ -30,7 +30,7 @@ public final class Raft implements ReplicatedLog {
 
     private Raft(Setup setup) {
         this.setup = setup;
-        this.aim = new MembershipGoal(setup.founders(), 0);
+        this.aim = new MembershipGoal(setup.founders(), 0, false);
     }
 
     /**
@@ -114,9 +114,9 @@ public final class Raft implements ReplicatedLog {
     }
 
     @Override
-    public void aimFor(List<String> members, long version) {
-        Invariant.check(!members.isEmpty(), "a group needs a member");
-        aim = new MembershipGoal(List.copyOf(members), version);
+    public void aimFor(MembershipGoal goal) {
+        Invariant.check(!goal.members().isEmpty(), "a group needs a member");
+        aim = goal;
         if (replica != null) {
             replica.aim = aim;
         }

@@ -79,6 +79,13 @@ final class Replica {
         return attempts++;
     }
 
+    void save(Ballot ballot) {
+        if (ballot.term() > term()) {
+            snapshots.abandonReceived();
+        }
+        log.save(ballot);
+    }
+
     void become(Role next) {
         Role previous = role;
         role = next;
@@ -87,6 +94,7 @@ final class Replica {
 
     void end() {
         applier.stop();
+        snapshots.abandonReceived();
         become(Candidate.afterSilence(this));
     }
 
@@ -115,10 +123,12 @@ final class Replica {
             voter.answer(member, poll);
             return;
         }
-        boolean fromLeader =
-                frame instanceof Append || frame instanceof LogFrame.Heartbeat || frame instanceof SnapshotPiece;
+        boolean fromLeader = frame instanceof Append
+                || frame instanceof LogFrame.Heartbeat
+                || frame instanceof SnapshotPiece
+                || frame instanceof LogFrame.PiecesSent;
         if (frame.term() > term()) {
-            log.save(new Ballot(frame.term(), 0));
+            save(new Ballot(frame.term(), 0));
             if (!(role instanceof Candidate candidate && candidate.polling())) {
                 become(Candidate.afterSilence(this));
             }
@@ -155,8 +165,10 @@ final class Replica {
                 verified,
                 log.roll().voters(),
                 log.roll().learners(),
+                log.roll().aimVersion(),
                 log.lastIndex(),
                 applier.applied(),
+                log.appendedBytes(),
                 fault.isEmpty() ? role.waitingFor() : self + " has stopped until its disk works again: " + fault);
     }
 }

@@ -1,7 +1,6 @@
 package dev.hopmail.core.log;
 
 import dev.hopmail.core.node.Env;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One member's view of its group's log. Members are named by their servers. */
@@ -49,7 +48,7 @@ public interface ReplicatedLog {
      * Tells every member who should be in the group. The leader moves there by safe steps, unless the group has already
      * moved toward an aim of a higher version.
      */
-    void aimFor(List<String> members, long version);
+    void aimFor(MembershipGoal goal);
 
     /** The operator's override: counts this member as verified, on the operator's word that its disk is current. */
     void trustDisk();

@@ -1,12 +1,22 @@
 package dev.hopmail.core.log;
 
+import dev.hopmail.core.log.LogFrame.PiecesLost;
+import dev.hopmail.core.log.LogFrame.PiecesSent;
 import dev.hopmail.core.log.LogFrame.SnapshotPiece;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Streams the leader's stored snapshot to one member, a few pieces ahead of what that member has written. */
+/**
+ * Streams the leader's stored snapshot to one member, a window ahead of what that member has written. Pieces are small
+ * whatever the chunks' sizes, and one goes again only when the member says that it is lost.
+ */
 final class SnapshotTransfer {
-    private static final int WINDOW_PIECES = 8;
+    /** Where a piece starts: at an offset in one of the chunks that storage gives for a position. */
+    private record Start(long position, int chunk, int offset) {}
+
+    private static final int PIECE_BYTES = 32 << 10;
 
     private final Replica replica;
     private final String member;
@@ -14,14 +24,18 @@ final class SnapshotTransfer {
     private final int attempt;
     private final Snapshot snapshot;
     private final Runnable onReplaced;
+    private final int pieceBytes;
+    private final long logBytesAtStart;
 
-    // Where each piece starts in storage, as far as is known.
-    private final List<Long> positions = new ArrayList<>(List.of(0L));
+    // By the pieces' numbers, as far as is known.
+    private final List<Start> starts = new ArrayList<>(List.of(new Start(0, 0, 0)));
+    private Storage.@Nullable Piece stored;
+    private long storedPosition;
     private int next;
     private int written;
-    private int mostWritten;
+    private int pass;
     private long progressAt;
-    private long retriedAt;
+    private long askedAt;
     private boolean reading;
     private boolean ended;
 
@@ -32,53 +46,89 @@ final class SnapshotTransfer {
         this.attempt = attempt;
         this.snapshot = snapshot;
         this.onReplaced = onReplaced;
+        this.pieceBytes = Math.min(PIECE_BYTES, replica.tuning.frameBytes());
+        this.logBytesAtStart = replica.log.appendedBytes();
         this.progressAt = replica.now();
     }
 
+    /**
+     * Whether the leader should put off its next snapshot, which would spoil this one. A member that the log outruns
+     * would never catch up, and waiting for it would fill the leader's disk.
+     */
     boolean progressing() {
-        return replica.now() - progressAt < 3L * replica.tuning.silenceMillis();
+        long grownBytes = replica.log.appendedBytes() - logBytesAtStart;
+        return replica.now() - progressAt < 3L * replica.tuning.silenceMillis()
+                && grownBytes <= 2L * written * pieceBytes + replica.tuning.windowBytes();
     }
 
     void written(int count) {
-        written = Math.clamp(count, 0, positions.size() - 1);
-        if (written > mostWritten) {
-            mostWritten = written;
+        if (count > written && count < starts.size()) {
+            written = count;
             progressAt = replica.now();
         }
     }
 
-    void advance() {
-        if (reading) {
-            return;
-        }
-        if (replica.now() - Math.max(progressAt, retriedAt) > replica.tuning.silenceMillis()) {
-            // Even with all written, a piece goes again: the answer shows whether the member still has them.
-            retriedAt = replica.now();
-            next = positions.get(written) == Storage.Piece.END ? written - 1 : written;
-        }
-        next = Math.max(next, Math.min(written, positions.size() - 2));
-        if (next < written + WINDOW_PIECES
-                && positions.get(next) != Storage.Piece.END
-                && replica.network.backlogBytes(member) < replica.tuning.windowBytes()) {
-            reading = true;
-            replica.storage.readSnapshot(
-                    snapshot.index(), positions.get(next), replica.tuning.frameBytes(), this::send);
+    void lost(PiecesLost lost) {
+        if (lost.pass() == pass) {
+            pass++;
+            next = Math.min(next, lost.received());
+            written = Math.min(written, next);
         }
     }
 
-    private void send(Storage.Piece piece) {
-        reading = false;
-        if (ended) {
-            return;
+    void advance(long windowBytes) {
+        while (!reading
+                && starts.get(next).position() != Storage.Piece.END
+                && (long) (next - written) * pieceBytes < windowBytes
+                && replica.network.backlogBytes(member) < replica.tuning.windowBytes()) {
+            Start start = starts.get(next);
+            if (stored != null && storedPosition == start.position()) {
+                send(stored, start);
+            } else {
+                read(start.position());
+            }
         }
-        if (piece.next() == Storage.Piece.GONE) {
-            onReplaced.run();
-            return;
+        if (next > 0 && replica.now() - Math.max(progressAt, askedAt) >= replica.tuning.heartbeatMillis()) {
+            askedAt = replica.now();
+            replica.network.send(member, new PiecesSent(term, attempt, snapshot, pass, next));
         }
-        boolean last = piece.next() == Storage.Piece.END;
-        replica.network.send(member, new SnapshotPiece(term, attempt, snapshot, next++, piece.chunks(), last));
-        if (next == positions.size()) {
-            positions.add(piece.next());
+    }
+
+    private void read(long position) {
+        reading = true;
+        replica.storage.readSnapshot(snapshot.index(), position, replica.tuning.frameBytes(), piece -> {
+            if (piece.next() != Storage.Piece.GONE) {
+                reading = false;
+                stored = piece;
+                storedPosition = position;
+            } else if (!ended) {
+                onReplaced.run();
+            }
+        });
+    }
+
+    private void send(Storage.Piece from, Start start) {
+        List<byte[]> parts = new ArrayList<>();
+        int chunk = start.chunk();
+        int offset = start.offset();
+        for (int room = pieceBytes; room > 0 && chunk < from.chunks().size(); ) {
+            byte[] bytes = from.chunks().get(chunk);
+            int length = Math.min(room, bytes.length - offset);
+            parts.add(Arrays.copyOfRange(bytes, offset, offset + length));
+            room -= length;
+            offset += length;
+            if (offset == bytes.length) {
+                chunk++;
+                offset = 0;
+            }
+        }
+        Start following = chunk < from.chunks().size()
+                ? new Start(start.position(), chunk, offset)
+                : new Start(from.next(), 0, 0);
+        boolean last = following.position() == Storage.Piece.END;
+        replica.network.send(member, new SnapshotPiece(term, attempt, snapshot, next++, parts, offset > 0, last));
+        if (next == starts.size()) {
+            starts.add(following);
         }
     }
 

@@ -1,6 +1,10 @@
 package dev.hopmail.core.log;
 
+import dev.hopmail.core.log.LogFrame.PiecesLost;
+import dev.hopmail.core.log.LogFrame.PiecesSent;
+import dev.hopmail.core.log.LogFrame.PiecesWritten;
 import dev.hopmail.core.log.LogFrame.SnapshotPiece;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -12,16 +16,36 @@ final class Snapshots {
     /** A snapshot being written. {@code attempt} is the leader's, or {@link #OWN}. */
     private static final class Draft {
         final Snapshot snapshot;
+        final long term;
         final int attempt;
         final Storage.SnapshotWriter writer;
         int received;
         int written;
         boolean finishing;
+        private ByteArrayOutputStream cutChunk = new ByteArrayOutputStream();
 
-        Draft(Snapshot snapshot, int attempt, Storage.SnapshotWriter writer) {
+        Draft(Snapshot snapshot, long term, int attempt, Storage.SnapshotWriter writer) {
             this.snapshot = snapshot;
+            this.term = term;
             this.attempt = attempt;
             this.writer = writer;
+        }
+
+        /** The chunks that the next piece completes. */
+        List<byte[]> wholeChunks(SnapshotPiece piece) {
+            List<byte[]> whole = new ArrayList<>();
+            for (byte[] part : piece.chunks()) {
+                if (piece.cut() && whole.size() == piece.chunks().size() - 1) {
+                    cutChunk.writeBytes(part);
+                } else if (cutChunk.size() == 0) {
+                    whole.add(part);
+                } else {
+                    cutChunk.writeBytes(part);
+                    whole.add(cutChunk.toByteArray());
+                    cutChunk = new ByteArrayOutputStream();
+                }
+            }
+            return whole;
         }
     }
 
@@ -46,12 +70,16 @@ final class Snapshots {
     void takeIfWanted() {
         if (draft == null && applier.aheadOfSnapshot() && storage.wantsSnapshot()) {
             long index = applier.applied();
-            pull(begin(new Snapshot(index, log.termAt(index), log.rollAt(index)), OWN), machine.snapshot());
+            pull(begin(new Snapshot(index, log.termAt(index), log.rollAt(index)), OWN), machine.snapshot(stepBytes));
         }
     }
 
     private Draft begin(Snapshot snapshot, int attempt) {
-        draft = new Draft(snapshot, attempt, storage.writeSnapshot(snapshot, attempt != OWN, () -> draft = null));
+        draft = new Draft(
+                snapshot,
+                log.ballot().term(),
+                attempt,
+                storage.writeSnapshot(snapshot, attempt != OWN, () -> draft = null));
         return draft;
     }
 
@@ -87,21 +115,35 @@ final class Snapshots {
         if (draft != null && draft.attempt < piece.attempt()) {
             abandon();
         }
-        Draft current = draft == null && piece.number() == 0 ? begin(piece.snapshot(), piece.attempt()) : draft;
-        if (current == null || current.attempt != piece.attempt() || !current.snapshot.equals(piece.snapshot())) {
-            written.accept(0);
-        } else if (piece.number() != current.received) {
-            written.accept(current.written);
-        } else {
+        if (draft == null && piece.number() == 0) {
+            begin(piece.snapshot(), piece.attempt());
+        }
+        Draft current = draftOf(piece.attempt());
+        if (current != null && piece.number() == current.received) {
             current.received++;
-            current.writer.write(piece.chunks(), () -> written.accept(++current.written));
+            current.writer.write(current.wholeChunks(piece), () -> written.accept(++current.written));
             if (piece.last()) {
                 finish(current, installed);
             }
         }
     }
 
-    /** Its leader is gone, or the log has caught up without it. */
+    LogFrame answer(PiecesSent sent) {
+        Draft current = draftOf(sent.attempt());
+        return current != null && current.received >= sent.count()
+                ? new PiecesWritten(sent.term(), sent.attempt(), current.written)
+                : new PiecesLost(sent.term(), sent.attempt(), sent.pass(), current == null ? 0 : current.received);
+    }
+
+    private @Nullable Draft draftOf(int attempt) {
+        return draft != null
+                        && draft.attempt == attempt
+                        && draft.term == log.ballot().term()
+                ? draft
+                : null;
+    }
+
+    /** Its term is over, or the log has caught up without it. A broken link or a silence is no reason. */
     void abandonReceived() {
         if (draft != null && draft.attempt != OWN) {
             abandon();

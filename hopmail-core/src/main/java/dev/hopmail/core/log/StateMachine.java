@@ -10,8 +10,10 @@ public interface StateMachine {
     /**
      * The state as it is now, in chunks. The log pulls them at its own pace while it goes on applying entries, and may
      * abandon the iterator. A new call abandons the last.
+     *
+     * @param stepBytes about how much one pull may encode, since the member does nothing else meanwhile
      */
-    Iterator<byte[]> snapshot();
+    Iterator<byte[]> snapshot(int stepBytes);
 
     /** Forgets all state, before a snapshot is restored. */
     void clear();

@@ -65,7 +65,7 @@ public final class Roster implements Service<RosterRecord> {
     }
 
     @Override
-    public Iterator<byte[]> snapshot() {
+    public Iterator<byte[]> snapshot(int stepBytes) {
         return state.asRecords().stream().map(CODEC::encode).iterator();
     }
 

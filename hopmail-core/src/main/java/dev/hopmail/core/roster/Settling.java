@@ -55,6 +55,8 @@ final class Settling {
 
     private void judge(ClusterMap.Group group, LogStatus log) {
         if (!log.leader().equals(server)
+                // Until the log names this map, a leader with an older one could still bring a leaving server in.
+                || log.mapVersion() < version
                 || !log.learners().isEmpty()
                 || !Set.copyOf(log.voters()).equals(Set.copyOf(group.members()))) {
             sightings.remove(group.id());

@@ -297,7 +297,7 @@ class RaftTest {
         group.add("s3").start();
         group.aimFor(List.of("s0", "s1", "s3"));
         group.awaitAgreement();
-        group.member(1).act(log -> log.aimFor(group.founders, 0));
+        group.member(1).act(log -> log.aimFor(new MembershipGoal(group.founders, 0, false)));
         group.run(300);
         group.leader().act(log -> log.transferTo("s1"));
         group.await("the new leader", () -> group.member(1).leading);
@@ -306,6 +306,67 @@ class RaftTest {
 
         group.aimFor(group.founders);
         group.awaitAgreement();
+    }
+
+    @Test
+    void aLeaderWithAnOldAimDoesNotCarryOutAMoveThatWasCancelledBeforeItsFirstStep() {
+        TestGroup group = TestGroup.running(1, 3);
+        group.add("s3").start();
+        group.member(1).act(log -> log.aimFor(new MembershipGoal(List.of("s0", "s1", "s3"), 1, true)));
+        group.member(0).act(log -> log.aimFor(new MembershipGoal(group.founders, 2, true)));
+        group.run(300);
+        group.leader().act(log -> log.transferTo("s1"));
+        group.await("the new leader", () -> group.member(1).leading);
+        group.run(3_000);
+        assertThat(group.member(1).log.status().voters()).containsExactly("s0", "s1", "s2");
+    }
+
+    /** Starts to refill s2 from a snapshot of 4,000 values in one chunk, which takes about 160 pieces. */
+    private static TestGroup refilling() {
+        TestGroup group = new TestGroup(1, 3, new LogTuning(100, 650, 200, 1_000, 1 << 10));
+        group.chunkValues = Integer.MAX_VALUE;
+        group.members.values().forEach(TestMember::start);
+        IntStream.range(0, 4_000).forEach(_ -> group.commit());
+        group.member(0).disk.snapshotEvery(1);
+        group.run(300);
+        group.member(2).kill();
+        group.member(2).emptyDisk();
+        group.largestFrameBytes = 0;
+        group.member(2).start();
+        group.await("half of it", () -> piecesSent(group) >= 80);
+        return group;
+    }
+
+    private static int piecesSent(TestGroup group) {
+        return group.framesSent.getOrDefault(LogFrame.SnapshotPiece.class, 0);
+    }
+
+    @Test
+    void aChunkOfAnySizeCrossesInSmallPieces() {
+        TestGroup group = refilling();
+        group.awaitAgreement();
+        assertThat(group.member(2).restoredChunks).isEqualTo(1);
+        assertThat(group.largestFrameBytes).isLessThan(300);
+    }
+
+    @Test
+    void aSnapshotGoesOnAfterABrokenLinkFromWhereItWas() {
+        TestGroup group = refilling();
+        group.isolate("s2");
+        group.member(2).act(log -> log.linkClosed("s0"));
+        group.run(3_000);
+        group.heal();
+        group.awaitAgreement();
+        // One window was lost.
+        assertThat(piecesSent(group)).isBetween(160, 166);
+    }
+
+    @Test
+    void piecesThatAreOnlyQueuedAreNotSentAgain() {
+        TestGroup group = refilling();
+        group.member(2).pause(5_000 * MILLI);
+        group.awaitAgreement();
+        assertThat(piecesSent(group)).isEqualTo(160);
     }
 
     @Test

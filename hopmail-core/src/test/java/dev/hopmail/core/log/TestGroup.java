@@ -42,6 +42,8 @@ final class TestGroup {
     final Map<Class<?>, LogFrame> lastSent = new HashMap<>();
     List<String> aim;
     long aimVersion;
+    int chunkValues = 16;
+    int largestFrameBytes;
     double loss;
     double disorder;
     long delayNanos = 200_000;
@@ -83,7 +85,11 @@ final class TestGroup {
     void aimFor(List<String> next) {
         aim = next;
         aimVersion++;
-        members.values().forEach(member -> member.act(log -> log.aimFor(next, aimVersion)));
+        members.values().forEach(member -> member.act(log -> log.aimFor(goal())));
+    }
+
+    MembershipGoal goal() {
+        return new MembershipGoal(aim, aimVersion, aimVersion > 0);
     }
 
     void after(long nanos, Runnable task) {
@@ -98,6 +104,7 @@ final class TestGroup {
             return;
         }
         byte[] bytes = FRAMES.encode(frame);
+        largestFrameBytes = Math.max(largestFrameBytes, bytes.length);
         Runnable arrive = () -> members.get(to).act(log -> log.receive(from, (LogFrame) FRAMES.decode(bytes)));
         if (random.nextDouble() < disorder) {
             after(random.nextLong(random.nextInt(10) == 0 ? 5_000 * MILLI : 50 * MILLI), arrive);

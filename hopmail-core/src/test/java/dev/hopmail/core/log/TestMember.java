@@ -52,7 +52,7 @@ final class TestMember implements StateMachine {
             }
         };
         log = Raft.factory(disk, name, group.founders, group.tuning).create(new Boot(), network, this);
-        log.aimFor(group.aim, group.aimVersion);
+        log.aimFor(group.goal());
         act(ReplicatedLog::start);
     }
 
@@ -148,7 +148,7 @@ final class TestMember implements StateMachine {
     }
 
     @Override
-    public Iterator<byte[]> snapshot() {
+    public Iterator<byte[]> snapshot(int stepBytes) {
         int size = values.size();
         int mine = ++snapshots;
         return new Iterator<>() {
@@ -162,7 +162,7 @@ final class TestMember implements StateMachine {
 
             @Override
             public byte[] next() {
-                ByteBuffer chunk = ByteBuffer.allocate(8 * Math.min(16, size - next));
+                ByteBuffer chunk = ByteBuffer.allocate(8 * Math.min(group.chunkValues, size - next));
                 while (chunk.hasRemaining()) {
                     chunk.putLong(values.get(next++));
                 }

@@ -176,7 +176,7 @@ class RosterTest {
         addSpare("besideHosts", "north", "x");
         leader.ask(new RosterRequest.GiveShare("added"));
         leader.ask(new RosterRequest.GiveShare("besideHosts"));
-        Iterator<byte[]> chunks = leader.roster.snapshot();
+        Iterator<byte[]> chunks = leader.roster.snapshot(1);
         leader.roster.clear();
         chunks.forEachRemaining(leader.roster::restore);
 
@@ -348,7 +348,7 @@ class RosterTest {
         ClusterMap map = leader.map();
         Answer audit = leader.ask(new ServerRequest.GetAudit());
 
-        Iterator<byte[]> chunks = leader.roster.snapshot();
+        Iterator<byte[]> chunks = leader.roster.snapshot(1);
         leader.roster.clear();
         chunks.forEachRemaining(leader.roster::restore);
 

@@ -102,7 +102,7 @@ public final class Progress {
     /** A hash of a snapshot's bytes that ignores their order, as members may list their items differently. */
     private static long contents(SimServer.Running member) {
         long hash = 0;
-        for (Iterator<byte[]> chunks = member.service().snapshot(); chunks.hasNext(); ) {
+        for (Iterator<byte[]> chunks = member.service().snapshot(Integer.MAX_VALUE); chunks.hasNext(); ) {
             for (byte next : chunks.next()) {
                 hash += Long.rotateLeft(0x9E3779B97F4A7C15L * (next + 257), next);
             }

@@ -143,7 +143,7 @@ class RestartRuleTest {
         public void apply(byte[] entry) {}
 
         @Override
-        public Iterator<byte[]> snapshot() {
+        public Iterator<byte[]> snapshot(int stepBytes) {
             return Collections.emptyIterator();
         }
 

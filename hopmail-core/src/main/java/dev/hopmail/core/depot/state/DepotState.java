@@ -108,7 +108,7 @@ public final class DepotState {
     }
 
     /** Copies only references now. Each agent is encoded when its turn comes, or just before it first changes. */
-    public Iterator<byte[]> snapshot() {
+    public Iterator<byte[]> snapshot(int stepBytes) {
         snapshots++;
         List<DepotItem> fixed = new ArrayList<>(pointers.values());
         fixed.add(new DepotItem.Header(
@@ -116,7 +116,7 @@ public final class DepotState {
         outbound.parcels().forEach(parcel -> fixed.add(new DepotItem.Shipping(parcel)));
         Iterator<DepotItem> first = fixed.iterator();
         ArrayDeque<Resident> left = new ArrayDeque<>(agents);
-        snapshot = new Chunks<>(DepotItem.class, new Iterator<DepotItem>() {
+        snapshot = new Chunks<>(DepotItem.class, stepBytes, new Iterator<DepotItem>() {
             @Override
             public boolean hasNext() {
                 while (!left.isEmpty() && left.getFirst().snapshot == snapshots) {
