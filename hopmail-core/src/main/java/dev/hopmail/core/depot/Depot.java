@@ -10,6 +10,7 @@ import dev.hopmail.core.depot.state.DepotItem;
 import dev.hopmail.core.depot.state.DepotMachine;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Lookahead;
+import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.Service;
@@ -123,7 +124,7 @@ public final class Depot implements Service<DepotRecord> {
                 drain();
                 leader.fromHost(uplink, hostFrame);
             } else if (uplink != null && frame instanceof HostFrame.Beat) {
-                link.send(new DepotFrame.Pulse(0, false));
+                link.send(DepotFrame.Pulse.FOLLOWING);
             }
         }
     }
@@ -157,7 +158,6 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public void flush() {
         drain();
-        Objects.requireNonNull(leader).reviewLoad();
     }
 
     @Override
@@ -200,6 +200,11 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public List<String> hostsDown() {
         return Objects.requireNonNull(leader).hostsDown();
+    }
+
+    @Override
+    public Grant grant(Grant usual) {
+        return Objects.requireNonNull(leader).grant(usual);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Observer;
@@ -50,6 +51,14 @@ public interface GroupContext<R> {
 
     /** Whether that group's leader has been heard from lately. */
     boolean reachable(int group);
+
+    /** As {@link #reachable}, but with no guessing. Whenever this becomes true, the service hears of a new leader. */
+    boolean connected(int group);
+
+    /** Whether other groups' mail may be passed on to that group. */
+    boolean hasRoom(int group);
+
+    Grant grantFrom(int group);
 
     /** Whether that depot's leader lately said that the host is down. */
     boolean reportedDown(int depot, String host);

@@ -1,6 +1,7 @@
 package dev.hopmail.core.group;
 
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.node.Frame;
 import java.util.List;
 
@@ -8,7 +9,7 @@ import java.util.List;
 public sealed interface GroupFrame extends Frame {
     /** From a leader to the other groups. */
     @Tag(40)
-    record Leading(long term, List<String> hostsDown) implements GroupFrame, Control {}
+    record Leading(long term, List<String> hostsDown, Grant grant) implements GroupFrame, Control {}
 
     /** From a follower to the other members. */
     @Tag(41)

@@ -1,8 +1,8 @@
 package dev.hopmail.core.group;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.node.Frame;
-import dev.hopmail.core.node.Link;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +21,7 @@ final class Leaders {
     private static final long STALE_NANOS = 2_500_000_000L;
     private static final long SEARCH_NANOS = 150_000_000;
 
+    private static final int FORWARDING_BACKLOG_BYTES = 4 << 20;
     static final int ALL = Integer.MAX_VALUE;
 
     private static final class Leader {
@@ -33,6 +34,7 @@ final class Leaders {
         boolean linkLost;
         int searches;
         Set<String> hostsDown = Set.of();
+        Grant grant = Grant.NONE;
 
         Leader(Peers.Peer peer, long now) {
             this.peer = peer;
@@ -44,6 +46,7 @@ final class Leaders {
     private final Peers peers;
     private final Map<Integer, Leader> leaders = new LinkedHashMap<>();
     private List<String> ownHostsDown = List.of();
+    private Grant ownGrant = Grant.NONE;
     private long ledSince;
     private long tickedAt;
 
@@ -89,7 +92,7 @@ final class Leaders {
 
     void send(int group, Frame frame) {
         Leader leader = leaders.get(group);
-        if (leader != null && peers.backlogBytes(leader.peer) < Link.MOST_BACKLOG_BYTES) {
+        if (leader != null) {
             peers.send(leader.peer, frame);
             if (!leader.confirmed) {
                 leader.kept.keep(frame, context.env().nanos());
@@ -105,6 +108,21 @@ final class Leaders {
         Leader leader = leaders.get(group);
         // A new leader has had no time to hear from anyone, and assumes the best.
         return leader != null && (leader.confirmed || context.env().nanos() - ledSince < ANNOUNCE_NANOS / 2);
+    }
+
+    boolean connected(int group) {
+        Leader leader = leaders.get(group);
+        return leader != null && leader.confirmed;
+    }
+
+    boolean hasRoom(int group) {
+        Leader leader = leaders.get(group);
+        return leader != null && reachable(group) && peers.backlogBytes(leader.peer) < FORWARDING_BACKLOG_BYTES;
+    }
+
+    Grant grantFrom(int group) {
+        Leader leader = leaders.get(group);
+        return leader == null ? ownGrant : leader.grant;
     }
 
     boolean reportedDown(int depot, String host) {
@@ -128,6 +146,7 @@ final class Leaders {
         leader.searches = 0;
         leader.heardAt = context.env().nanos();
         leader.hostsDown = Set.copyOf(leading.hostsDown());
+        leader.grant = leading.grant();
         if (news && context.leading()) {
             peers.send(from, announcement());
         }
@@ -148,10 +167,11 @@ final class Leaders {
     }
 
     /** Only while leading. */
-    void tick(List<String> hostsDown) {
+    void tick(List<String> hostsDown, Grant grant) {
         long now = context.env().nanos();
         tickedAt = now;
-        boolean changed = !hostsDown.equals(ownHostsDown);
+        boolean changed = !hostsDown.equals(ownHostsDown) || !grant.equals(ownGrant);
+        ownGrant = grant;
         ownHostsDown = hostsDown;
         for (Leader leader : leaders.values()) {
             leader.confirmed &= now - leader.heardAt < STALE_NANOS;
@@ -179,6 +199,6 @@ final class Leaders {
     }
 
     GroupFrame.Leading announcement() {
-        return new GroupFrame.Leading(context.term(), ownHostsDown);
+        return new GroupFrame.Leading(context.term(), ownHostsDown, ownGrant);
     }
 }

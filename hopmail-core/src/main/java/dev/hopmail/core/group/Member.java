@@ -9,6 +9,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.log.MembershipGoal;
@@ -112,8 +113,12 @@ public final class Member<R> implements Node, GroupContext<R> {
         batches.tick();
         service.tick();
         if (leading) {
-            leaders.tick(service.hostsDown());
+            leaders.tick(service.hostsDown(), service.grant(usualGrant()));
         }
+    }
+
+    private Grant usualGrant() {
+        return Grant.among(topology.map().groups().size());
     }
 
     private void reviewLeadership() {
@@ -341,6 +346,21 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     @Override
+    public boolean connected(int target) {
+        return target == group || leaders.connected(target);
+    }
+
+    @Override
+    public boolean hasRoom(int target) {
+        return leaders.hasRoom(target);
+    }
+
+    @Override
+    public Grant grantFrom(int target) {
+        return leaders.grantFrom(target);
+    }
+
+    @Override
     public boolean reportedDown(int depot, String host) {
         return leaders.reportedDown(depot, host);
     }
@@ -401,7 +421,7 @@ public final class Member<R> implements Node, GroupContext<R> {
                     server + (leads ? " leads" : " no longer leads") + ", in term " + log.term());
             if (leads) {
                 leaders.lead();
-                leaders.tick(List.of());
+                leaders.tick(List.of(), usualGrant());
                 service.lead();
             } else {
                 service.follow();

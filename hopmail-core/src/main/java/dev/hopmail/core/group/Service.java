@@ -2,6 +2,7 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Request;
+import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -78,6 +79,11 @@ public interface Service<R> {
     /** The hosts that other groups should not send agents to. Only while leading. */
     default List<String> hostsDown() {
         return List.of();
+    }
+
+    /** What other groups may send, given what one that keeps up would grant. Only while leading. */
+    default Grant grant(Grant usual) {
+        return usual;
     }
 
     /** For status. */

@@ -1,5 +1,6 @@
 package dev.hopmail.core.home;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentRequest;
@@ -9,6 +10,7 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -21,6 +23,7 @@ import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.Forwarding;
 import dev.hopmail.core.route.Holding;
 import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
@@ -36,7 +39,10 @@ final class HomeLeader {
     private final Desk desk;
     private final Shipper shipper;
     private final Births births;
+    private final Forwarding forwarding;
     private final Holding chasing = new Holding();
+    /** Requests for room with agents that do not exist yet. */
+    private final Holding unborn = new Holding();
 
     HomeLeader(
             GroupContext<HomeRecord> context,
@@ -46,6 +52,7 @@ final class HomeLeader {
         this.context = context;
         this.names = names;
         this.desk = new Desk(context);
+        this.forwarding = new Forwarding(context, _ -> {});
         this.shipper = new Shipper(context, outbound, id -> context.proposeLazily(new HomeRecord.Landed(id)));
         this.births = new Births(context, names, denied, shipper);
     }
@@ -60,8 +67,8 @@ final class HomeLeader {
             }
             case AgentRequest.Create create -> {
                 Ticket ticket = desk.ticket(link, id, caller);
-                Newborn wish =
-                        new Newborn(create.agent(), create.type(), create.host(), "@" + caller.name(), create.first());
+                Newborn wish = new Newborn(
+                        create.agent(), create.type(), create.host(), "@" + caller.name(), create.first(), null);
                 births.create(
                         wish,
                         create.token(),
@@ -90,6 +97,7 @@ final class HomeLeader {
                 }
             }
             case RouteFrame.Retired retired -> context.propose(new HomeRecord.Ended(from, retired));
+            case ParcelFrame.Missing missing -> shipper.missing(from, missing);
             case ParcelFrame.Have have -> shipper.acknowledged(from, have);
             default -> {}
         }
@@ -104,7 +112,9 @@ final class HomeLeader {
         HomeItem.Name name = names.get(envelope.to());
         if (name != null) {
             forward(envelope, name);
-        } else if (envelope.body() instanceof Body.Mail mail) {
+        } else if (envelope.body() instanceof Body.RoomRequest) {
+            unborn.hold(envelope, context.env().nanos());
+        } else if (envelope.body() instanceof Body.Awaited mail) {
             // Only advice: the sender keeps the mail and tries again, so a deposed leader may say it too.
             respond(envelope, mail, Body.Verdict.NO_SUCH_AGENT);
         } else if (envelope.body() instanceof Body.Query query) {
@@ -119,8 +129,9 @@ final class HomeLeader {
     }
 
     private void spawn(Envelope envelope, Body.Mail mail, Spawn spawn) {
-        Newborn wish = new Newborn(
-                envelope.to(), spawn.type(), spawn.host(), mail.letter().sender(), null);
+        // In the parcel, the letter is ahead of anyone else's. It must still not pass its own sender's earlier mail.
+        Entry.Letter first = mail.prev() == Lanes.NONE ? mail.letter() : null;
+        Newborn wish = new Newborn(envelope.to(), spawn.type(), spawn.host(), mail.sender(), null, first);
         births.create(
                 wish,
                 mail.letter().seq(),
@@ -138,12 +149,10 @@ final class HomeLeader {
     private void forward(Envelope envelope, HomeItem.Name name) {
         if (name.lastLanes() != null) {
             answerForRetired(envelope, name.lastLanes());
-        } else if (envelope.legs() < Envelope.MAX_LEGS) {
-            context.send(
-                    name.location().depot(), envelope.byHome(name.location().incarnation()));
-            if (envelope.missed()) {
-                chasing.hold(envelope, context.env().nanos());
-            }
+        } else if (forwarding.forward(
+                        name.location().depot(), envelope.byHome(name.location().incarnation()), name.place())
+                && envelope.missed()) {
+            chasing.hold(envelope, context.env().nanos());
         }
     }
 
@@ -151,6 +160,13 @@ final class HomeLeader {
         String agent = envelope.to();
         switch (envelope.body()) {
             case Body.Mail mail -> respond(envelope, mail, Body.Verdict.RETIRED);
+            // Mail that is sent again gets its answer.
+            case Body.Probe probe -> respond(envelope, probe, Body.Verdict.GAP);
+            case Body.RoomRequest request ->
+                context.send(
+                        request.group(),
+                        new RouteFrame.Room(
+                                agent, request.sender(), Place.UNKNOWN, Limits.MAILBOX_MESSAGES, Limits.QUEUE_BYTES));
             case Body.AskMark ask -> reply(ask.receiver(), ask.place(), new Body.Mark(agent, Long.MAX_VALUE));
             case Body.Query(Ticket ticket, AgentRequest.Post post) -> {
                 Lane lane = lanes.stream()
@@ -173,12 +189,8 @@ final class HomeLeader {
         }
     }
 
-    private void respond(Envelope envelope, Body.Mail mail, Body.Verdict verdict) {
-        Entry.Letter letter = mail.letter();
-        reply(
-                letter.sender(),
-                mail.origin(),
-                new Body.Response(envelope.to(), Place.UNKNOWN, verdict, letter.seq(), 0));
+    private void respond(Envelope envelope, Body.Awaited mail, Body.Verdict verdict) {
+        forwarding.answer(mail, mail.answer(envelope.to(), Place.UNKNOWN, verdict));
     }
 
     private void reply(String agent, Place place, Body body) {
@@ -187,6 +199,7 @@ final class HomeLeader {
 
     void created(Parcel parcel) {
         shipper.ship(parcel, null);
+        unborn.release(((Newborn) parcel.cargo()).name()).forEach(this::route);
     }
 
     /** A report has committed. */
@@ -220,5 +233,6 @@ final class HomeLeader {
     void tick() {
         shipper.tick();
         chasing.expire(context.env().nanos());
+        unborn.expire(context.env().nanos());
     }
 }

@@ -57,6 +57,8 @@ final class Guest {
     boolean busy;
 
     boolean queued;
+
+    boolean timersHeld;
     TimerState timer = TimerState.ARMED;
     long alarmMicros = Long.MAX_VALUE;
 

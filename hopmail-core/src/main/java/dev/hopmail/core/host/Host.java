@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the agents that its depot seats on it. It keeps nothing that only it has, so it may die at any moment. */
 public final class Host implements Node {
-    private static final int TURN_WINDOW = 2_048;
-    private static final long BACKLOG_BYTES = 8 << 20;
+    // On a slow uplink, timers add nothing to a queue that mail would have to wait in.
+    private static final long BACKLOG_BYTES = 256 << 10;
     // A little under its leader's, so that timers and mail share a burst and neither waits a whole beat.
     private static final long PACE_NANOS = 700_000;
 
@@ -43,12 +43,11 @@ public final class Host implements Node {
     private final Cadence cadence;
     private final Long2ObjectHashMap<Guest> guests = new Long2ObjectHashMap<>();
     private final Map<Long, List<byte[]>> loading = new HashMap<>();
+    private final TurnWindow window = new TurnWindow();
     private final Slab inboxes = new Slab();
     private @Nullable Link uplink;
     private long term;
-    private long turnsSent;
-    private long turnsApplied;
-    private boolean hold;
+
     private volatile boolean inSession;
     private volatile int agents;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
@@ -68,7 +67,8 @@ public final class Host implements Node {
             Executor handlers,
             Tuning tuning) {
         this.env = env;
-        this.scheduler = new Scheduler(new Workshop(env, name, code, connectors), handlers, new Front(), tuning);
+        this.scheduler =
+                new Scheduler(new Workshop(env, name, code, connectors), handlers, new Front(), window, tuning);
         this.depotLinks = new DepotLinks(env, seeds, code, this::lost, scheduler::codeReady);
         this.performer = new Performer(env, connectors, this::send);
         this.cadence = new Cadence(env::load, PACE_NANOS, env.nanos());
@@ -115,9 +115,7 @@ public final class Host implements Node {
         uplink = link;
         term = newTerm;
         inSession = false;
-        turnsSent = 0;
-        turnsApplied = 0;
-        hold = false;
+        window.reset();
         loading.clear();
         Map<Long, Long> turns = new TreeMap<>();
         for (Guest guest : List.copyOf(guests.values())) {
@@ -126,6 +124,7 @@ public final class Host implements Node {
             } else {
                 guest.inbox.clear();
                 guest.backlogs = Map.of();
+                guest.timersHeld = false;
                 turns.put(guest.attachment, guest.turns);
             }
         }
@@ -142,8 +141,16 @@ public final class Host implements Node {
                 }
             }
             case DepotFrame.Pulse pulse -> {
-                turnsApplied = Math.max(turnsApplied, pulse.turns());
-                hold = pulse.hold();
+                if (pulse.term() == term) {
+                    window.granted(pulse);
+                }
+            }
+            case DepotFrame.HoldTimers(long attachment, boolean hold) -> {
+                Guest guest = guests.get(attachment);
+                if (guest != null) {
+                    guest.timersHeld = hold;
+                    scheduler.wake(guest);
+                }
             }
             case DepotFrame.Keep keep -> keep(new HashSet<>(keep.attachments()));
             case DepotFrame.Load load -> load(load);
@@ -158,7 +165,7 @@ public final class Host implements Node {
                 Guest guest = guests.get(backlog.attachment());
                 if (guest != null) {
                     guest.noteBacklog(backlog);
-                    scheduler.wake(guest);
+                    scheduler.backlogChanged(guest);
                 }
             }
             case DepotFrame.Go go -> scheduler.go(go);
@@ -203,7 +210,7 @@ public final class Host implements Node {
         if (uplink != null && inSession) {
             uplink.send(frame);
             cadence.count(1);
-            turnsSent += frame instanceof HostFrame.Turned turn ? turn.weight() : 0;
+            window.sent(frame instanceof HostFrame.Turned turn ? turn.weight() : 0);
         }
     }
 
@@ -244,10 +251,8 @@ public final class Host implements Node {
         }
 
         @Override
-        public long roomForTimers() {
-            return hold || uplink == null || uplink.backlogBytes() > BACKLOG_BYTES
-                    ? 0
-                    : TURN_WINDOW - (turnsSent - turnsApplied);
+        public boolean uplinkBusy() {
+            return uplink == null || uplink.backlogBytes() > BACKLOG_BYTES;
         }
 
         @Override

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -17,17 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class Scheduler implements Job.Listener {
     private static final int JOB_STEPS = 64;
     private static final int TIMERS_AT_ONCE = 128;
-    private static final int TIMER_WEIGHT = 4;
-    // No more, or enough blocked handlers would stop every timer.
-    private static final int JOBS_WEIGHT = 1_500;
-    private static final long OUTBOX_WAIT_NANOS = 50_000_000;
+    private static final int RERUNS_PER_CHECK = 8;
 
     /** The scheduler's view of its host. */
     interface Desk {
         void send(HostFrame frame);
 
-        /** How many more timers may fire now. Under overload they wait while mail is still handled. */
-        long roomForTimers();
+        boolean uplinkBusy();
 
         void drop(Guest guest);
 
@@ -38,17 +35,23 @@ final class Scheduler implements Job.Listener {
     private final Workshop workshop;
     private final Executor handlers;
     private final Desk host;
+    private final TurnWindow window;
     private final long handlerNanos;
     private final Alarms alarms;
     private final ArrayDeque<Guest> runnable = new ArrayDeque<>();
     // Guests with a timer due, in the order in which they get room for it.
     private final ArrayDeque<Guest> due = new ArrayDeque<>();
     private final Set<Guest> awaitingCode = new LinkedHashSet<>();
+    // Guests whose handler found an outbox full. It runs again when the depot reports a change.
+    private final SequencedSet<Guest> awaitingRoom = new LinkedHashSet<>();
     private final Set<Job> jobs = new LinkedHashSet<>();
     // Suspected killers take turns, so that a host's death points at one of them. The first has been announced.
     private final ArrayDeque<Job> careful = new ArrayDeque<>();
+    // A moving average. A late agent's timer may send much more than a punctual one's.
+    private long timerWeight = 4 * HostFrame.Turned.OVERHEAD;
 
-    Scheduler(Workshop workshop, Executor handlers, Desk host, Tuning tuning) {
+    Scheduler(Workshop workshop, Executor handlers, Desk host, TurnWindow window, Tuning tuning) {
+        this.window = window;
         this.workshop = workshop;
         this.handlers = handlers;
         this.host = host;
@@ -80,11 +83,11 @@ final class Scheduler implements Job.Listener {
     void dispatch(boolean codePending) {
         long micros = workshop.env().micros();
         alarms.ring(micros, this::timerDue);
-        // Jobs under way will take room too, once their turns are sent.
-        long room = Math.min(TIMERS_AT_ONCE, host.roomForTimers() - Math.min(TIMER_WEIGHT * jobs.size(), JOBS_WEIGHT));
-        while (!runnable.isEmpty() || (room > 0 && !due.isEmpty())) {
+        long room = due.isEmpty() ? 0 : timersToAdmit();
+        while (window.open() && (!runnable.isEmpty() || (room > 0 && !due.isEmpty()))) {
             if (room > 0 && !due.isEmpty()) {
                 room--;
+                window.timerAdmitted();
                 Guest admitted = due.remove();
                 admitted.timer = Guest.TimerState.ADMITTED;
                 wake(admitted);
@@ -102,6 +105,12 @@ final class Scheduler implements Job.Listener {
             }
         }
         alarms.scheduleWake(micros, !due.isEmpty());
+    }
+
+    private long timersToAdmit() {
+        long room = host.uplinkBusy() ? 0 : Math.ceilDiv(window.roomForTimers(), timerWeight);
+        // Jobs under way will take room too, but not all of it, or enough blocked handlers would stop every timer.
+        return Math.min(TIMERS_AT_ONCE, room - Math.min(jobs.size(), room * 3 / 4));
     }
 
     private List<Step> plan(Guest guest, long micros) {
@@ -122,7 +131,7 @@ final class Scheduler implements Job.Listener {
             }
         } else if (guest.timer != Guest.TimerState.ADMITTED) {
             timerDue(guest);
-        } else if (guest.backlogs.isEmpty() && (!guest.careful || steps.isEmpty())) {
+        } else if (guest.backlogs.isEmpty() && !guest.timersHeld && (!guest.careful || steps.isEmpty())) {
             guest.timer = Guest.TimerState.ARMED;
             steps.add(new Step.Fire(Objects.requireNonNull(guest.memory.nextTimer())));
         }
@@ -169,6 +178,7 @@ final class Scheduler implements Job.Listener {
 
     void dropped(Guest guest) {
         awaitingCode.remove(guest);
+        awaitingRoom.remove(guest);
         Job job = careful.peek();
         if (job != null && job.guest == guest && !jobs.contains(job)) {
             announce();
@@ -177,29 +187,32 @@ final class Scheduler implements Job.Listener {
 
     @Override
     public void turned(Guest guest, HostFrame.Turned turn) {
+        if (turn.input().kind() == Input.Kind.TIMER) {
+            timerWeight += (turn.weight() - timerWeight) / 16;
+        }
         if (!guest.dropped) {
             host.send(turn);
         }
     }
 
     @Override
-    public void finished(Job job, List<Step> left) {
+    public void finished(Job job, List<Step> left, boolean outboxFull) {
         Guest guest = job.guest;
         end(job);
-        if (left.isEmpty()) {
-            guest.busy = false;
-            wake(guest);
-            return;
-        }
         for (Step step : left.reversed()) {
             if (step instanceof Step.Handle handle && !guest.dropped) {
                 guest.inbox.addFirst(handle.entry());
             }
         }
-        workshop.env().schedule(OUTBOX_WAIT_NANOS, () -> {
+        guest.busy = outboxFull && !guest.dropped && job.backlogs.equals(guest.backlogs) && awaitingRoom.add(guest);
+        wake(guest);
+    }
+
+    void backlogChanged(Guest guest) {
+        if (awaitingRoom.remove(guest)) {
             guest.busy = false;
-            wake(guest);
-        });
+        }
+        wake(guest);
     }
 
     @Override
@@ -221,6 +234,10 @@ final class Scheduler implements Job.Listener {
 
     /** Fails the turns of handlers that hang, and interrupts them. */
     void checkHandlers() {
+        // With newer code, or at a later time, a handler may do without the full outbox.
+        for (int i = 0; i < RERUNS_PER_CHECK && !awaitingRoom.isEmpty(); i++) {
+            backlogChanged(awaitingRoom.getFirst());
+        }
         long now = workshop.env().nanos();
         for (Job job : List.copyOf(jobs)) {
             Step step = job.hung(now, handlerNanos);

@@ -94,9 +94,9 @@ public final class Outbox {
         dropIfEmpty(strand);
     }
 
-    /** Removes refused mail and all behind it, which can never be saved without it. Nothing if it is not here. */
-    public List<Outgoing> recall(ReceiverQueue strand, long seq) {
-        List<Outgoing> recalled = strand.removeFrom(seq);
+    /** Removes refused mail, from {@code seq} through the other number. Nothing if {@code seq} is not here. */
+    public List<Outgoing> recall(ReceiverQueue strand, long seq, long through) {
+        List<Outgoing> recalled = strand.remove(seq, through);
         dropIfEmpty(strand);
         return recalled;
     }

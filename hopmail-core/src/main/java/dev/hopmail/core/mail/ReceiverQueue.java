@@ -14,8 +14,10 @@ public final class ReceiverQueue {
 
     private final String receiver;
     private final List<Outbox.Outgoing> queue = new ArrayList<>(1);
+    // Letters before this one have been settled. They are removed in bulk, so that a long queue settles as cheaply as a
+    // short.
+    private int head;
     private long bytes;
-    private long settled;
     // Spares the usual acknowledgment, which is for all of it, a walk through the letters.
     private long highestSeq;
 
@@ -34,40 +36,55 @@ public final class ReceiverQueue {
 
     void removeThrough(long seq) {
         if (seq >= highestSeq) {
-            settled += queue.size();
             queue.clear();
+            head = 0;
             bytes = 0;
             return;
         }
-        int count = 0;
-        while (count < queue.size() && seq(count) <= seq) {
-            bytes -= queue.get(count++).letter().bytes();
+        while (size() > 0 && seq(0) <= seq) {
+            // The newest stands in, so that the settled letter can be collected.
+            bytes -= queue.set(head++, queue.getLast()).letter().bytes();
         }
-        queue.subList(0, count).clear();
-        settled += count;
+        if (head > size()) {
+            queue.subList(0, head).clear();
+            head = 0;
+        }
     }
 
-    List<Outbox.Outgoing> removeFrom(long seq) {
+    List<Outbox.Outgoing> remove(long seq, long through) {
         int index = indexOf(seq);
-        List<Outbox.Outgoing> tail = queue.subList(index < 0 ? queue.size() : index, queue.size());
-        List<Outbox.Outgoing> removed = List.copyOf(tail);
+        if (index < 0) {
+            return List.of();
+        }
+        List<Outbox.Outgoing> range = queue.subList(head + index, head + indexAfter(through));
+        List<Outbox.Outgoing> removed = List.copyOf(range);
         removed.forEach(outgoing -> bytes -= outgoing.letter().bytes());
-        tail.clear();
+        range.clear();
         return removed;
     }
 
     List<Outbox.Outgoing> copy() {
-        return List.copyOf(queue);
+        return List.copyOf(queue.subList(head, queue.size()));
     }
 
     /** The position of that number, or -1. */
     public int indexOf(long seq) {
-        for (int i = 0; i < queue.size() && seq(i) <= seq; i++) {
-            if (seq(i) == seq) {
-                return i;
+        int index = indexAfter(seq) - 1;
+        return index >= 0 && seq(index) == seq ? index : -1;
+    }
+
+    /** The position of the first letter with a higher number, or the size. */
+    public int indexAfter(long seq) {
+        int low = seq >= highestSeq ? size() : 0;
+        for (int high = size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (seq(middle) <= seq) {
+                low = middle + 1;
+            } else {
+                high = middle;
             }
         }
-        return -1;
+        return low;
     }
 
     public String receiver() {
@@ -75,28 +92,23 @@ public final class ReceiverQueue {
     }
 
     public Outbox.Outgoing get(int index) {
-        return queue.get(index);
+        return queue.get(head + index);
     }
 
     public long seq(int index) {
-        return queue.get(index).letter().seq();
+        return get(index).letter().seq();
     }
 
     public int size() {
-        return queue.size();
+        return queue.size() - head;
     }
 
     public long bytes() {
         return bytes;
     }
 
-    /** Messages removed from the front since this copy was made. */
-    public long settled() {
-        return settled;
-    }
-
     /** Past the soft cap, at which the sender's timers wait. */
     public boolean backlogged() {
-        return queue.size() >= BACKLOG_MESSAGES || bytes >= BACKLOG_BYTES;
+        return size() >= BACKLOG_MESSAGES || bytes >= BACKLOG_BYTES;
     }
 }

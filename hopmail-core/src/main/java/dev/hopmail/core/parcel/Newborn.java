@@ -1,19 +1,23 @@
 package dev.hopmail.core.parcel;
 
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.mail.Entry;
 import org.jspecify.annotations.Nullable;
 
-/** An agent that its home has just named, with its first message if a client gave one. */
+/** An agent that its home has just named, with its first message: {@code first} from a client, or an agent's {@code letter}. */
 @Tag(1)
 public record Newborn(
         String name,
         String type,
         String host,
         String creator,
-        @Nullable Payload first) implements Cargo {
+        @Nullable Payload first,
+        @Since(3) Entry.@Nullable Letter letter)
+        implements Cargo {
     @Override
     public long weight() {
-        return 256L + (first == null ? 0 : first.bytes().length);
+        return 256L + (first == null ? 0 : first.bytes().length) + (letter == null ? 0 : letter.bytes());
     }
 }

@@ -33,6 +33,19 @@ public sealed interface ParcelFrame extends Frame {
         }
     }
 
+    /** Follows the pieces that have gone unanswered, and asks whether the target has that many. */
+    @Tag(52)
+    record Probe(long number, int pieces) implements ParcelFrame {
+        @Override
+        public long orderKey() {
+            return number;
+        }
+    }
+
+    /** Answers a probe: the pieces after these were lost. */
+    @Tag(53)
+    record Missing(long number, int pieces) implements ParcelFrame, Control {}
+
     /** The target has committed this many pieces, or the whole parcel. */
     @Tag(51)
     record Have(long number, int pieces) implements ParcelFrame, Control {

@@ -9,14 +9,15 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A leader's work on its outbound channels: repeats each parcel until its target has committed it. */
+/** A leader's work on its outbound channels: sends each parcel until its target has committed it. A piece is sent again only when it is known to be lost. */
 public final class Shipper {
-    // The credit that every target gives every source in advance. It paces a drain.
-    private static final int CREDIT_PARCELS = 512;
     private static final int CREDIT_BULKY = 3;
+    private static final long CREDIT_SMALL_BYTES = 8 << 20;
     private static final int WINDOW_PIECES = 8;
-    private static final long RETRY_NANOS = 300_000_000;
-    private static final long MAX_RETRY_NANOS = 2_400_000_000L;
+    private static final long PATIENCE_NANOS = 500_000_000;
+    private static final long MOST_PATIENCE_NANOS = 4_000_000_000L;
+    private static final int TICKS_PER_REVIEW = 10;
+    private static final int PROBES_PER_REVIEW = 256;
 
     private static final class Shipment {
         final Parcel parcel;
@@ -27,8 +28,8 @@ public final class Shipper {
 
         int sent;
         int committed;
-        long retryAt;
-        long patience = RETRY_NANOS;
+        long probeAt;
+        long patience = PATIENCE_NANOS;
 
         Shipment(Parcel parcel, Observer.@Nullable Hop hop) {
             this.parcel = parcel;
@@ -39,12 +40,14 @@ public final class Shipper {
     private static final class Debt {
         int parcels;
         int bulky;
+        long smallBytes;
     }
 
     private final GroupContext<?> context;
     private final Consumer<Parcel.Id> onLanded;
     private final Map<Parcel.Id, Shipment> shipments = new LinkedHashMap<>();
     private final Map<Integer, Debt> debts = new HashMap<>();
+    private long ticks;
 
     /** Resumes every parcel in {@code outbound}. {@code onLanded} must propose the record that removes one. */
     public Shipper(GroupContext<?> context, Outbound outbound, Consumer<Parcel.Id> onLanded) {
@@ -55,7 +58,10 @@ public final class Shipper {
 
     public boolean hasCredit(int target, long weight) {
         Debt debt = debts.get(target);
-        return debt == null || (debt.parcels < CREDIT_PARCELS && (!bulky(weight) || debt.bulky < CREDIT_BULKY));
+        return debt == null
+                || debt.parcels == 0
+                || (debt.parcels < context.grantFrom(target).parcels()
+                        && (bulky(weight) ? debt.bulky < CREDIT_BULKY : debt.smallBytes < CREDIT_SMALL_BYTES));
     }
 
     private boolean bulky(long weight) {
@@ -65,7 +71,12 @@ public final class Shipper {
     private void charge(Parcel parcel, int parcels) {
         Debt debt = debts.computeIfAbsent(parcel.id().group(), _ -> new Debt());
         debt.parcels += parcels;
-        debt.bulky += bulky(parcel.cargo().weight()) ? parcels : 0;
+        long weight = parcel.cargo().weight();
+        if (bulky(weight)) {
+            debt.bulky += parcels;
+        } else {
+            debt.smallBytes += parcels * weight;
+        }
     }
 
     public void ship(Parcel parcel, Observer.@Nullable Hop hop) {
@@ -77,6 +88,10 @@ public final class Shipper {
 
     private void pump(Shipment shipment) {
         Parcel parcel = shipment.parcel;
+        shipment.probeAt = context.env().nanos() + shipment.patience;
+        if (!context.connected(parcel.id().group())) {
+            return;
+        }
         if (shipment.pieces == null) {
             shipment.pieces = new Pieces(
                     Cargo.class,
@@ -97,7 +112,6 @@ public final class Shipper {
                             index == 0 ? shipment.hop : null,
                             Codec.FORMAT));
         }
-        shipment.retryAt = context.env().nanos() + shipment.patience;
     }
 
     public void acknowledged(int target, ParcelFrame.Have have) {
@@ -113,31 +127,48 @@ public final class Shipper {
         } else if (have.pieces() > shipment.committed) {
             shipment.committed = have.pieces();
             shipment.sent = Math.max(shipment.sent, shipment.committed);
-            shipment.patience = RETRY_NANOS;
+            shipment.patience = PATIENCE_NANOS;
             pump(shipment);
+        }
+    }
+
+    public void missing(int target, ParcelFrame.Missing missing) {
+        Shipment shipment = shipments.get(new Parcel.Id(target, missing.number()));
+        if (shipment != null) {
+            shipment.committed = Math.max(shipment.committed, missing.pieces());
+            repeat(shipment);
         }
     }
 
     public void leaderChanged(int target) {
         for (Shipment shipment : shipments.values()) {
             if (shipment.parcel.id().group() == target) {
-                repeat(shipment, RETRY_NANOS);
+                repeat(shipment);
             }
         }
     }
 
     public void tick() {
+        if (++ticks % TICKS_PER_REVIEW != 0) {
+            return;
+        }
         long now = context.env().nanos();
+        int probes = 0;
         for (Shipment shipment : shipments.values()) {
-            if (now - shipment.retryAt >= 0) {
-                repeat(shipment, Math.min(2 * shipment.patience, MAX_RETRY_NANOS));
+            Parcel.Id id = shipment.parcel.id();
+            if (now - shipment.probeAt >= 0 && context.connected(id.group()) && probes++ < PROBES_PER_REVIEW) {
+                shipment.patience = Math.min(2 * shipment.patience, MOST_PATIENCE_NANOS);
+                shipment.probeAt = now + shipment.patience;
+                context.send(
+                        id.group(),
+                        new ParcelFrame.Probe(id.number(), Math.max(shipment.sent, shipment.committed + 1)));
             }
         }
     }
 
-    private void repeat(Shipment shipment, long patience) {
+    private void repeat(Shipment shipment) {
         shipment.sent = shipment.committed;
-        shipment.patience = patience;
+        shipment.patience = PATIENCE_NANOS;
         pump(shipment);
     }
 }

@@ -8,11 +8,30 @@ import org.jspecify.annotations.Nullable;
 
 /** What an {@link Envelope} holds. */
 public sealed interface Body {
+    /** What its sender keeps until it has been answered. */
+    sealed interface Awaited extends Body {
+        String sender();
+
+        long seq();
+
+        int round();
+
+        Place origin();
+
+        /** An answer that echoes the round, on its way to the sender. */
+        default Envelope answer(String receiver, Place place, Verdict verdict) {
+            return Envelope.hinted(
+                    sender(),
+                    origin(),
+                    new Response(receiver, place, verdict, seq(), verdict == Verdict.SAVED ? 0 : round()));
+        }
+    }
+
     /**
      * One transmission of a message.
      *
      * @param prev the sender's previous unacknowledged number to this receiver, or 0
-     * @param round echoed in a gap, so that the sender goes back once for each loss and not once for each message
+     * @param round echoed in the answer, so that the sender goes back once for each loss and not once for each message
      * @param origin where the sender is
      */
     @Tag(1)
@@ -22,7 +41,17 @@ public sealed interface Body {
             long vouched,
             int round,
             Place origin,
-            @Nullable Spawn spawn) implements Body {}
+            @Nullable Spawn spawn) implements Awaited {
+        @Override
+        public String sender() {
+            return letter.sender();
+        }
+
+        @Override
+        public long seq() {
+            return letter.seq();
+        }
+    }
 
     /** What became of a transmission. The order is part of the disk format. */
     enum Verdict {
@@ -36,7 +65,9 @@ public sealed interface Body {
         NO_SUCH_AGENT,
         RETIRED,
         NAME_TAKEN,
-        BAD_SPAWN
+        BAD_SPAWN,
+        /** A forwarder could not pass it on. The place is the best that it knows. */
+        MOVED
     }
 
     /** The answer to mail, on its way to the sender. */
@@ -53,4 +84,12 @@ public sealed interface Body {
     /** A client's request. */
     @Tag(5)
     record Query(Ticket ticket, AgentRequest.Op op) implements Body {}
+
+    /** Asks whether a sender's mail has been saved, through {@code seq}. */
+    @Tag(6)
+    record Probe(String sender, long seq, int round, Place origin) implements Awaited {}
+
+    /** Asks for a {@link RouteFrame.Room}, for that sender or, if it is empty, for any in the group. */
+    @Tag(7)
+    record RoomRequest(int group, String sender) implements Body {}
 }

@@ -13,7 +13,7 @@ import dev.hopmail.core.codec.Tag;
 @Tag(42)
 public record Envelope(String to, long seek, Via via, int legs, int forwards, boolean missed, Body body)
         implements RouteFrame {
-    /** After this many it is dropped, and its sender tries again. */
+    /** After this many it goes no further, and its sender tries again. */
     public static final int MAX_LEGS = 12;
 
     /** What sent it on its last leg. */
@@ -37,7 +37,7 @@ public record Envelope(String to, long seek, Via via, int legs, int forwards, bo
         return switch (body) {
             case Body.Response response -> response.verdict() == Body.Verdict.SAVED;
             case Body.AskMark _, Body.Mark _ -> true;
-            case Body.Mail _, Body.Query _ -> false;
+            case Body.Awaited _, Body.Query _, Body.RoomRequest _ -> false;
         };
     }
 

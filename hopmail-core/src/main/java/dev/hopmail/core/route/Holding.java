@@ -8,7 +8,8 @@ import java.util.Map;
 
 /** Envelopes kept in memory for a short while, by agent. Losing one only makes its sender repeat it. */
 public final class Holding {
-    private static final long HOLD_NANOS = 1_000_000_000;
+    public static final long HOLD_NANOS = 1_000_000_000;
+
     private static final long MAX_BYTES = 64 << 20;
 
     private record Held(long since, List<Envelope> envelopes) {}

@@ -9,7 +9,16 @@ import java.util.List;
 
 /** What leaders say to each other to find agents. */
 public sealed interface RouteFrame extends Frame
-        permits Envelope, RouteFrame.Relay, RouteFrame.Report, RouteFrame.Retired, RouteFrame.Recorded {
+        permits Envelope,
+                RouteFrame.Relay,
+                RouteFrame.Report,
+                RouteFrame.Retired,
+                RouteFrame.Recorded,
+                RouteFrame.Room {
+    /** Answers a {@link Body.RoomRequest}: the receiver will take this much. */
+    @Tag(47)
+    record Room(String receiver, String sender, Place place, int messages, long bytes) implements RouteFrame, Control {}
+
     /** An answer, for the leader that the client called. */
     @Tag(43)
     record Relay(long session, CallFrame.Return answer) implements RouteFrame {

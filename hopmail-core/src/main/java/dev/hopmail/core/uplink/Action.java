@@ -7,6 +7,22 @@ import org.jspecify.annotations.Nullable;
 
 /** One thing that a turn did. */
 public sealed interface Action {
+    /** Roughly what it adds to its turn's cost, in bytes. */
+    default int weight() {
+        if (this instanceof Send send) {
+            return HostFrame.Turned.OVERHEAD + send.payload().bytes().length;
+        } else if (this instanceof Patch patch) {
+            return patch.bytes().length;
+        } else if (this instanceof Put put) {
+            return put.value().length;
+        } else if (this instanceof SetTimer timer) {
+            return timer.payload().bytes().length;
+        } else if (this instanceof Reply reply) {
+            return reply.payload().bytes().length;
+        }
+        return this instanceof Act act ? act.command().bytes().length : 0;
+    }
+
     @Tag(1)
     record Put(String key, byte[] value) implements Action {}
 

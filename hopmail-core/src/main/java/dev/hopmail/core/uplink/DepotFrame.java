@@ -11,11 +11,24 @@ public sealed interface DepotFrame extends Frame {
     /**
      * A sign of life. From the leader it also paces the host.
      *
-     * @param turns the weight of this session's turns that have been applied or rejected
-     * @param hold the depot is overloaded, so timers must wait
+     * @param term the leader's, or 0 from a follower
+     * @param applied the weight of this session's turns that have been applied or rejected
+     * @param turnWindow no turn may start while this much is unapplied
+     * @param timerWindow nor any timer's, while this much is
      */
     @Tag(80)
-    record Pulse(long turns, boolean hold) implements DepotFrame, Control {}
+    record Pulse(long term, long applied, int turnWindow, int timerWindow) implements DepotFrame, Control {
+        public static final Pulse FOLLOWING = new Pulse(0, 0, 0, 0);
+    }
+
+    /** Whether the agent's timers must wait, because too much of its mail cannot be sent yet. */
+    @Tag(100)
+    record HoldTimers(long attachment, boolean hold) implements DepotFrame {
+        @Override
+        public long orderKey() {
+            return attachment;
+        }
+    }
 
     @Tag(81)
     record Redistricted(District district) implements DepotFrame {}

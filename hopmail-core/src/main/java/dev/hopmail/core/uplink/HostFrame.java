@@ -26,11 +26,14 @@ public sealed interface HostFrame extends Frame {
             return attachment;
         }
 
-        /** What it takes of its host's window: one, and one for each message that it sets off. */
-        public int weight() {
-            int weight = 1;
+        /** What a turn, and each message that it sets off, costs besides its bytes. */
+        public static final int OVERHEAD = 256;
+
+        /** What it takes of its host's windows. */
+        public long weight() {
+            long weight = OVERHEAD;
             for (int i = 0; i < actions.size(); i++) {
-                weight += actions.get(i) instanceof Action.Send ? 1 : 0;
+                weight += actions.get(i).weight();
             }
             return weight;
         }

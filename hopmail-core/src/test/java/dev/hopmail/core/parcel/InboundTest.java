@@ -13,7 +13,7 @@ class InboundTest {
         inbound.add(7, new ParcelFrame.Piece(1, 0, 2, new byte[] {1, 2, 3}, null, 0));
         assertThat(inbound.have(id)).isZero();
 
-        Cargo cargo = new Newborn("relay-7", "Patrol", "host-0", "@admin", null);
+        Cargo cargo = new Newborn("relay-7", "Patrol", "host-0", "@admin", null, null);
         Pieces pieces = new Pieces(Cargo.class, cargo, 0, 8);
         Cargo landed = null;
         for (int i = 0; i < pieces.count(); i++) {

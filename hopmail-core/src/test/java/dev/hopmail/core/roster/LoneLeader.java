@@ -8,6 +8,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
@@ -247,6 +248,21 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
     @Override
     public boolean reachable(int group) {
         return false;
+    }
+
+    @Override
+    public boolean connected(int target) {
+        return reachable(target);
+    }
+
+    @Override
+    public boolean hasRoom(int target) {
+        return true;
+    }
+
+    @Override
+    public Grant grantFrom(int target) {
+        return Grant.among(1);
     }
 
     @Override

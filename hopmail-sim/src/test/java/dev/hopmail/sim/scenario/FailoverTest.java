@@ -75,7 +75,7 @@ class FailoverTest {
         List<Frame> legs = watch(rig, frame -> Rig.carries(frame, Body.Mail.class));
         rig.send("sender", "go");
         rig.runSeconds(0.5);
-        assertThat(legs).map(frame -> ((Envelope) frame).legs()).containsExactly(1, 2, 3);
+        assertThat(legs).map(frame -> ((Envelope) frame).legs()).containsExactly(1, 2);
 
         mend.run();
         rig.onDisksOf(rig.depotOf("host-3"), disk -> disk.fail(""));

@@ -41,6 +41,12 @@ public final class AgentSession implements Resident.LeaderData {
     public long effectsSeen;
     /** Entries sent to the host and not yet consumed. */
     public int delivered;
+
+    public long deliveredBytes;
+    /** Its mail that cannot be sent yet. */
+    public long waitingBytes;
+    /** That mail has used up its share. */
+    public boolean timersHeld;
     /** A departure or a hop's failure has been proposed and not applied. */
     public boolean leaving;
     /** Whether its home has acknowledged an incarnation of this stay. */

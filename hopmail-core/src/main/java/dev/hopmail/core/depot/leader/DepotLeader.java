@@ -15,6 +15,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.hop.Departures;
 import dev.hopmail.core.depot.leader.hop.Reports;
 import dev.hopmail.core.depot.leader.hop.Rescue;
+import dev.hopmail.core.depot.leader.host.Admission;
 import dev.hopmail.core.depot.leader.host.HostFrameGuard;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
@@ -24,6 +25,7 @@ import dev.hopmail.core.depot.leader.mail.EarlyDelivery;
 import dev.hopmail.core.depot.leader.mail.EarlyPosts;
 import dev.hopmail.core.depot.leader.mail.Mailroom;
 import dev.hopmail.core.depot.leader.mail.OutboxSender;
+import dev.hopmail.core.depot.leader.mail.RoomRequests;
 import dev.hopmail.core.depot.leader.mail.Router;
 import dev.hopmail.core.depot.leader.mail.Sweeper;
 import dev.hopmail.core.depot.leader.query.AgentScan;
@@ -34,6 +36,7 @@ import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.ReceiverQueue;
@@ -54,6 +57,7 @@ import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +76,8 @@ public final class DepotLeader implements DepotEvents {
     private final OutboxSender outboxes;
     private final EarlyDelivery earlyDelivery;
     private final Mailroom mailroom;
+    private final RoomRequests roomRequests;
+    private final Admission admission;
     private final HostSessions hosts;
     private final Shipper shipper;
     private final Reports reports;
@@ -91,7 +97,9 @@ public final class DepotLeader implements DepotEvents {
         this.uplinks = uplinks;
         this.distributions = distributions;
         desk = new Desk(context);
-        router = new Router(context, state, this::deliver);
+        router = new Router(context, state, this::deliver, this::fromGroup);
+        roomRequests = new RoomRequests(context, router);
+        admission = new Admission(context, state);
         outboxes = new OutboxSender(context, router);
         earlyDelivery = new EarlyDelivery(context);
         mailroom = new Mailroom(context, router, earlyDelivery);
@@ -123,6 +131,7 @@ public final class DepotLeader implements DepotEvents {
 
     public void stop() {
         rounds.stop();
+        router.stop();
         state.agents().forEach(agent -> agent.session = null);
     }
 
@@ -164,6 +173,9 @@ public final class DepotLeader implements DepotEvents {
                 }
             }
             case ParcelFrame.Piece piece -> takePiece(group, piece);
+            case RouteFrame.Room room -> outboxes.room(room);
+            case ParcelFrame.Probe probe -> context.afterCommit(() -> answerProbe(group, probe));
+            case ParcelFrame.Missing missing -> shipper.missing(group, missing);
             case ParcelFrame.Have have -> shipper.acknowledged(group, have);
             default -> {}
         }
@@ -181,6 +193,14 @@ public final class DepotLeader implements DepotEvents {
         context.propose(new DepotRecord.Receive(source, piece));
     }
 
+    private void answerProbe(int source, ParcelFrame.Probe probe) {
+        int have = state.inbound.have(new Parcel.Id(source, probe.number()));
+        boolean lost = have != ParcelFrame.Have.ALL && have < probe.pieces();
+        context.send(
+                source,
+                lost ? new ParcelFrame.Missing(probe.number(), have) : new ParcelFrame.Have(probe.number(), have));
+    }
+
     private void deliver(Resident agent, Envelope envelope) {
         if (envelope.missed() && !agent.ended) {
             reports.ensure(agent);
@@ -188,6 +208,8 @@ public final class DepotLeader implements DepotEvents {
         switch (envelope.body()) {
             case Body.Mail mail -> mailroom.mail(agent, envelope, mail);
             case Body.Response response -> outboxes.respond(agent, envelope, response);
+            case Body.Probe probe -> mailroom.probe(agent, envelope, probe);
+            case Body.RoomRequest request -> roomRequests.take(agent, envelope, request);
             case Body.AskMark ask -> mailroom.askMark(agent, ask);
             case Body.Mark mark -> mailroom.mark(agent, envelope, mark);
             case Body.Query query -> {
@@ -204,7 +226,7 @@ public final class DepotLeader implements DepotEvents {
         HostSession session = hosts.welcome(uplink);
         switch (HostFrameGuard.screen(frame)) {
             case null -> {}
-            case HostFrame.Beat _ -> uplink.link.send(hosts.pulse());
+            case HostFrame.Beat _ -> uplink.link.send(admission.pulse(session));
             case HostFrame.Offer offer -> {
                 if (offer.term() == context.term()) {
                     context.afterCommit(() -> hosts.reconcile(session, uplink, offer, releases::restart));
@@ -239,7 +261,7 @@ public final class DepotLeader implements DepotEvents {
             departures.turnProposed(agent, turn);
         }
         if (session.ready) {
-            hosts.turnReceived(session, turn.weight());
+            admission.turnReceived(session, turn.weight());
         }
     }
 
@@ -247,14 +269,14 @@ public final class DepotLeader implements DepotEvents {
         desk.closed(link);
     }
 
-    /** Holds the district's timers back while it is overloaded. */
-    public void reviewLoad() {
-        hosts.hold(context.overloaded() || outboxes.overloaded(hosts.holding()));
+    public Grant grant(Grant usual) {
+        return admission.swelling() ? usual.withFewParcels() : usual;
     }
 
     public void leaderChanged(int group) {
         shipper.leaderChanged(group);
-        outboxes.leaderChanged();
+        outboxes.channelEnded(group);
+        reports.leaderChanged(group);
     }
 
     public void tick() {
@@ -267,7 +289,9 @@ public final class DepotLeader implements DepotEvents {
         reports.tick();
         departures.tick();
         rescue.tick();
-        if (!hosts.holding()) {
+        admission.tick();
+        // Sweeping frees room, so it goes on under overload, but slowly.
+        if (!admission.behind() || ticks % 8 == 0) {
             sweeper.tick();
         }
         if (++ticks % POINTER_REVIEW_TICKS == 0) {
@@ -282,12 +306,19 @@ public final class DepotLeader implements DepotEvents {
     public DepotStatus statusAtOnce() {
         Census.Totals totals = new Census.Totals();
         state.agents().forEach(totals::add);
-        return Census.status(context, state, hosts, distributions, totals);
+        return status(totals);
+    }
+
+    private DepotStatus status(Census.Totals totals) {
+        List<DepotStatus.Alert> heldBack = new ArrayList<>();
+        admission.addAlerts(heldBack);
+        outboxes.addAlerts(heldBack);
+        return Census.status(context, state, hosts, distributions, totals, heldBack);
     }
 
     public void status(Consumer<@Nullable DepotStatus> answer) {
         Census.Totals totals = new Census.Totals();
-        rounds.walk(totals::add, () -> answer.accept(Census.status(context, state, hosts, distributions, totals)));
+        rounds.walk(totals::add, () -> answer.accept(status(totals)));
     }
 
     @Override
@@ -335,6 +366,11 @@ public final class DepotLeader implements DepotEvents {
     }
 
     @Override
+    public void freezing(Resident agent) {
+        outboxes.abandon(agent);
+    }
+
+    @Override
     public void departed(Resident agent, String fromHost, DepotRecord.Depart depart, @Nullable Parcel parcel) {
         Observer.Hop hop = null;
         if (depart.cause() == Arrival.Cause.HOPPED) {
@@ -360,6 +396,7 @@ public final class DepotLeader implements DepotEvents {
         List<Inquiries.Waiter> waiters = AgentSession.of(agent).waiters;
         agent.session = null;
         inquiries.follow(waiters);
+        roomRequests.follow(agent);
     }
 
     @Override
@@ -374,7 +411,8 @@ public final class DepotLeader implements DepotEvents {
         context.count(Counter.TURNS);
         EarlyDelivery.Handed handed = earlyDelivery.settle(agent, input);
         if (consumed != null) {
-            hosts.consumed(agent);
+            hosts.consumed(agent, consumed);
+            roomRequests.review(agent);
         } else if (handed != null) {
             context.count(Counter.MESSAGES_EXPRESS);
             judged(agent, handed.envelope, handed.mail, Body.Verdict.SAVED);

@@ -45,8 +45,11 @@ public record AgentImage(
 
     static AgentImage of(Newborn newborn, long micros) {
         Payload first = newborn.first();
-        List<Entry> mail =
-                first == null ? List.of() : List.of(new Entry.Letter(newborn.creator(), 1, micros, first, null));
+        Entry.Letter letter =
+                first == null ? newborn.letter() : new Entry.Letter(newborn.creator(), 1, micros, first, null);
+        List<Entry> mail = letter == null ? List.of() : List.of(letter);
+        // Its creator keeps the letter until the copy that the home forwards has been recognized.
+        Map<String, Long> lanes = letter == null || first != null ? Map.of() : Map.of(letter.sender(), letter.seq());
         return new AgentImage(
                 newborn.name(),
                 newborn.type(),
@@ -55,7 +58,7 @@ public record AgentImage(
                 0,
                 new Memory.Image(Map.of(), List.of()),
                 new Mailbox.Image(mail, 1, false),
-                new Lanes.Image(Map.of(), 0, 0),
+                new Lanes.Image(lanes, 0, 0),
                 new Outbox.Image(Map.of(), 0),
                 Map.of(),
                 0,

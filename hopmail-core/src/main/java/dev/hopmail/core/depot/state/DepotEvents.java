@@ -28,6 +28,9 @@ public interface DepotEvents {
     /** Its attachment is about to end. */
     default void detaching(Resident agent) {}
 
+    /** It is about to be frozen into a parcel. */
+    default void freezing(Resident agent) {}
+
     /** It has begun an incarnation in this district or, frozen into the parcel, for another. */
     default void departed(Resident agent, String fromHost, DepotRecord.Depart depart, @Nullable Parcel parcel) {}
 

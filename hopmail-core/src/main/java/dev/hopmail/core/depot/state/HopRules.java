@@ -41,6 +41,7 @@ final class HopRules {
             seat(agent);
             return;
         }
+        rules.events.freezing(agent);
         agent.chain = depart.chain();
         Parcel parcel = state.outbound.put(depart.depot(), agent.frozenImage());
         state.remove(agent);

@@ -34,7 +34,7 @@ final class MailRules {
             }
             case Body.Query query ->
                 rules.events.answered(agent, envelope, query.ticket(), clients.apply(agent, query));
-            case Body.AskMark _ -> {}
+            case Body.AskMark _, Body.Probe _, Body.RoomRequest _ -> {}
         }
     }
 
@@ -66,9 +66,15 @@ final class MailRules {
         }
         switch (response.verdict()) {
             case SAVED -> sender.outbox.settle(queue, response.seq());
-            case RETIRED -> giveBack(sender, queue, response.seq(), "it has retired");
-            case NAME_TAKEN -> giveBack(sender, queue, response.seq(), "that name has been used");
-            case BAD_SPAWN -> giveBack(sender, queue, response.seq(), "its type or host is unknown");
+            case RETIRED -> giveBack(sender, queue, response.seq(), Long.MAX_VALUE, "it has retired");
+            case NAME_TAKEN -> failCreation(sender, queue, response.seq(), response.seq(), "that name has been used");
+            case BAD_SPAWN ->
+                failCreation(
+                        sender,
+                        queue,
+                        response.seq(),
+                        lastSentWith(queue, response.seq()),
+                        "its type or host is unknown");
             case DOUBT -> {
                 // Being committed is what makes this a vouching: the mail was unacknowledged after that count was read.
                 if (queue.indexOf(response.seq()) >= 0) {
@@ -76,7 +82,7 @@ final class MailRules {
                 }
                 return;
             }
-            case GAP, FULL, NO_SUCH_AGENT -> {
+            case GAP, FULL, NO_SUCH_AGENT, MOVED -> {
                 return;
             }
         }
@@ -84,8 +90,28 @@ final class MailRules {
         rules.endIfDrained(sender);
     }
 
-    private void giveBack(Resident sender, ReceiverQueue queue, long seq, String reason) {
-        for (Outbox.Outgoing outgoing : sender.outbox.recall(queue, seq)) {
+    /** The mail after {@code through} is for whoever has the name, or will. Before format 3 it was given back too. */
+    private void failCreation(Resident sender, ReceiverQueue queue, long seq, long through, String reason) {
+        giveBack(sender, queue, seq, rules.format < 3 ? Long.MAX_VALUE : through, reason);
+    }
+
+    /** The plain mail that committed with a creation was sent before the home found that nobody has the name. */
+    private static long lastSentWith(ReceiverQueue queue, long seq) {
+        int last = queue.indexOf(seq);
+        if (last < 0) {
+            return seq;
+        }
+        long micros = queue.get(last).letter().sentMicros();
+        while (last + 1 < queue.size()
+                && queue.get(last + 1).spawn() == null
+                && queue.get(last + 1).letter().sentMicros() == micros) {
+            last++;
+        }
+        return queue.seq(last);
+    }
+
+    private void giveBack(Resident sender, ReceiverQueue queue, long seq, long through, String reason) {
+        for (Outbox.Outgoing outgoing : sender.outbox.recall(queue, seq, through)) {
             Undeliverable undeliverable =
                     new Undeliverable(queue.receiver(), outgoing.letter().payload(), reason);
             rules.save(sender, new Entry.Returned(sender.mailbox.nextNumber(), undeliverable));

@@ -173,8 +173,13 @@ public final class Resident {
         if (mailbox.full() || !mailbox.halfFull()) {
             return mailbox.full();
         }
-        ReceiverQueue back = outbox.queueFor(sender);
-        return (back == null || !back.backlogged()) && outbox.queues().stream().anyMatch(ReceiverQueue::backlogged);
+        return !waitsFor(sender) && outbox.queues().stream().anyMatch(ReceiverQueue::backlogged);
+    }
+
+    /** Whether its own mail to that agent is backed up. */
+    public boolean waitsFor(String receiver) {
+        ReceiverQueue queue = outbox.queueFor(receiver);
+        return queue != null && queue.backlogged();
     }
 
     /** Whether a turn could consume this now. */

@@ -17,6 +17,11 @@ public final class Rules {
         return format == 1 ? agent.mailbox.full() : agent.fullFor(sender);
     }
 
+    /** Past half, mail from the district waits its turn with other depots'. Before format 3 it could take all the room. */
+    boolean takesLocalMail(Resident agent, String sender) {
+        return format < 3 ? !fullFor(agent, sender) : !agent.mailbox.halfFull();
+    }
+
     void save(Resident agent, Entry entry) {
         agent.mailbox.add(entry);
         events.saved(agent, entry);

@@ -155,7 +155,7 @@ final class TurnRules {
         Resident receiver = send.spawn() == null ? state.agent(send.receiver()) : null;
         if (receiver != null
                 && !receiver.mailbox.closed()
-                && !rules.fullFor(receiver, sender.name)
+                && rules.takesLocalMail(receiver, sender.name)
                 && sender.outbox.queueFor(send.receiver()) == null) {
             // Never transmitted, so it can have no repeats and needs no lane.
             state.edit(receiver);

@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * host failed. Until then pointers are enough, and a pointer goes only once the home knows at least as much.
  */
 public final class Reports {
-    private static final long RETRY_NANOS = 500_000_000;
+    // A backstop: a home's new leader is told again at once.
+    private static final long RETRY_NANOS = 2_000_000_000;
+    private static final int RETRIES_PER_TICK = 16;
     private static final int REPORTS_PER_TICK = 256;
 
     private record Resting(Resident agent, long incarnation, long due) {}
@@ -81,7 +83,10 @@ public final class Reports {
     private void send(String agent, Location location) {
         sent.remove(agent);
         sent.put(agent, new Sent(location, context.env().nanos() + RETRY_NANOS));
-        context.send(context.topology().homeOf(agent), new RouteFrame.Report(agent, location));
+        int home = context.topology().homeOf(agent);
+        if (context.connected(home)) {
+            context.send(home, new RouteFrame.Report(agent, location));
+        }
     }
 
     public void retired(Resident agent) {
@@ -117,6 +122,14 @@ public final class Reports {
                 >= context.tuning().pointerTtlMillis() * 1000L;
     }
 
+    public void leaderChanged(int home) {
+        sent.forEach((agent, report) -> {
+            if (context.topology().homeOf(agent) == home) {
+                context.send(home, new RouteFrame.Report(agent, report.location()));
+            }
+        });
+    }
+
     public void tick() {
         long now = context.env().nanos();
         for (int i = 0;
@@ -129,7 +142,7 @@ public final class Reports {
                 report(rested.agent());
             }
         }
-        for (int i = 0; i < REPORTS_PER_TICK && !sent.isEmpty(); i++) {
+        for (int i = 0; i < RETRIES_PER_TICK && !sent.isEmpty(); i++) {
             Map.Entry<String, Sent> oldest = sent.entrySet().iterator().next();
             if (now - oldest.getValue().retryAt() < 0) {
                 break;

@@ -29,8 +29,13 @@ public final class HostSession {
     /** While it is being emptied. */
     public @Nullable DrainPace drainPace;
 
+    public final Deliveries deliveries = new Deliveries(this);
+
+    // This session's turns, by weight.
     long turnsReceived;
     long turnsPulsed;
+    long turnsApplied;
+    int timerBytesTold;
 
     HostSession(String host) {
         this.host = host;
@@ -42,6 +47,10 @@ public final class HostSession {
 
     public boolean inSession() {
         return ready && uplink != null && uplink.open;
+    }
+
+    long backlogBytes() {
+        return uplink == null ? 0 : uplink.link.backlogBytes();
     }
 
     void send(DepotFrame frame) {

@@ -19,13 +19,13 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's sessions with hosts: which copies they keep, loading agents, and feeding them their mail. */
 public final class HostSessions {
-    private static final int DELIVERY_WINDOW = 256;
-    private static final int PULSE_TURNS = 128;
+
     private static final int RELOADS_PER_TICK = 256;
     private static final int RELOAD_BACKLOG_BYTES = 2 << 20;
     // About 350 Mbit/s. Faster, the pieces queue below the socket, where every other link of the server waits too.
@@ -38,7 +38,6 @@ public final class HostSessions {
     private final EarlyDelivery earlyDelivery;
     private final Consumer<Resident> onLoaded;
     private final Map<String, HostSession> sessions = new LinkedHashMap<>();
-    private boolean hold;
 
     public HostSessions(
             GroupContext<DepotRecord> context,
@@ -82,6 +81,8 @@ public final class HostSessions {
             session.reloads.clear();
             session.turnsReceived = 0;
             session.turnsPulsed = 0;
+            session.turnsApplied = 0;
+            session.timerBytesTold = 0;
             uplink.link.send(new DepotFrame.Welcome(context.term()));
         }
         return session;
@@ -101,8 +102,7 @@ public final class HostSessions {
         session.missing = false;
         List<Resident> kept = new ArrayList<>();
         for (Resident agent : session.agents) {
-            AgentSession.of(agent).loaded = false;
-            earlyDelivery.recall(agent);
+            unload(agent);
             Long turns = offer.turns().get(agent.attachment);
             if (agent.attachment != 0 && turns != null && turns == agent.turns) {
                 kept.add(agent);
@@ -131,6 +131,7 @@ public final class HostSessions {
 
     public void tick() {
         for (HostSession session : sessions.values()) {
+            session.deliveries.feedHungry();
             if (!session.reloads.isEmpty()) {
                 reload(session);
             }
@@ -198,43 +199,43 @@ public final class HostSessions {
         AgentSession stay = AgentSession.of(agent);
         stay.loaded = true;
         stay.hopDelay.count(agent, context.env().nanos());
-        stay.delivered = 0;
-        stay.undelivered.clear();
-        stay.undelivered.addAll(agent.mailbox.entries());
+
         // Word of any backlog goes first, or the host would run the mail without it.
         onLoaded.accept(agent);
-        feed(agent, stay);
+        Objects.requireNonNull(stay.host).deliveries.begin(agent);
+    }
+
+    private void unload(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        stay.loaded = false;
+        if (stay.host != null) {
+            stay.host.deliveries.end(agent);
+        }
+        earlyDelivery.recall(agent);
     }
 
     public void evict(Resident agent) {
-        AgentSession stay = AgentSession.of(agent);
-        stay.loaded = false;
-        stay.undelivered.clear();
-        earlyDelivery.recall(agent);
+        unload(agent);
         tell(agent, new DepotFrame.Evict(agent.attachment));
     }
 
     public void saved(Resident agent, Entry entry) {
         AgentSession stay = AgentSession.of(agent);
+        if (!stay.loaded || stay.host == null) {
+            return;
+        }
         if ((!stay.handed.isEmpty() && earlyDelivery.settle(agent, Input.of(entry)) != null)
                 || EarlyPosts.shown(agent, entry)) {
-            stay.delivered++;
-        } else if (stay.loaded) {
-            stay.undelivered.add(entry);
-            feed(agent, stay);
+            stay.host.deliveries.sent(stay, entry);
+        } else {
+            stay.host.deliveries.add(agent, entry);
         }
     }
 
-    public void consumed(Resident agent) {
+    public void consumed(Resident agent, Entry entry) {
         AgentSession stay = AgentSession.of(agent);
-        stay.delivered--;
-        feed(agent, stay);
-    }
-
-    private void feed(Resident agent, AgentSession stay) {
-        while (stay.delivered < DELIVERY_WINDOW && !stay.undelivered.isEmpty()) {
-            stay.delivered++;
-            tell(agent, new DepotFrame.Deliver(agent.attachment, stay.undelivered.remove()));
+        if (stay.loaded && stay.host != null) {
+            stay.host.deliveries.consumed(agent, entry);
         }
     }
 
@@ -261,36 +262,5 @@ public final class HostSessions {
     public @Nullable Resident seatedAt(HostSession session, long attachment) {
         Resident agent = state.attached(attachment);
         return agent != null && AgentSession.of(agent).host == session ? agent : null;
-    }
-
-    /** Counts a turn, and opens the host's window once enough have been applied. */
-    public void turnReceived(HostSession session, int weight) {
-        session.turnsReceived += weight;
-        if (session.turnsReceived - session.turnsPulsed >= PULSE_TURNS) {
-            Uplinks.Uplink uplink = session.uplink;
-            long turns = session.turnsReceived;
-            session.turnsPulsed = turns;
-            context.afterCommit(() -> {
-                if (session.uplink == uplink) {
-                    session.send(new DepotFrame.Pulse(turns, hold));
-                }
-            });
-        }
-    }
-
-    /** Makes the district's timers wait, or lets them fire again. */
-    public void hold(boolean overloaded) {
-        if (overloaded != hold) {
-            hold = overloaded;
-            sessions.values().forEach(session -> session.send(pulse()));
-        }
-    }
-
-    public boolean holding() {
-        return hold;
-    }
-
-    public DepotFrame pulse() {
-        return new DepotFrame.Pulse(0, hold);
     }
 }

@@ -89,10 +89,15 @@ public final class EarlyDelivery {
                 && stay.host != null
                 && stay.host.inSession()
                 && stay.undelivered.isEmpty()
+                && (stay.delivered + stay.handed.size() == 0 || stay.host.deliveries.hasRoom())
                 && stay.delivered + stay.handed.size() + stay.previews.size() < WINDOW
                 && agent.wantedHost.isEmpty()
                 && !agent.mailbox.closed()
                 && !agent.health.careful();
+    }
+
+    static boolean hasMailFrom(Resident agent, String sender) {
+        return AgentSession.of(agent).handed.find(handed -> handed.mail.sender().equals(sender)) != null;
     }
 
     /** The record for a turn. Only what this leader handed over may be consumed unsaved, whatever a host claims. */

@@ -5,7 +5,6 @@ import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
@@ -30,27 +29,51 @@ public final class Mailroom {
         if (mail.letter().seq() <= agent.lanes.last(mail.letter().sender())) {
             context.count(Counter.MESSAGES_DUPLICATE);
             respond(agent, mail, Body.Verdict.SAVED);
-        } else if ((agent.fullFor(mail.letter().sender()) && !agent.mailbox.closed()) || context.overloaded()) {
-            // A closed mailbox returns mail even when full, or retiring could not end two agents' deadlock.
-            context.count(Counter.MESSAGES_REFUSED);
+        } else if (refuses(agent, mail)) {
             respond(agent, mail, Body.Verdict.FULL);
         } else if (!earlyDelivery.hand(agent, envelope, mail)) {
             context.propose(new DepotRecord.Accept(envelope));
         }
     }
 
+    /** A closed mailbox returns mail even when full, or retiring could not end two agents' deadlock. */
+    private static boolean refuses(Resident agent, Body.Awaited mail) {
+        return agent.fullFor(mail.sender()) && !agent.mailbox.closed();
+    }
+
     public void respond(Resident agent, Body.Mail mail, Body.Verdict verdict) {
-        long detail = verdict == Body.Verdict.GAP ? mail.round() : 0;
+        if (verdict == Body.Verdict.FULL) {
+            context.count(Counter.MESSAGES_REFUSED);
+        }
         if (verdict == Body.Verdict.DOUBT) {
             context.count(Counter.MESSAGES_DOUBTED);
             AgentSession.of(agent).doubtUntil = context.env().nanos() + DOUBT_NANOS;
-            detail = agent.lanes.sweeps();
+            respond(agent, mail, verdict, mail.seq(), agent.lanes.sweeps());
+        } else {
+            router.answer(agent, mail, verdict);
         }
-        Entry.Letter letter = mail.letter();
+    }
+
+    private void respond(Resident agent, Body.Awaited to, Body.Verdict verdict, long seq, long detail) {
         router.reply(
-                letter.sender(),
-                mail.origin(),
-                new Body.Response(agent.name, router.placeOf(agent), verdict, letter.seq(), detail));
+                to.sender(), to.origin(), new Body.Response(agent.name, router.placeOf(agent), verdict, seq, detail));
+    }
+
+    /** Says how far a sender's mail has been saved, once all that came before the probe has had its answer. */
+    public void probe(Resident agent, Envelope envelope, Body.Probe probe) {
+        context.afterCommit(() -> {
+            if (agent.session == null) {
+                router.route(envelope);
+                return;
+            }
+            long saved = agent.lanes.last(probe.sender());
+            if (saved != Lanes.NONE) {
+                respond(agent, probe, Body.Verdict.SAVED, saved, 0);
+            }
+            if (saved < probe.seq() && !EarlyDelivery.hasMailFrom(agent, probe.sender())) {
+                router.answer(agent, probe, refuses(agent, probe) ? Body.Verdict.FULL : Body.Verdict.GAP);
+            }
+        });
     }
 
     public void askMark(Resident sender, Body.AskMark ask) {

@@ -1,79 +1,107 @@
 package dev.hopmail.core.depot.leader.mail;
 
 import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.Place;
+import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.uplink.DepotFrame;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.agrona.collections.Int2ObjectHashMap;
 
-/** Transmits outboxes until their mail is saved: a window at a time, going back to the oldest after any loss. */
+/**
+ * Sends outboxes' mail as credit allows. Mail that cannot go rests in its outbox, on a list, at no cost. A letter is
+ * sent again only for a reason: its channel ended, or an answer said that it is missing.
+ */
 public final class OutboxSender {
-    private static final int WINDOW = 512;
-    private static final int WINDOW_BYTES = 4 << 20;
-    private static final int RETRY_WINDOW = 16;
-    private static final long FULL_WAIT_NANOS = 50_000_000;
-    private static final int MOST_FULL_DOUBLINGS = 5;
-    private static final int CHECKS_PER_TICK = 4_096;
-    private static final int RESENDS_PER_TICK = 512;
-    private static final int OVERLOAD_FRESH = 2_500;
-    private static final int OVERLOAD_STRANDS = 500_000;
+    private static final int WINDOW_LETTERS = 512;
+    private static final int BULK_BYTES = 16 << 10;
+    /** What one queue may send in its turn, while others wait for the channel. */
+    private static final int TURN_BYTES = 32 << 10;
+    // A killed leader is usually replaced sooner.
+    private static final long OUTAGE_NANOS = 300_000_000;
+    private static final long ALERT_NANOS = 1_000_000_000;
+    private static final int ALERTS = 20;
 
     private final GroupContext<DepotRecord> context;
     private final Router router;
-    private final ArrayDeque<Transmission> watched = new ArrayDeque<>();
+    private final Waitlists waitlists;
+    private final Backstop backstop;
+    private final SenderShares shares = new SenderShares();
+    private final Int2ObjectHashMap<Channel> channelsByKey = new Int2ObjectHashMap<>();
+    private final List<Channel> channels = new ArrayList<>();
     private int rounds;
-    private long unsettledTicks = Transmission.NEWS_NANOS / GroupContext.TICK_NANOS;
-    // Strands whose first transmission awaits its answer. Those that wait on a dead or full receiver soon stop
-    // counting.
-    private int fresh;
 
     public OutboxSender(GroupContext<DepotRecord> context, Router router) {
         this.context = context;
         this.router = router;
+        this.waitlists = new Waitlists(context.env(), new Parked());
+        this.backstop = new Backstop(context, router);
     }
 
     /** Takes over an outbox, after a landing or a change of leader. */
     public void adopt(Resident sender) {
         for (ReceiverQueue queue : sender.outbox.queues()) {
-            queue.tracker = null;
+            Transmission transmission = new Transmission(sender, queue, ++rounds);
+            transmission.creates = transmission.creation() >= 0;
+            queue.tracker = transmission;
             changed(sender, queue);
         }
     }
 
-    public void changed(Resident sender, ReceiverQueue queue) {
-        Transmission progress = Transmission.of(queue);
-        if (progress == null) {
-            progress = new Transmission(sender, queue);
-            progress.round = ++rounds;
-            progress.earlyRepeats = unsettledTicks > 0 ? 1 : 0;
-            queue.tracker = progress;
-            watched.add(progress);
-            fresh++;
+    /** Lets go of the outbox of an agent that is about to leave. */
+    public void abandon(Resident sender) {
+        for (ReceiverQueue queue : sender.outbox.queues()) {
+            Transmission transmission = Transmission.of(queue);
+            if (transmission != null) {
+                transmission.rewind(++rounds);
+                finish(transmission);
+            }
         }
-        if (queue.size() == 0) {
-            progress.done = true;
-            age(progress);
-        }
-        if (progress.backlogged || queue.backlogged()) {
-            progress.backlogged = queue.backlogged();
-            tellBacklog(sender, queue);
-        }
-        transmit(progress);
     }
 
-    /** Tells a host that has just loaded an agent which of its strands are past the soft cap. */
+    /** A queue has grown or shrunk. */
+    public void changed(Resident sender, ReceiverQueue queue) {
+        Transmission transmission = Transmission.of(queue);
+        if (transmission == null) {
+            transmission = new Transmission(sender, queue, ++rounds);
+            queue.tracker = transmission;
+        }
+        if (transmission.backlogged || queue.backlogged()) {
+            transmission.backlogged = queue.backlogged();
+            tellBacklog(sender, queue);
+        }
+        if (queue.size() == 0) {
+            transmission.rewind(transmission.round);
+            finish(transmission);
+            return;
+        }
+        transmission.creates |= queue.get(queue.size() - 1).spawn() != null;
+        if (transmission.disputedSeq != 0 && queue.indexOf(transmission.disputedSeq) < 0) {
+            transmission.disputedSeq = 0;
+        }
+        proceed(transmission, false);
+    }
+
+    /** Tells a host that has just loaded an agent what holds it back. */
     public void loaded(Resident sender) {
         for (ReceiverQueue queue : sender.outbox.queues()) {
             if (queue.backlogged()) {
                 tellBacklog(sender, queue);
             }
+        }
+        if (AgentSession.of(sender).timersHeld) {
+            SenderShares.tell(sender);
         }
     }
 
@@ -85,164 +113,305 @@ public final class OutboxSender {
                         sender.attachment, queue.receiver(), over ? queue.size() : 0, over ? queue.bytes() : 0));
     }
 
-    private void transmit(Transmission progress) {
-        ReceiverQueue queue = progress.queue;
-        int next = Math.clamp(progress.transmitted - queue.settled(), 0, queue.size());
-        long window = progress.timeouts > 0 ? RETRY_WINDOW : WINDOW;
-        if (queue.bytes() > WINDOW_BYTES) {
-            window = Math.clamp((long) WINDOW_BYTES * queue.size() / queue.bytes(), 1, window);
+    /**
+     * Sends what may be sent, and leaves the transmission on the list that says what it waits for.
+     *
+     * @param served it has waited its turn already, so it goes ahead of others
+     */
+    private void proceed(Transmission transmission, boolean served) {
+        if (transmission.disputedSeq != 0) {
+            return;
         }
-        if (next == 0 && !progress.held) {
-            progress.deadline = context.env().nanos() + progress.patience();
+        ReceiverQueue queue = transmission.queue;
+        int next = queue.indexAfter(transmission.sentSeq);
+        boolean idle = transmission.unansweredLetters == 0;
+        if (next == queue.size()) {
+            if (idle) {
+                finish(transmission);
+            }
+        } else if (transmission.allowance == 0 && waitlists.bars(transmission)) {
+            if (idle) {
+                park(transmission, false);
+            }
+        } else if (idle || !(transmission.creates && transmission.creation() >= 0)) {
+            // A creation travels alone, or the mail around it would be told that the name is unknown.
+            Channel channel = channelFor(transmission, queue.get(next));
+            if (channel.hasCredit() && (served || channel.waiting.size() == 0)) {
+                transmit(transmission, channel, next);
+            } else if (idle) {
+                await(transmission, channel, served);
+            }
         }
-        progress.transmitted = queue.settled() + next;
-        for (; next < Math.min(queue.size(), window) && !progress.held; next++) {
-            progress.transmitted++;
-            transmit(progress, next);
-        }
+        shares.update(transmission);
     }
 
-    private void transmit(Transmission progress, int index) {
-        ReceiverQueue queue = progress.queue;
-        Outbox.Outgoing outgoing = queue.get(index);
-        Body.Mail mail = new Body.Mail(
-                outgoing.letter(),
-                index == 0 ? Lanes.NONE : queue.seq(index - 1),
-                outgoing.letter().seq() == progress.vouchedSeq ? progress.vouchedSweeps : Lanes.UNVOUCHED,
-                progress.round,
-                router.placeOf(progress.sender),
-                outgoing.spawn());
-        if (outgoing.spawn() != null) {
-            router.sendHome(Envelope.of(queue.receiver(), 0, mail));
-        } else if (!router.send(queue.receiver(), mail, progress.timeouts % 2 == 1)) {
-            age(progress);
+    private Channel channelFor(Transmission transmission, Outbox.Outgoing next) {
+        String receiver = transmission.queue.receiver();
+        transmission.place = router.bestPlace(receiver, transmission.place);
+        int group = next.spawn() != null || transmission.place.incarnation() == 0
+                ? context.topology().homeOf(receiver)
+                : transmission.place.depot();
+        // Small letters behind a large one are as slow as it is.
+        boolean bulk = next.letter().bytes() >= BULK_BYTES
+                || (transmission.unansweredLetters > 0 && Objects.requireNonNull(transmission.channel).bulk);
+        int key = 2 * group + (bulk ? 1 : 0);
+        Channel channel = channelsByKey.get(key);
+        if (channel == null) {
+            channel = new Channel(group, bulk, context);
+            channelsByKey.put(key, channel);
+            channels.add(channel);
         }
+        return channel;
     }
 
-    /** Mail for a name that does not exist would otherwise keep the letter that creates it outside the window. */
-    private void transmitCreation(Transmission progress) {
-        for (int index = 0; index < progress.queue.size(); index++) {
-            if (progress.queue.get(index).spawn() != null) {
-                transmit(progress, index);
-                return;
+    private void transmit(Transmission transmission, Channel channel, int from) {
+        ReceiverQueue queue = transmission.queue;
+        if (transmission.list != channel.unanswered) {
+            unlist(transmission);
+            transmission.moveChargeTo(channel);
+            transmission.checkedAt = context.env().nanos();
+            channel.unanswered.addLast(transmission);
+        }
+        long most = channel.waiting.size() == 0 ? Long.MAX_VALUE : transmission.unansweredBytes + TURN_BYTES;
+        Place origin = router.placeOf(transmission.sender);
+        for (int index = from; index < queue.size() && transmission.unansweredLetters < WINDOW_LETTERS; index++) {
+            Outbox.Outgoing outgoing = queue.get(index);
+            if (index > from
+                    && (outgoing.spawn() != null || (outgoing.letter().bytes() >= BULK_BYTES && !channel.bulk))) {
+                break;
+            }
+            transmission.sentSeq = outgoing.letter().seq();
+            transmission.charge(1, Transmission.cost(outgoing));
+            if (transmission.sentSeq <= transmission.highestSentSeq) {
+                context.count(Counter.MESSAGES_RESENT);
+            }
+            transmission.highestSentSeq = Math.max(transmission.highestSentSeq, transmission.sentSeq);
+            if (transmission.timedSeq == 0) {
+                transmission.timedSeq = transmission.sentSeq;
+                transmission.timedAt = context.env().nanos();
+            }
+            router.send(channel.group, queue.receiver(), transmission.place, transmission.mail(index, origin));
+            boolean allowanceSpent = transmission.allowance > 0 && --transmission.allowance == 0;
+            if (allowanceSpent
+                    || outgoing.spawn() != null
+                    || !channel.hasCredit()
+                    || transmission.unansweredBytes >= most) {
+                break;
             }
         }
     }
 
-    private void age(Transmission progress) {
-        fresh -= progress.fresh ? 1 : 0;
-        progress.fresh = false;
-    }
-
-    private void rewind(Transmission progress) {
-        context.count(Counter.MESSAGES_RESENT);
-        progress.round = ++rounds;
-        progress.transmitted = 0;
-        progress.held = false;
-        if (progress.receiverUnknown) {
-            transmitCreation(progress);
+    private void await(Transmission transmission, Channel channel, boolean served) {
+        if (transmission.list == channel.waiting) {
+            return;
         }
-        transmit(progress);
+        boolean redirected = served && transmission.checks > 0;
+        unlist(transmission);
+        transmission.moveChargeTo(channel);
+        long now = context.env().nanos();
+        transmission.checkedAt = now;
+        if (served && channel.connected()) {
+            channel.waiting.addFirst(transmission);
+        } else {
+            channel.waiting.addLast(transmission);
+        }
+        if (!redirected && channel.disconnectedNanos(now) > OUTAGE_NANOS) {
+            backstop.probe(transmission);
+        }
     }
 
-    /** Answers to the round so far no longer matter, and nothing more goes out until the wait is over. */
-    private void hold(Transmission progress, long nanos) {
-        progress.round = ++rounds;
-        progress.held = true;
-        progress.deadline = context.env().nanos() + nanos;
+    private void park(Transmission transmission, boolean unknownName) {
+        if (!waitlists.isRightlyParked(transmission)) {
+            unlist(transmission);
+            waitlists.park(transmission, unknownName);
+            waitlists.finishRelease(transmission);
+            shares.update(transmission);
+        }
+    }
+
+    private void finish(Transmission transmission) {
+        unlist(transmission);
+        waitlists.finishRelease(transmission);
+        shares.update(transmission);
+    }
+
+    private static void unlist(Transmission transmission) {
+        transmission.waitlist = null;
+        if (transmission.list != null) {
+            transmission.list.remove(transmission);
+        }
+    }
+
+    /** Gives a channel's credit to those who wait for it, in turn. */
+    private void serve(Channel channel) {
+        for (int left = channel.waiting.size(); left > 0 && channel.hasCredit(); left--) {
+            Transmission next = channel.waiting.first();
+            if (next != null) {
+                unlist(next);
+                proceed(next, true);
+            }
+        }
     }
 
     public void respond(Resident sender, Envelope envelope, Body.Response response) {
         router.learn(response.receiver(), response.place());
         ReceiverQueue queue = sender.outbox.queueFor(response.receiver());
-        Transmission progress = queue == null ? null : Transmission.of(queue);
-        if (progress == null || response.seq() < progress.queue.seq(0)) {
+        Transmission transmission = queue == null ? null : Transmission.of(queue);
+        if (transmission == null || response.seq() < transmission.queue.seq(0)) {
             return;
         }
-        age(progress);
-        progress.receiverUnknown = response.verdict() == Body.Verdict.NO_SUCH_AGENT;
+        Channel channel = transmission.channel;
         switch (response.verdict()) {
-            case SAVED -> acknowledged(progress, envelope);
-            case GAP -> {
-                if (response.detail() == progress.round) {
-                    rewind(progress);
+            case SAVED -> saved(transmission, envelope, response.seq());
+            case GAP, MOVED, FULL, NO_SUCH_AGENT -> {
+                if (response.detail() == transmission.round) {
+                    goBack(transmission, response);
                 }
             }
-            case DOUBT -> {
-                hold(progress, progress.patience());
-                context.propose(new DepotRecord.Accept(envelope));
-            }
-            case FULL -> refused(progress);
-            case NO_SUCH_AGENT -> hold(progress, progress.patience() / 4);
-            case RETIRED, NAME_TAKEN, BAD_SPAWN -> context.propose(new DepotRecord.Accept(envelope));
+            case DOUBT, RETIRED, NAME_TAKEN, BAD_SPAWN -> dispute(transmission, envelope, response.seq());
+        }
+        if (channel != null) {
+            serve(channel);
         }
     }
 
-    /** A popular mailbox has thousands of senders, whose repeats at a fixed pace would keep its depot from emptying it. */
-    private void refused(Transmission progress) {
-        if (!progress.held) {
-            long most = FULL_WAIT_NANOS << Math.min(progress.refusals++, MOST_FULL_DOUBLINGS);
-            hold(progress, context.env().random().nextLong(most / 2, most));
+    private void saved(Transmission transmission, Envelope envelope, long seq) {
+        long now = context.env().nanos();
+        if (!transmission.acknowledge(seq, now)) {
+            return;
         }
+        context.proposeLazily(new DepotRecord.Accept(envelope));
+        TransmissionList list = transmission.list;
+        if (transmission.unansweredLetters > 0 && list != null) {
+            list.remove(transmission);
+            list.addLast(transmission);
+            transmission.checkedAt = now;
+        }
+        proceed(transmission, false);
     }
 
-    private void acknowledged(Transmission progress, Envelope envelope) {
-        progress.acknowledged(context.env().nanos());
-        if (progress.transmitted < progress.queue.settled() + progress.queue.size()) {
-            context.propose(new DepotRecord.Accept(envelope));
+    /** The mail was not saved, and nobody has kept it. */
+    private void goBack(Transmission transmission, Body.Response response) {
+        Channel used = transmission.channel;
+        boolean wasSent = transmission.unansweredLetters > 0;
+        transmission.rewind(++rounds);
+        int next = transmission.queue.indexAfter(transmission.sentSeq);
+        boolean refused = switch (response.verdict()) {
+            case GAP -> false;
+            // With nowhere better to send it, sending it again would be polling.
+            case MOVED ->
+                wasSent
+                        && next < transmission.queue.size()
+                        && used != null
+                        && channelFor(transmission, transmission.queue.get(next)).group == used.group;
+            default -> true;
+        };
+        if (refused && next < transmission.queue.size()) {
+            park(transmission, response.verdict() == Body.Verdict.NO_SUCH_AGENT);
         } else {
-            context.proposeLazily(new DepotRecord.Accept(envelope));
+            // The home has just said where the receiver is, so it need not be asked at once.
+            transmission.checks = Math.max(1, transmission.checks);
+            proceed(transmission, true);
+        }
+    }
+
+    /** Only a committed record can vouch for a letter, or give it back to its sender. */
+    private void dispute(Transmission transmission, Envelope envelope, long seq) {
+        if (transmission.disputedSeq == 0
+                && seq > transmission.acknowledgedSeq
+                && transmission.queue.indexOf(seq) >= 0) {
+            transmission.rewind(++rounds);
+            transmission.disputedSeq = seq;
+            finish(transmission);
+            context.propose(new DepotRecord.Accept(envelope));
         }
     }
 
     public void vouched(ReceiverQueue queue, long seq, long sweeps) {
-        Transmission progress = Transmission.of(queue);
-        if (progress != null) {
-            progress.vouchedSeq = seq;
-            progress.vouchedSweeps = sweeps;
-            rewind(progress);
+        Transmission transmission = Transmission.of(queue);
+        if (transmission != null) {
+            transmission.vouchedSeq = seq;
+            transmission.vouchedSweeps = sweeps;
+            transmission.disputedSeq = 0;
+            transmission.rewind(++rounds);
+            proceed(transmission, true);
         }
     }
 
-    /** Whatever went to another group's last leader may be lost, and any envelope may have passed through it. */
-    public void leaderChanged() {
-        unsettledTicks = Transmission.NEWS_NANOS / GroupContext.TICK_NANOS;
+    public void room(RouteFrame.Room room) {
+        router.learn(room.receiver(), room.place());
+        waitlists.room(room);
+    }
+
+    /** That group has a new leader or a new link, so what was unanswered on its channels is lost. */
+    public void channelEnded(int group) {
         long now = context.env().nanos();
-        for (Transmission progress : watched) {
-            if (!progress.receiverUnknown) {
-                // A failed server changes many leaders in a row, and a repeat for each would swamp their successors.
-                progress.deadline = progress.earlyRepeats == 0 ? now : progress.deadline;
-                progress.earlyRepeats = 2;
+        backstop.leaderChanged(now);
+        for (Channel channel : List.copyOf(channels)) {
+            if (channel.group == group) {
+                channel.review(context, now);
+                List<Transmission> lost = new ArrayList<>();
+                for (Transmission next = channel.unanswered.first(); next != null; next = channel.unanswered.first()) {
+                    next.rewind(++rounds);
+                    unlist(next);
+                    lost.add(next);
+                }
+                lost.forEach(transmission -> proceed(transmission, true));
+                serve(channel);
             }
         }
     }
 
     public void tick() {
         long now = context.env().nanos();
-        unsettledTicks--;
-        int resends = 0;
-        for (int checks = Math.min(watched.size(), CHECKS_PER_TICK);
-                checks > 0 && resends < RESENDS_PER_TICK;
-                checks--) {
-            Transmission progress = watched.remove();
-            if (progress.done || progress.sender.session == null) {
-                age(progress);
-                continue;
+        for (int i = 0; i < channels.size(); i++) {
+            channels.get(i).review(context, now);
+            serve(channels.get(i));
+        }
+        backstop.tick(channels, now, transmission -> proceed(transmission, false));
+        waitlists.tick(now);
+    }
+
+    /** Says what is being held back, and why. */
+    public void addAlerts(List<DepotStatus.Alert> alerts) {
+        long now = context.env().nanos();
+        for (Channel channel : channels) {
+            if (channel.busyNanos(now) > ALERT_NANOS && channel.waiting.size() > 0) {
+                alerts.add(new DepotStatus.Alert(
+                        "mail-held",
+                        "group-" + channel.group,
+                        channel.waiting.size() + " queues of mail wait, because " + channel.waiting.reason.get()));
             }
-            watched.add(progress);
-            if (now - progress.deadline >= 0) {
-                progress.deadlinePassed();
-                resends++;
-                if (progress.timeouts > 2) {
-                    age(progress);
-                }
-                rewind(progress);
-            }
+        }
+        waitlists.addAlerts(alerts, ALERTS);
+        if (shares.sendersHeld() > 0) {
+            alerts.add(new DepotStatus.Alert(
+                    "senders-held",
+                    "group-" + context.group(),
+                    shares.sendersHeld() + " agents' timers wait, because too much of their mail cannot be sent yet"));
         }
     }
 
-    /** Deep queues make all work dearer, so load is held back early. Once {@code holding}, it waits for some room. */
-    public boolean overloaded(boolean holding) {
-        return fresh > (holding ? OVERLOAD_FRESH * 3 / 4 : OVERLOAD_FRESH) || watched.size() > OVERLOAD_STRANDS;
+    private final class Parked implements Waitlists.Sender {
+        @Override
+        public void requestRoom(String receiver, String sender) {
+            context.count(Counter.ROOM_REQUESTS);
+            router.send(receiver, new Body.RoomRequest(context.group(), sender), false);
+        }
+
+        @Override
+        public void transmitCreation(Transmission transmission) {
+            int index = transmission.creation();
+            if (index >= 0) {
+                Body.Mail mail = transmission.mail(index, router.placeOf(transmission.sender));
+                router.sendHome(Envelope.of(transmission.queue.receiver(), 0, mail));
+            }
+        }
+
+        @Override
+        public void release(Transmission transmission) {
+            unlist(transmission);
+            proceed(transmission, false);
+        }
     }
 }

@@ -9,9 +9,11 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.Forwarding;
 import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.route.Holding;
 import dev.hopmail.core.route.Place;
+import dev.hopmail.core.route.RouteFrame;
 import java.util.function.BiConsumer;
 
 /** Finds agents: by hint, then by at most two pointers, then by way of the home. */
@@ -23,11 +25,21 @@ public final class Router {
     private final BiConsumer<Resident, Envelope> deliver;
     private final Hints hints;
     private final Holding awaitingParcels = new Holding();
+    private final Forwarding forwarding;
+    private final BiConsumer<Integer, RouteFrame> own;
+    private boolean stopped;
 
-    public Router(GroupContext<DepotRecord> context, DepotState state, BiConsumer<Resident, Envelope> deliver) {
+    /** {@code own} takes the frames that this group sends to itself. */
+    public Router(
+            GroupContext<DepotRecord> context,
+            DepotState state,
+            BiConsumer<Resident, Envelope> deliver,
+            BiConsumer<Integer, RouteFrame> own) {
         this.context = context;
         this.state = state;
         this.deliver = deliver;
+        this.own = own;
+        this.forwarding = new Forwarding(context, this::route);
         // Hints last a quarter as long as pointers, at most. One that is several hops old is slower than the home.
         this.hints = new Hints(
                 context.tuning().pointerTtlMillis() * 125_000L, context.env().nanos());
@@ -41,24 +53,65 @@ public final class Router {
         hints.learn(agent, place.depot(), place.incarnation());
     }
 
-    /**
-     * Starts an envelope from this depot.
-     *
-     * @param distrustHint for mail whose hint has brought no answer
-     * @return false if it went toward a group that is out of reach
-     */
-    boolean send(String agent, Body body, boolean distrustHint) {
+    public void stop() {
+        stopped = true;
+    }
+
+    /** The newest place known of an agent, or {@link Place#UNKNOWN} if its home must be asked. */
+    Place bestPlace(String agent, Place known) {
         Place hint = hints.get(agent);
-        if (hint == null || hint.depot() == context.group()) {
-            route(Envelope.of(agent, 0, body));
-            return hint != null || homeReachable(agent);
+        Place best = hint != null && hint.incarnation() > known.incarnation() ? hint : known;
+        if (best.incarnation() != 0 && best.depot() != context.group()) {
+            return best;
         }
-        if (distrustHint && homeReachable(agent)) {
-            sendHome(Envelope.of(agent, 0, body));
+        Resident resident = state.agent(agent);
+        if (resident != null) {
+            return placeOf(resident);
+        }
+        DepotItem.Pointer pointer = state.pointers.get(agent);
+        if (pointer == null) {
+            return Place.UNKNOWN;
+        }
+        Location next = pointer.next();
+        return next.incarnation() > best.incarnation() ? new Place(next.depot(), next.incarnation()) : best;
+    }
+
+    /** Starts an envelope from this depot, toward that group: the place's depot, or else the agent's home. */
+    void send(int group, String agent, Place place, Body body) {
+        if (group == context.group()) {
+            // Later, since the answer could come at once and find its sender in the middle of sending.
+            context.env().execute(() -> {
+                if (!stopped) {
+                    route(Envelope.of(agent, place.incarnation(), body));
+                }
+            });
+        } else if (group == place.depot() && place.incarnation() != 0) {
+            context.send(group, Envelope.hinted(agent, place, body));
         } else {
-            context.send(hint.depot(), Envelope.hinted(agent, hint, body));
+            context.send(group, Envelope.of(agent, 0, body).toHome());
         }
-        return context.reachable(hint.depot());
+    }
+
+    /** Starts an envelope that needs no credit. {@code distrustHint} sends it by way of the home, if that is in reach. */
+    void send(String agent, Body body, boolean distrustHint) {
+        Place place = bestPlace(agent, Place.UNKNOWN);
+        boolean byHome = place.incarnation() == 0
+                || (place.depot() != context.group()
+                        && (distrustHint || !context.reachable(place.depot()))
+                        && homeReachable(agent));
+        send(byHome ? context.topology().homeOf(agent) : place.depot(), agent, place, body);
+    }
+
+    void tell(int group, RouteFrame frame) {
+        if (group == context.group()) {
+            own.accept(group, frame);
+        } else {
+            context.send(group, frame);
+        }
+    }
+
+    void answer(Resident agent, Body.Awaited awaited, Body.Verdict verdict) {
+        forwarding.answer(awaited, awaited.answer(agent.name, placeOf(agent), verdict));
     }
 
     /** Sends an answer to where its question came from. */
@@ -96,18 +149,17 @@ public final class Router {
                 envelope.forwards() >= MAX_FORWARDS || (!context.reachable(next.depot()) && !homeKnowsNoBetter);
         if (pointerFails && homeReachable(envelope.to())) {
             sendHome(envelope);
-        } else if (envelope.legs() < Envelope.MAX_LEGS) {
-            if (envelope.body() instanceof Body.Mail) {
-                context.count(Counter.POINTERS_FOLLOWED);
-            }
-            context.send(next.depot(), envelope.byPointer(next.incarnation()));
+        } else if (forwarding.forward(
+                        next.depot(),
+                        envelope.byPointer(next.incarnation()),
+                        new Place(next.depot(), next.incarnation()))
+                && envelope.body() instanceof Body.Mail) {
+            context.count(Counter.POINTERS_FOLLOWED);
         }
     }
 
     void sendHome(Envelope envelope) {
-        if (envelope.legs() < Envelope.MAX_LEGS) {
-            context.send(context.topology().homeOf(envelope.to()), envelope.toHome());
-        }
+        forwarding.forward(context.topology().homeOf(envelope.to()), envelope.toHome(), Place.UNKNOWN);
     }
 
     boolean homeReachable(String agent) {
@@ -123,9 +175,12 @@ public final class Router {
         long now = context.env().nanos();
         hints.tick(now);
         for (Envelope envelope : awaitingParcels.expire(now)) {
-            // The agent may have retired here. What the home itself sent is left to its sender's retry.
+            // The agent may have retired here. If the home itself sent it, the parcel is slow, and the sender must
+            // wait.
             if (envelope.via() != Envelope.Via.HOME) {
                 sendHome(envelope);
+            } else {
+                forwarding.turnBack(envelope, Place.UNKNOWN);
             }
         }
     }

@@ -1,76 +1,170 @@
 package dev.hopmail.core.depot.leader.mail;
 
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Place;
 import org.jspecify.annotations.Nullable;
 
-/** How far the {@link OutboxSender} has transmitted one strand, and how long it waits for an answer. */
+/**
+ * How far one queue of an outbox has been sent. Until all of it is acknowledged it is on exactly one list: a channel's
+ * unanswered or waiting mail, or a receiver's waitlist.
+ */
 public final class Transmission implements ReceiverQueue.Tracker {
-    // Links lose nothing while they last, and a new link or leader brings a resend at once. So silence mostly means
-    // overload, which hasty repeats would turn into a collapse.
-    private static final long MIN_PATIENCE_NANOS = 1_000_000_000;
-    private static final long MAX_PATIENCE_NANOS = 4_000_000_000L;
-    // A depot or a home on the way may hear of a new leader this much later, and lose the first repeat too.
-    static final long NEWS_NANOS = 200_000_000;
+    /** What a letter costs besides its payload, in windows and shares. */
+    static final int LETTER_OVERHEAD = 256;
 
     final Resident sender;
     final ReceiverQueue queue;
-    /** Counted like {@link ReceiverQueue#settled}. */
-    long transmitted;
 
+    // Letters after acknowledgedSeq, through sentSeq, are unanswered and charged to the channel.
+    long acknowledgedSeq;
+    long sentSeq;
+    long highestSentSeq;
+    int unansweredLetters;
+    long unansweredBytes;
+
+    @Nullable
+    Channel channel;
+
+    /** Rises whenever it goes back, so that it does so once for each loss and not once for each letter. */
     int round;
-    int timeouts;
-    /** Repeats still owed to a change of leader, which are no timeouts. */
-    int earlyRepeats;
-    /** The waits that a full mailbox has asked for since it last took anything. */
-    int refusals;
+    /** The newest place known of the receiver. A hint would expire during a long wait. */
+    Place place = Place.UNKNOWN;
 
-    /** Its strand is empty, and will not be used again. */
-    boolean done;
+    /** The letter whose round trip is being timed, or 0. */
+    long timedSeq;
 
-    boolean fresh = true;
-    long deadline;
-    /** The receiver has asked for a wait. */
-    boolean held;
+    long timedAt;
+    /** When it was last heard of or looked at, and how often it has been looked at since. */
+    long checkedAt;
 
-    boolean receiverUnknown;
-    boolean backlogged;
+    int checks;
+
+    /** A letter that was refused or doubted. Nothing is sent until the record about it has committed. */
+    long disputedSeq;
+
     long vouchedSeq;
     long vouchedSweeps;
+    /** Its queue has, or had, a letter that creates the receiver. */
+    boolean creates;
+    /** As its sender's host was last told. */
+    boolean backlogged;
 
-    Transmission(Resident sender, ReceiverQueue queue) {
+    Waitlists.@Nullable Waitlist waitlist;
+    Waitlists.@Nullable Waitlist releasedBy;
+    /** Letters that it may send although others wait for its receiver. */
+    int allowance;
+    /** Its part of its sender's {@code waitingBytes}. */
+    long waitingBytes;
+
+    @Nullable
+    TransmissionList list;
+
+    @Nullable
+    Transmission before;
+
+    @Nullable
+    Transmission after;
+
+    Transmission(Resident sender, ReceiverQueue queue, int round) {
         this.sender = sender;
         this.queue = queue;
+        this.round = round;
     }
 
     static @Nullable Transmission of(ReceiverQueue queue) {
         return (Transmission) queue.tracker;
     }
 
-    /** Whether the strand's mail has more than once found no agent of that name. */
+    /** Why that queue's mail is still in its outbox. */
+    public static String reason(ReceiverQueue queue) {
+        Transmission transmission = of(queue);
+        return transmission == null || transmission.list == null
+                ? "saved, and about to be removed"
+                : transmission.list.reason.get();
+    }
+
+    /** Whether the queue's mail has for some time found no agent of that name. */
     public static boolean awaitsUnknownName(ReceiverQueue queue) {
-        Transmission progress = of(queue);
-        return progress != null && progress.receiverUnknown && progress.timeouts > 1;
+        Transmission transmission = of(queue);
+        return transmission != null && transmission.waitlist != null && transmission.waitlist.awaitsUnknownName();
     }
 
-    long patience() {
-        return earlyRepeats > 0
-                ? NEWS_NANOS
-                : Math.min(MIN_PATIENCE_NANOS << Math.min(timeouts, 4), MAX_PATIENCE_NANOS);
-    }
-
-    void acknowledged(long now) {
-        timeouts = 0;
-        earlyRepeats = 0;
-        refusals = 0;
-        if (!held) {
-            deadline = now + patience();
+    /** Adds unanswered letters, or takes them away. */
+    void charge(int letters, long bytes) {
+        unansweredLetters += letters;
+        unansweredBytes += bytes;
+        if (channel != null) {
+            channel.charge(bytes);
         }
     }
 
-    void deadlinePassed() {
-        boolean blameless = earlyRepeats > 0 || (held && !receiverUnknown);
-        timeouts = blameless ? 0 : timeouts + 1;
-        earlyRepeats = Math.max(0, earlyRepeats - 1);
+    void moveChargeTo(Channel next) {
+        if (channel != next) {
+            if (channel != null) {
+                channel.charge(-unansweredBytes);
+            }
+            next.charge(unansweredBytes);
+            channel = next;
+        }
+    }
+
+    /** Returns the credit of all that is saved, and says whether that was news. */
+    boolean acknowledge(long seq, long now) {
+        if (seq <= acknowledgedSeq) {
+            return false;
+        }
+        long through = Math.min(seq, sentSeq);
+        if (through == sentSeq) {
+            charge(-unansweredLetters, -unansweredBytes);
+        } else {
+            for (int i = queue.indexAfter(acknowledgedSeq); i < queue.size() && queue.seq(i) <= through; i++) {
+                charge(-1, -cost(queue.get(i)));
+            }
+        }
+        if (timedSeq != 0 && timedSeq <= seq && channel != null) {
+            channel.window.sample(now - timedAt);
+            timedSeq = 0;
+        }
+        acknowledgedSeq = seq;
+        sentSeq = Math.max(sentSeq, seq);
+        checks = 0;
+        return true;
+    }
+
+    /** Gives up on all that is unanswered, so that it is sent again. */
+    void rewind(int newRound) {
+        charge(-unansweredLetters, -unansweredBytes);
+        sentSeq = acknowledgedSeq;
+        timedSeq = 0;
+        round = newRound;
+    }
+
+    static long cost(Outbox.Outgoing outgoing) {
+        return outgoing.letter().bytes() + (long) LETTER_OVERHEAD;
+    }
+
+    Body.Mail mail(int index, Place origin) {
+        Outbox.Outgoing outgoing = queue.get(index);
+        return new Body.Mail(
+                outgoing.letter(),
+                index == 0 ? Lanes.NONE : queue.seq(index - 1),
+                outgoing.letter().seq() == vouchedSeq ? vouchedSweeps : Lanes.UNVOUCHED,
+                round,
+                origin,
+                outgoing.spawn());
+    }
+
+    /** The position of the first unacknowledged letter that creates the receiver, or -1. */
+    int creation() {
+        for (int index = queue.indexAfter(acknowledgedSeq); index < queue.size(); index++) {
+            if (queue.get(index).spawn() != null) {
+                return index;
+            }
+        }
+        return -1;
     }
 }

@@ -190,8 +190,9 @@ public final class Census {
             DepotState state,
             HostSessions hosts,
             Distributions distributions,
-            Totals totals) {
-        List<DepotStatus.Alert> alerts = new ArrayList<>();
+            Totals totals,
+            List<DepotStatus.Alert> heldBack) {
+        List<DepotStatus.Alert> alerts = new ArrayList<>(heldBack);
         List<DepotStatus.HostStatus> described = new ArrayList<>();
         for (ClusterMap.Host host : context.topology().district(context.group())) {
             HostSession session = hosts.session(host.name());

@@ -1,0 +1,102 @@
+package dev.hopmail.core.depot.leader.host;
+
+import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.uplink.DepotFrame;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/** Feeds saved mail to one host's agents, within windows that bound what the host holds and what its link queues. */
+public final class Deliveries {
+    private static final int AGENT_ENTRIES = 256;
+    private static final int AGENT_BYTES = 1 << 20;
+    private static final int HOST_BYTES = 8 << 20;
+    /** The rest is for agents that have nothing, so that a few blocked handlers delay no other. */
+    private static final int HOST_BYTES_FOR_IDLE = 32 << 20;
+
+    private static final int LINK_BYTES = 256 << 10;
+
+    private final HostSession host;
+    /** Agents that have nothing, and whose next message is too large for now. */
+    private final SequencedSet<Resident> hungry = new LinkedHashSet<>();
+    /** Sent, and not yet consumed by a committed turn. */
+    private long bytes;
+
+    Deliveries(HostSession host) {
+        this.host = host;
+    }
+
+    /** Whether the host may be sent more than each agent's next small message. */
+    public boolean hasRoom() {
+        return bytes < HOST_BYTES && host.backlogBytes() < LINK_BYTES;
+    }
+
+    /** Starts from the head of the mailbox. */
+    void begin(Resident agent) {
+        end(agent);
+        AgentSession.of(agent).undelivered.addAll(agent.mailbox.entries());
+        feed(agent);
+    }
+
+    /** The host has dropped all that the agent was sent. */
+    void end(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        bytes -= stay.deliveredBytes;
+        stay.deliveredBytes = 0;
+        stay.delivered = 0;
+        stay.undelivered.clear();
+        if (!hungry.isEmpty()) {
+            hungry.remove(agent);
+        }
+    }
+
+    void add(Resident agent, Entry entry) {
+        AgentSession.of(agent).undelivered.add(entry);
+        feed(agent);
+    }
+
+    /** Counts an entry that the host has. */
+    void sent(AgentSession stay, Entry entry) {
+        stay.delivered++;
+        stay.deliveredBytes += entry.bytes();
+        bytes += entry.bytes();
+    }
+
+    void consumed(Resident agent, Entry entry) {
+        AgentSession stay = AgentSession.of(agent);
+        stay.delivered--;
+        stay.deliveredBytes -= entry.bytes();
+        bytes -= entry.bytes();
+        feed(agent);
+        feedHungry();
+    }
+
+    void feedHungry() {
+        for (int left = hungry.size(); left > 0 && hasRoomForIdle(); left--) {
+            feed(hungry.removeFirst());
+        }
+    }
+
+    private boolean hasRoomForIdle() {
+        return bytes < HOST_BYTES_FOR_IDLE && host.backlogBytes() < LINK_BYTES;
+    }
+
+    private void feed(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        while (!stay.undelivered.isEmpty() && stay.delivered < AGENT_ENTRIES && stay.deliveredBytes < AGENT_BYTES) {
+            Entry next = stay.undelivered.element();
+            if (stay.delivered > 0 && !hasRoom()) {
+                // Its next commit brings it back here.
+                return;
+            }
+            if (next.bytes() > Frame.FRAGMENT_BYTES && !hasRoomForIdle()) {
+                hungry.add(agent);
+                return;
+            }
+            sent(stay, stay.undelivered.remove());
+            host.send(new DepotFrame.Deliver(agent.attachment, next));
+        }
+    }
+}

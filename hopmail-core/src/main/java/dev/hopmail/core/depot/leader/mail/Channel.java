@@ -1,0 +1,79 @@
+package dev.hopmail.core.depot.leader.mail;
+
+import dev.hopmail.core.flow.DelayWindow;
+import dev.hopmail.core.group.GroupContext;
+
+/**
+ * This depot's mail to one other group: what is unanswered, and what waits for credit. Each answer returns its letter's
+ * credit, wherever the letter was forwarded to, so the window also bounds every queue on the way.
+ */
+final class Channel {
+    // Well above what admission allows a commit, so that the receiver holds back its own timers before our mail.
+    private static final long TARGET_NANOS = 200_000_000;
+    private static final int LEAST_BYTES = 16 << 10;
+
+    final int group;
+    /** Large letters have a window of their own, or one of them would shut out all small mail. */
+    final boolean bulk;
+
+    final TransmissionList unanswered = new TransmissionList(false, this::awaitedAnswer);
+    final TransmissionList waiting = new TransmissionList(true, this::obstacle);
+    final DelayWindow window;
+
+    private long unansweredBytes;
+    private boolean connected;
+    private long disconnectedAt;
+    private long idleAt;
+
+    Channel(int group, boolean bulk, GroupContext<?> context) {
+        this.group = group;
+        this.bulk = bulk;
+        long now = context.env().nanos();
+        window = new DelayWindow(TARGET_NANOS, now);
+        disconnectedAt = now;
+        review(context, now);
+    }
+
+    void review(GroupContext<?> context, long now) {
+        if (connected) {
+            disconnectedAt = now;
+        }
+        connected = context.connected(group);
+        if (connected) {
+            window.review(now, LEAST_BYTES, context.grantFrom(group).mailBytes());
+        }
+        if (waiting.size() == 0) {
+            idleAt = now;
+        }
+    }
+
+    boolean connected() {
+        return connected;
+    }
+
+    long disconnectedNanos(long now) {
+        return connected ? 0 : now - disconnectedAt;
+    }
+
+    /** For how long mail has been waiting without a break. */
+    long busyNanos(long now) {
+        return now - idleAt;
+    }
+
+    boolean hasCredit() {
+        return connected && unansweredBytes < window.size();
+    }
+
+    void charge(long bytes) {
+        unansweredBytes += bytes;
+        window.used(unansweredBytes);
+    }
+
+    private String awaitedAnswer() {
+        return connected ? "sent by way of group " + group + ", and not yet answered" : obstacle();
+    }
+
+    private String obstacle() {
+        return "group " + group + (connected ? " takes mail more slowly than it is sent" : " is out of reach");
+    }
+}

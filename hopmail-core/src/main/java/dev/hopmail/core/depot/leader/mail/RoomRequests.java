@@ -1,0 +1,78 @@
+package dev.hopmail.core.depot.leader.mail;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.RouteFrame;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The depots that wait for room in a resident's mailbox, and the calls for more mail as it appears. Their senders are
+ * their own business: see {@link Waitlists}.
+ */
+public final class RoomRequests {
+    private record Asker(int group, String sender) {}
+
+    private final GroupContext<DepotRecord> context;
+    private final Router router;
+    private final Map<Resident, Map<Asker, Envelope>> requests = new HashMap<>();
+
+    public RoomRequests(GroupContext<DepotRecord> context, Router router) {
+        this.context = context;
+        this.router = router;
+    }
+
+    public void take(Resident agent, Envelope envelope, Body.RoomRequest request) {
+        requests.computeIfAbsent(agent, _ -> new LinkedHashMap<>())
+                .put(new Asker(request.group(), request.sender()), envelope);
+        review(agent);
+    }
+
+    /** Its mailbox or its outbox has shrunk. */
+    public void review(Resident agent) {
+        Map<Asker, Envelope> waiting = requests.isEmpty() ? null : requests.get(agent);
+        if (waiting == null || !(mostlyFree(agent) || !agent.outbox.isEmpty())) {
+            return;
+        }
+        int parts = Math.max(waiting.size(), context.topology().depots().size());
+        int messages = Math.max(1, (Limits.MAILBOX_MESSAGES - agent.mailbox.size()) / parts);
+        long bytes = Math.max(1, (Limits.QUEUE_BYTES - agent.mailbox.bytes()) / parts);
+        for (Asker asker : List.copyOf(waiting.keySet())) {
+            if (hasRoom(agent, asker.sender())) {
+                waiting.remove(asker);
+                router.tell(
+                        asker.group(),
+                        new RouteFrame.Room(agent.name, asker.sender(), router.placeOf(agent), messages, bytes));
+            }
+        }
+        if (waiting.isEmpty()) {
+            requests.remove(agent);
+        }
+    }
+
+    /** Calls wait for a quarter of the mailbox, so that each is worth its trip and none is overtaken by other mail. */
+    private static boolean mostlyFree(Resident agent) {
+        return agent.mailbox.closed()
+                || (agent.mailbox.size() < Limits.MAILBOX_MESSAGES / 4 * 3
+                        && agent.mailbox.bytes() < Limits.QUEUE_BYTES / 4 * 3);
+    }
+
+    /** An agent whose mail is backed up toward the sender may handle nothing more until that sender moves. */
+    private static boolean hasRoom(Resident agent, String sender) {
+        return agent.mailbox.closed() || ((mostlyFree(agent) || agent.waitsFor(sender)) && !agent.fullFor(sender));
+    }
+
+    /** Sends the requests after an agent that has left. */
+    public void follow(Resident agent) {
+        Map<Asker, Envelope> waiting = requests.isEmpty() ? null : requests.remove(agent);
+        if (waiting != null) {
+            waiting.values().forEach(router::route);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package dev.hopmail.core.depot.leader.mail;
+
+import dev.hopmail.core.node.Invariant;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A queue of transmissions, linked through them, so that any can leave it in constant time. */
+final class TransmissionList {
+    /** Whether its members wait to be sent, and so count against their senders' shares. */
+    final boolean waiting;
+    /** Why their mail is still in its outbox, for operators. */
+    final Supplier<String> reason;
+
+    private @Nullable Transmission first;
+    private @Nullable Transmission last;
+    private int size;
+
+    TransmissionList(boolean waiting, Supplier<String> reason) {
+        this.waiting = waiting;
+        this.reason = reason;
+    }
+
+    @Nullable
+    Transmission first() {
+        return first;
+    }
+
+    int size() {
+        return size;
+    }
+
+    void addLast(Transmission added) {
+        link(added, last, null);
+    }
+
+    void addFirst(Transmission added) {
+        link(added, null, first);
+    }
+
+    private void link(Transmission added, @Nullable Transmission before, @Nullable Transmission after) {
+        Invariant.check(added.list == null, "a transmission is on one list at most");
+        added.list = this;
+        join(before, added);
+        join(added, after);
+        size++;
+    }
+
+    void remove(Transmission removed) {
+        join(removed.before, removed.after);
+        removed.list = null;
+        removed.before = null;
+        removed.after = null;
+        size--;
+    }
+
+    private void join(@Nullable Transmission before, @Nullable Transmission after) {
+        if (before == null) {
+            first = after;
+        } else {
+            before.after = after;
+        }
+        if (after == null) {
+            last = before;
+        } else {
+            after.before = before;
+        }
+    }
+}

@@ -1,0 +1,195 @@
+package dev.hopmail.core.depot.leader.mail;
+
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.route.Holding;
+import dev.hopmail.core.route.RouteFrame;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+
+/**
+ * This depot's senders whose receiver has no room for them, or does not exist yet. However many they are, the receiver's
+ * depot hears one request, which it answers when it has room. {@link RoomRequests} is the other end.
+ */
+final class Waitlists {
+    private static final long FIRST_REPEAT_NANOS = 125_000_000;
+    // As long as a depot or a home keeps a request for an agent that is not there yet.
+    private static final long MOST_REPEAT_NANOS = Holding.HOLD_NANOS;
+    private static final int REPEATS_PER_TICK = 16;
+
+    /** {@code sender} is empty for the list that a receiver's ordinary senders share. */
+    private record Key(String receiver, String sender) {}
+
+    /** The senders that wait for one receiver. */
+    static final class Waitlist {
+        private final Key key;
+        private final TransmissionList senders = new TransmissionList(true, this::reason);
+        private boolean unknownName;
+        private int requests;
+        /** Senders that were given room, and whose mail has yet to be answered. */
+        private int released;
+
+        private Waitlist(Key key) {
+            this.key = key;
+        }
+
+        private String reason() {
+            return key.receiver()
+                    + (unknownName ? " does not exist" : " has no room for it, or is on its way to a depot");
+        }
+
+        /** An agent that is only being created a moment later is no cause for alarm. */
+        boolean awaitsUnknownName() {
+            return unknownName && requests > 4;
+        }
+    }
+
+    private record Repeat(Waitlist list, int request, long at) {}
+
+    /** What a waitlist needs of {@link OutboxSender}. */
+    interface Sender {
+        void requestRoom(String receiver, String sender);
+
+        void transmitCreation(Transmission transmission);
+
+        /** Takes it off its list, and sends what it may. */
+        void release(Transmission transmission);
+    }
+
+    private final Env env;
+    private final Sender sender;
+    private final Map<Key, Waitlist> lists = new HashMap<>();
+    // Apart, or mail to a million unknown names would use up the repeats that full mailboxes need.
+    private final PriorityQueue<Repeat> forRoom = new PriorityQueue<>(Waitlists::byTime);
+    private final PriorityQueue<Repeat> forNames = new PriorityQueue<>(Waitlists::byTime);
+
+    Waitlists(Env env, Sender sender) {
+        this.env = env;
+        this.sender = sender;
+    }
+
+    private static int byTime(Repeat one, Repeat other) {
+        return Long.signum(one.at() - other.at());
+    }
+
+    /**
+     * A backed-up queue asks for itself, since its receiver may keep room for it alone, and so that it holds up no
+     * other sender. So does one that would create its receiver.
+     */
+    private static Key key(Transmission transmission) {
+        boolean alone = transmission.creates || transmission.queue.backlogged();
+        return new Key(transmission.queue.receiver(), alone ? transmission.sender.name : "");
+    }
+
+    /** Whether its receiver is known to have no room. */
+    boolean bars(Transmission transmission) {
+        return !lists.isEmpty()
+                && (lists.containsKey(new Key(transmission.queue.receiver(), ""))
+                        || lists.containsKey(key(transmission)));
+    }
+
+    boolean isRightlyParked(Transmission transmission) {
+        return transmission.waitlist != null && transmission.waitlist.key.equals(key(transmission));
+    }
+
+    /** Adds one that is on no list. */
+    void park(Transmission transmission, boolean unknownName) {
+        Waitlist list = lists.computeIfAbsent(key(transmission), Waitlist::new);
+        list.senders.addLast(transmission);
+        list.unknownName |= unknownName;
+        transmission.waitlist = list;
+        if (list.requests == 0 && list.released == 0) {
+            request(list);
+        }
+    }
+
+    private void request(Waitlist list) {
+        Transmission first = list.senders.first();
+        if (first == null) {
+            lists.remove(list.key, list);
+            return;
+        }
+        long wait = Math.min(FIRST_REPEAT_NANOS << Math.min(list.requests++, 8), MOST_REPEAT_NANOS);
+        (list.unknownName ? forNames : forRoom).add(new Repeat(list, list.requests, env.nanos() + wait));
+        if (first.creates) {
+            sender.transmitCreation(first);
+        }
+        sender.requestRoom(list.key.receiver(), list.key.sender());
+    }
+
+    /** Shares the room out, in the order of waiting. */
+    void room(RouteFrame.Room room) {
+        Waitlist list = lists.get(new Key(room.receiver(), room.sender()));
+        if (list == null || list.released > 0) {
+            return;
+        }
+        list.unknownName = false;
+        list.requests = 0;
+        // Counted as a sender, so that the list asks again only after all the others.
+        list.released++;
+        int messages = room.messages();
+        long bytes = room.bytes();
+        for (int left = list.senders.size(); left > 0 && messages > 0 && bytes > 0; left--) {
+            Transmission next = Objects.requireNonNull(list.senders.first());
+            int most = Math.max(1, messages / left);
+            int index = next.queue.indexAfter(next.sentSeq);
+            for (; index < next.queue.size() && next.allowance < most && bytes > 0; index++) {
+                next.allowance++;
+                messages--;
+                bytes -= next.queue.get(index).letter().bytes();
+            }
+            next.releasedBy = list;
+            list.released++;
+            sender.release(next);
+        }
+        returned(list);
+    }
+
+    /** Its receiver has answered all that it was given room for, or it has nothing more to send. */
+    void finishRelease(Transmission transmission) {
+        Waitlist list = transmission.releasedBy;
+        if (list != null) {
+            transmission.releasedBy = null;
+            transmission.allowance = 0;
+            returned(list);
+        }
+    }
+
+    private void returned(Waitlist list) {
+        if (--list.released == 0) {
+            request(list);
+        }
+    }
+
+    /** Repeats the requests that may have been lost. */
+    void tick(long now) {
+        repeat(forRoom, now);
+        repeat(forNames, now);
+    }
+
+    private void repeat(PriorityQueue<Repeat> repeats, long now) {
+        int budget = REPEATS_PER_TICK;
+        while (budget > 0 && !repeats.isEmpty() && now - repeats.element().at() >= 0) {
+            Repeat due = repeats.remove();
+            Waitlist list = due.list();
+            if (list.requests == due.request() && list.released == 0) {
+                budget--;
+                request(list);
+            }
+        }
+    }
+
+    /** One alert for each of the first few receivers whose senders have waited about a second. */
+    void addAlerts(List<DepotStatus.Alert> alerts, int most) {
+        lists.values().stream()
+                .filter(list -> !list.unknownName && list.senders.size() > 1)
+                .limit(most)
+                .forEach(list -> alerts.add(new DepotStatus.Alert(
+                        "mail-held",
+                        list.key.receiver(),
+                        list.senders.size() + " senders wait, because " + list.reason())));
+    }
+}

@@ -1,0 +1,73 @@
+package dev.hopmail.core.flow;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A window that keeps a queue about as long as a target. It looks only at the least delay of each interval, as CoDel
+ * does, since a pause or a burst passes by itself and only a standing queue means overload. See journal/flow-control.md.
+ */
+public final class DelayWindow {
+    private static final long LEAST_INTERVAL_NANOS = 50_000_000;
+    private static final long NO_SAMPLE = Long.MAX_VALUE;
+
+    private final long targetNanos;
+    private long size = Long.MAX_VALUE;
+    /** The delay with no queue. */
+    private long baseNanos = NO_SAMPLE;
+
+    private long leastNanos = NO_SAMPLE;
+    private long mostUsed;
+    private long reviewAt;
+    private int lateIntervals;
+    private @Nullable Long shrankAt;
+
+    /** {@code targetNanos} is the queueing that it allows on top of the path's own delay. */
+    public DelayWindow(long targetNanos, long now) {
+        this.targetNanos = targetNanos;
+        this.reviewAt = now;
+    }
+
+    public long size() {
+        return size;
+    }
+
+    public boolean shrankWithin(long nanos, long now) {
+        return shrankAt != null && now - shrankAt < nanos;
+    }
+
+    public void sample(long delayNanos) {
+        leastNanos = Math.min(leastNanos, delayNanos);
+    }
+
+    /** Notes how much is outstanding. */
+    public void used(long amount) {
+        mostUsed = Math.max(mostUsed, amount);
+    }
+
+    /** Resizes it within those bounds, if an interval has ended. A stall brings no samples, and changes nothing. */
+    public void review(long now, long least, long most) {
+        size = Math.clamp(size, Math.min(least, most), most);
+        if (leastNanos == NO_SAMPLE || now - reviewAt < 0) {
+            return;
+        }
+        baseNanos = Math.min(baseNanos, leastNanos);
+        long allowedNanos = baseNanos + targetNanos;
+        lateIntervals = leastNanos > allowedNanos ? lateIntervals + 1 : 0;
+        // By Little's law, this is the factor that brings the delay to what is allowed.
+        double factor = Math.clamp((double) allowedNanos / Math.max(1, leastNanos), 0.5, 2);
+        if (lateIntervals == 0) {
+            size = (long) (size * factor);
+        } else if (lateIntervals > 1) {
+            size = (long) (Math.min(size, mostUsed) * factor);
+            shrankAt = now;
+        }
+        if (lateIntervals > 3 && size <= least) {
+            // Holding back has not helped, so the path itself has become longer.
+            baseNanos = leastNanos;
+        }
+        size = Math.clamp(size, Math.min(least, most), most);
+        reviewAt = now + Math.max(LEAST_INTERVAL_NANOS, Math.min(leastNanos, 20 * targetNanos));
+        leastNanos = NO_SAMPLE;
+        mostUsed = 0;
+    }
+}

@@ -1,0 +1,23 @@
+package dev.hopmail.core.flow;
+
+/**
+ * What a group lets each other group have on the way to it.
+ *
+ * @param mailBytes of unanswered mail
+ */
+public record Grant(int mailBytes, int parcels) {
+    public static final Grant NONE = new Grant(0, 0);
+
+    private static final int PARCELS = 512;
+    private static final int MAIL_BYTES_IN_ALL = 128 << 20;
+
+    /** What a group that is keeping up grants, in a cluster of that many. */
+    public static Grant among(int groups) {
+        return new Grant(Math.clamp(MAIL_BYTES_IN_ALL / groups, 1 << 20, 8 << 20), PARCELS);
+    }
+
+    /** Slows arrivals to a trickle. With none at all, busy depots would each wait for the others to take an agent. */
+    public Grant withFewParcels() {
+        return new Grant(mailBytes, 1);
+    }
+}
