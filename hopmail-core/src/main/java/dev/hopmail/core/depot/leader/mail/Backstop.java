@@ -8,7 +8,6 @@ import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -81,8 +80,10 @@ final class Backstop {
             Resident sender = transmission.sender;
             long seq = Math.max(transmission.sentSeq, queue.seq(first));
             Body probe = new Body.Probe(sender.name, seq, transmission.round, router.placeOf(sender));
-            Channel channel = Objects.requireNonNull(transmission.channel);
-            if (channel.connected()) {
+            Channel channel = transmission.channel;
+            if (channel == null || transmission.waitlist != null) {
+                router.send(queue.receiver(), probe, false);
+            } else if (channel.connected()) {
                 router.send(channel.group, queue.receiver(), transmission.place, probe);
             } else if (router.homeReachable(queue.receiver())) {
                 router.sendHome(Envelope.of(queue.receiver(), 0, probe));

@@ -409,6 +409,11 @@ public final class OutboxSender {
         }
 
         @Override
+        public void probe(Transmission transmission) {
+            backstop.probe(transmission);
+        }
+
+        @Override
         public void release(Transmission transmission) {
             unlist(transmission);
             proceed(transmission, false);

@@ -55,6 +55,8 @@ final class Waitlists {
 
         void transmitCreation(Transmission transmission);
 
+        void probe(Transmission transmission);
+
         /** Takes it off its list, and sends what it may. */
         void release(Transmission transmission);
     }
@@ -116,6 +118,9 @@ final class Waitlists {
         (list.unknownName ? forNames : forRoom).add(new Repeat(list, list.requests, env.nanos() + wait));
         if (first.creates) {
             sender.transmitCreation(first);
+        } else if (!list.key.sender().isEmpty()) {
+            // It may hold letters whose answer was lost. Unsettled, they could keep two agents at their caps for ever.
+            sender.probe(first);
         }
         sender.requestRoom(list.key.receiver(), list.key.sender());
     }
