@@ -22,4 +22,8 @@ public record Message(
     public <T> T as(Class<T> type) {
         return payload.as(type);
     }
+
+    public <T> T as(ValueType<T> type) {
+        return payload.as(type);
+    }
 }

@@ -1,14 +1,11 @@
 package dev.hopmail.api;
 
+import dev.hopmail.api.json.Kinds;
+import dev.hopmail.api.json.Values;
+import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.exc.StreamReadException;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * A value as it is stored and sent.
@@ -19,44 +16,58 @@ import tools.jackson.databind.json.JsonMapper;
 public record Payload(String kind, byte[] bytes) {
     public static final Payload EMPTY = new Payload("", new byte[0]);
 
-    // Loaded on first use, so that a host whose agents use only bytes never pays for Jackson.
-    private static final class Json {
-        // An unknown field, or a fraction for a whole number, is an error. Otherwise the next write would drop it.
-        static final JsonMapper MAPPER = JsonMapper.builder()
-                .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-                .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-                .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-                .build();
-
-        private static final Pattern BRACKET_PLACE = Pattern.compile(" \\([^(]* at \\[Source: REDACTED.*");
-
-        static <T> T read(byte[] bytes, Class<T> type) {
-            try {
-                return MAPPER.readValue(bytes, type);
-            } catch (JacksonException e) {
-                // The message becomes a pause's reason, and its place in the input says only that it is redacted.
-                Matcher bracket = BRACKET_PLACE.matcher(e.getOriginalMessage());
-                throw (bracket.find() ? new StreamReadException(null, bracket.replaceFirst("")) : e).clearLocation();
-            }
-        }
-    }
-
-    /** Encodes a record, string, number or other JSON value. A {@code byte[]} is copied, and a payload is kept. */
+    /**
+     * Encodes a record, string, number or other JSON value. A {@code byte[]} is copied, and a payload is kept.
+     *
+     * @throws IllegalArgumentException naming the field, if {@link #as} would give another value
+     */
     public static Payload of(Object value) {
         return switch (value) {
             case Payload payload -> payload;
             case byte[] raw -> new Payload("", raw.clone());
-            default -> new Payload(value.getClass().getSimpleName(), Json.MAPPER.writeValueAsBytes(value));
+            default -> {
+                Class<?> type = Kinds.classOf(value);
+                yield new Payload(type.getSimpleName(), Values.write(value, type, type.getSimpleName()));
+            }
         };
     }
 
-    public boolean is(Class<?> type) {
-        return kind.equals(type == byte[].class ? "" : type.getSimpleName());
+    /** Encodes a value of a generic type, for {@link #as(ValueType)}. */
+    public static <T> Payload of(T value, ValueType<T> type) {
+        String kind = Kinds.classOf(value).getSimpleName();
+        return value instanceof byte[] ? of(value) : new Payload(kind, Values.write(value, type.type(), kind));
     }
 
-    /** Decodes the value, and throws if it does not fit the type. */
+    /**
+     * Encodes a value for a reader outside the cluster. Such a reader knows no Java classes, so an {@code Object} field
+     * or a map without type arguments may hold anything that has a JSON form.
+     */
+    public static Payload forOutside(Object value) {
+        if (value instanceof Payload || value instanceof byte[]) {
+            return of(value);
+        }
+        Class<?> type = Kinds.classOf(value);
+        return new Payload(type.getSimpleName(), Values.writeForOutside(value, type));
+    }
+
+    /** Whether its kind is that class, or one that a sealed type permits. */
+    public boolean is(Class<?> type) {
+        return type == byte[].class ? kind.isEmpty() : Kinds.classNamed(kind, type) != null;
+    }
+
+    /** Decodes the value. Throws if it does not fit the type, or if its kind is another class declared beside that. */
+    @SuppressWarnings("unchecked")
     public <T> T as(Class<T> type) {
-        return type == byte[].class ? type.cast(bytes.clone()) : Json.read(bytes, type);
+        return (T) decode(type);
+    }
+
+    @SuppressWarnings("unchecked")
+    public <T> T as(ValueType<T> type) {
+        return (T) decode(type.type());
+    }
+
+    private Object decode(Type type) {
+        return byte[].class.equals(type) ? bytes.clone() : Values.readMessage(kind, bytes, type);
     }
 
     @Override

@@ -265,7 +265,7 @@ final class LiveTurn implements Turn {
             throw new IllegalStateException("only a turn that handles a message can reply");
         }
         if (letter.fromOutside()) {
-            Payload payload = payload(message);
+            Payload payload = message instanceof Payload ? payload(message) : Payload.forOutside(message);
             record(new Action.Reply(payload));
         } else {
             send(letter.sender(), message);

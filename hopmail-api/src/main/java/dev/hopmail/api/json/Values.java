@@ -1,0 +1,148 @@
+package dev.hopmail.api.json;
+
+import java.lang.reflect.Type;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Writes and reads values. A write is read back and compared, unless its type shows that it must come back equal. */
+public final class Values {
+    private static final Pattern BRACKET_PLACE = Pattern.compile(" \\([^(]* at \\[Source: REDACTED.*");
+    private static final int PATH_STEPS = 12;
+
+    private record Codec(ObjectWriter writer, ObjectReader reader, Predicate<@Nullable Object> exact) {}
+
+    private static volatile @Nullable Values current;
+
+    private final JsonMapper mapper = Mapping.newMapper();
+    private final Map<Type, Codec> codecs = new ConcurrentHashMap<>();
+
+    private Values() {}
+
+    /** Drops all that was learnt about classes, which would keep a replaced bundle in memory. */
+    public static void forgetClasses() {
+        current = null;
+    }
+
+    private static Values current() {
+        Values values = current;
+        if (values == null) {
+            synchronized (Values.class) {
+                values = Objects.requireNonNullElseGet(current, Values::new);
+                current = values;
+            }
+        }
+        return values;
+    }
+
+    private Codec codec(Type type) {
+        Codec codec = codecs.get(type);
+        if (codec == null) {
+            JavaType full = mapper.constructType(type);
+            boolean typed = full.hasGenericTypes() || full.isArrayType() || Mapping.namesSubclass(full.getRawClass());
+            // A writer for an open type would leave out a subclass's fields.
+            ObjectWriter writer = typed || full.isFinal() ? mapper.writerFor(full) : mapper.writer();
+            codec = new Codec(writer, mapper.readerFor(full), new ExactTypes(mapper).test(full));
+            codecs.put(type, codec);
+        }
+        return codec;
+    }
+
+    /** Throws {@link IllegalArgumentException}, with a path that starts at {@code name}, if it would not read back. */
+    public static byte[] write(Object value, Type type, String name) {
+        return write(value, type, name, false);
+    }
+
+    public static byte[] writeForOutside(Object value, Class<?> type) {
+        return write(value, type, type.getSimpleName(), true);
+    }
+
+    private static byte[] write(Object value, Type type, String name, boolean forOutside) {
+        Codec codec;
+        byte[] json;
+        try {
+            codec = current().codec(type);
+            // First, since it refuses a cycle, which the checks would follow for ever.
+            json = codec.writer().writeValueAsBytes(value);
+        } catch (JacksonException e) {
+            throw new IllegalArgumentException(name + path(e) + " could not be written: " + e.getOriginalMessage(), e);
+        }
+        if (!codec.exact().test(value)) {
+            String difference = new Difference(forOutside).between(value, readBack(codec.reader(), json, name));
+            if (difference != null) {
+                throw new IllegalArgumentException(name + difference);
+            }
+        }
+        return json;
+    }
+
+    private static Object readBack(ObjectReader reader, byte[] json, String name) {
+        try (JsonParser parser = reader.createParser(json)) {
+            try {
+                return reader.readValue(parser);
+            } catch (JacksonException e) {
+                // The parser's own refusals have no path.
+                String path = e.getPath().isEmpty()
+                        ? parser.streamReadContext().pathAsPointer().toString().replace('/', '.')
+                        : path(e);
+                throw new IllegalArgumentException(
+                        name + path + " could not be read back: " + e.getOriginalMessage(), e);
+            }
+        }
+    }
+
+    private static String path(JacksonException e) {
+        StringBuilder path = new StringBuilder();
+        e.getPath().stream()
+                .limit(PATH_STEPS)
+                .forEach(step -> path.append(
+                        step.getPropertyName() == null ? "[" + step.getIndex() + "]" : "." + step.getPropertyName()));
+        return path.toString();
+    }
+
+    public static Object read(byte[] json, Type type) {
+        try {
+            return current().codec(type).reader().readValue(json);
+        } catch (JacksonException e) {
+            // The message becomes a pause's reason, and its place in the input says only that it is redacted.
+            Matcher bracket = BRACKET_PLACE.matcher(e.getOriginalMessage());
+            throw (bracket.find() ? new StreamReadException(null, bracket.replaceFirst("")) : e).clearLocation();
+        }
+    }
+
+    /** Reads a message, whose kind chooses among a sealed type's classes. */
+    public static Object readMessage(String kind, byte[] json, Type type) {
+        Class<?> asked = Kinds.erase(type);
+        Class<?> named = Kinds.classNamed(kind, asked);
+        // Open and Close may have the same fields.
+        if (named == null && Kinds.namesRival(kind, asked)) {
+            throw new IllegalArgumentException("a message of kind " + kind + " cannot be read as "
+                    + asked.getSimpleName() + "; test it with is()");
+        }
+        if (named == null || named == asked || !Mapping.namesSubclass(asked) || startsArray(json, named)) {
+            return read(json, type);
+        }
+        JsonMapper mapper = current().mapper;
+        return read(
+                json,
+                type == asked
+                        ? named
+                        : mapper.getTypeFactory().constructSpecializedType(mapper.constructType(type), named));
+    }
+
+    /** An enum that was written as its sealed type is wrapped with its class's name. */
+    private static boolean startsArray(byte[] json, Class<?> named) {
+        return named.isEnum() && json.length > 0 && json[0] == '[';
+    }
+}
