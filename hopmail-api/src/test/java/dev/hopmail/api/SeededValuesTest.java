@@ -179,7 +179,7 @@ class SeededValuesTest {
                 local.withYear(local.getYear() % 100_000)
                         .atZone(edge ? offset : ZoneId.of(pick(ZONES, random)))
                         .withLaterOffsetAtOverlap();
-            case "Duration" -> Duration.ofSeconds(number, random.nextInt(2) * random.nextInt(1_000_000_000));
+            case "Duration" -> Duration.ofSeconds(number, edge ? 0 : random.nextInt(1_000_000_000));
             case "Period" -> Period.of((int) number, random.nextInt(), random.nextInt(3));
             default -> throw new IllegalArgumentException(type);
         };
