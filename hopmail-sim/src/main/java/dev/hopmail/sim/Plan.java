@@ -1,6 +1,7 @@
 package dev.hopmail.sim;
 
 import dev.hopmail.core.log.LogTuning;
+import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.fault.Fault;
@@ -10,8 +11,19 @@ import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 
-/** All that a seed decides before its run starts. */
-public record Plan(Shape shape, Habits habits, List<Fault> faults, long faultGapNanos, long stormNanos) {
+/**
+ * All that a seed decides before its run starts.
+ *
+ * @param bitsPerSecond of each machine's line, or 0 for no limit
+ */
+public record Plan(
+        Shape shape,
+        Habits habits,
+        List<Fault> faults,
+        long faultGapNanos,
+        long stormNanos,
+        int fragmentBytes,
+        long bitsPerSecond) {
     static Plan draw(Dice dice) {
         List<Fault> faults = new ArrayList<>();
         double share = dice.oneOf(15, 40, 80) / 100.0;
@@ -26,7 +38,9 @@ public record Plan(Shape shape, Habits habits, List<Fault> faults, long faultGap
                 Habits.draw(dice),
                 faults,
                 dice.anyScale(250 * World.MILLI, 2 * World.SECOND),
-                dice.between(8, 20) * World.SECOND);
+                dice.between(8, 20) * World.SECOND,
+                dice.oneOf(128, 1 << 10, Frame.FRAGMENT_BYTES),
+                dice.oneOf(0, 0, 100, 1_000) * 1_000_000L);
     }
 
     private static Shape shape(Dice dice) {

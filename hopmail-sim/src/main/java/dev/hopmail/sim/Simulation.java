@@ -52,6 +52,10 @@ public final class Simulation {
         Nemesis nemesis = new Nemesis(cluster, plan.faults());
         Load load = new Load(stage, cluster);
 
+        cluster.network().fragments(plan.fragmentBytes());
+        if (plan.bitsPerSecond() > 0) {
+            cluster.network().bandwidth(cluster.machines(), plan.bitsPerSecond());
+        }
         cluster.start();
         load.start();
         nemesis.start(plan.faultGapNanos());

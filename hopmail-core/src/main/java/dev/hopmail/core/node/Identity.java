@@ -12,12 +12,16 @@ public record Identity(Role role, String name) {
         SEND,
         ADMIN;
 
+        // For the names and numbers around a payload.
+        private static final int SLACK_BYTES = 64 << 10;
+
         /** The largest frame that a peer in this role has any reason to send. */
         public int mostFrameBytes() {
             return switch (this) {
-                case SERVER, HOST -> Frame.MAX_BYTES;
+                case SERVER -> Frame.MAX_BYTES;
+                case HOST -> Limits.TURN_BYTES + SLACK_BYTES;
                 // A reader too, so that one that tries to send is told why it may not.
-                case READ, SEND, ADMIN -> Limits.MESSAGE_BYTES + (64 << 10);
+                case READ, SEND, ADMIN -> Limits.MESSAGE_BYTES + SLACK_BYTES;
             };
         }
     }

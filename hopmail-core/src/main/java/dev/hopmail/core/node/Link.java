@@ -9,9 +9,6 @@ public interface Link {
     /** Stands in for a group's number: a server's steward, or a node that is no group's member. */
     int SUPERVISOR = -1;
 
-    /** Past this backlog, frames between groups are dropped, and their senders repeat them. No link closes so soon. */
-    long MOST_BACKLOG_BYTES = 96 << 20;
-
     /** Who is at the other end. */
     Identity peer();
 

@@ -2,6 +2,10 @@ package dev.hopmail.runtime.fault;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPromise;
+import io.netty.util.concurrent.PromiseNotifier;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -25,7 +29,9 @@ public final class Impairer {
     private static final int SETUP_TRIPS = 3;
     // Stand-ins for TCP's window: past them the socket is left unread, and the sender backs up.
     private static final int WINDOW_BYTES = 6 << 20;
-    private static final int CAPPED_WINDOW_BYTES = 128 << 10;
+    private static final int CAPPED_WINDOW_BYTES = 32 << 10;
+    // The stand-in for a narrow line's own queue. Loopback stalls on less, since its packets are so large.
+    private static final int CAPPED_SOCKET_BYTES = 128 << 10;
 
     /** The link. */
     public interface Receiver {
@@ -59,22 +65,21 @@ public final class Impairer {
     private @Nullable String endCause;
     private long inFlightBytes;
     private long wakeAt = Long.MAX_VALUE;
+    private @Nullable ChannelPromise unaccepted;
     private boolean heard;
+    private boolean paused;
+    private boolean capped;
 
     Impairer(Faults faults, Channel channel, String peer, Receiver receiver) {
         this.faults = faults;
         this.channel = channel;
         this.peer = peer;
         this.receiver = receiver;
-        inbound = new Throttle(channel.eventLoop(), this::rules, Faults.Rule::inboundFreeAt, bytes -> {
+        inbound = new Throttle(channel.eventLoop(), this::rules, false, bytes -> {
             receiver.received(bytes);
             adjustWindow();
         });
-        outbound = new Throttle(
-                channel.eventLoop(),
-                this::rules,
-                Faults.Rule::outboundFreeAt,
-                bytes -> channel.writeAndFlush(bytes, channel.voidPromise()));
+        outbound = new Throttle(channel.eventLoop(), this::rules, true, this::passOut);
     }
 
     @SuppressWarnings("ReferenceEquality") // Each change makes a new map.
@@ -89,16 +94,38 @@ public final class Impairer {
                     .map(rule -> rule.impairment().cut())
                     .max(Comparator.naturalOrder())
                     .orElse(Impairment.Cut.NONE);
+            if (capped != rules.stream().anyMatch(rule -> rule.impairment().bitsPerSecond() > 0) && channel.isOpen()) {
+                capped = !capped;
+                channel.config().setOption(ChannelOption.SO_RCVBUF, capped ? CAPPED_SOCKET_BYTES : WINDOW_BYTES);
+            }
         }
         return rules;
     }
 
-    public void write(ByteBuf bytes) {
+    /** As with a socket, the result comes when it can take more. */
+    public ChannelFuture write(ByteBuf bytes) {
+        if (!outbound.holdsBack()) {
+            return channel.writeAndFlush(bytes);
+        }
+        ChannelPromise accepted = channel.newPromise();
+        unaccepted = accepted;
         outbound.offer(bytes);
+        return accepted;
     }
 
-    public long unwrittenBytes() {
-        return outbound.heldBytes();
+    private void passOut(ByteBuf bytes) {
+        ChannelFuture written = channel.writeAndFlush(bytes);
+        ChannelPromise accepted = unaccepted;
+        if (accepted != null && outbound.heldBytes() == 0) {
+            unaccepted = null;
+            PromiseNotifier.cascade(false, written, accepted);
+        }
+    }
+
+    /** Says whether the link wants no bytes for now. */
+    public void pause(boolean wanted) {
+        paused = wanted;
+        adjustWindow();
     }
 
     public void received(ByteBuf bytes) {
@@ -197,7 +224,7 @@ public final class Impairer {
     }
 
     private void adjustWindow() {
-        boolean open = inFlightBytes < WINDOW_BYTES && inbound.heldBytes() < CAPPED_WINDOW_BYTES;
+        boolean open = !paused && inFlightBytes < WINDOW_BYTES && inbound.heldBytes() < CAPPED_WINDOW_BYTES;
         if (open != channel.config().isAutoRead()) {
             channel.config().setAutoRead(open);
         }

@@ -10,9 +10,22 @@ import java.util.List;
  * @param peers the names of their identities
  * @param lossPpm packets lost, per million
  * @param bitsPerSecond a cap on what the process gets from those peers, and on what it sends them; 0 for none
+ * @param peersBitsPerSecond those peers' own cap. As with TCP, no link sends faster, so its backlog stays where frames
+ *     can pass it
  */
 public record Impairment(
-        List<String> peers, Cut cut, long delayMicros, long jitterMicros, int lossPpm, long bitsPerSecond) {
+        List<String> peers,
+        Cut cut,
+        long delayMicros,
+        long jitterMicros,
+        int lossPpm,
+        long bitsPerSecond,
+        long peersBitsPerSecond) {
+    public Impairment(
+            List<String> peers, Cut cut, long delayMicros, long jitterMicros, int lossPpm, long bitsPerSecond) {
+        this(peers, cut, delayMicros, jitterMicros, lossPpm, bitsPerSecond, 0);
+    }
+
     /** Whether anything gets through. */
     public enum Cut {
         NONE,
@@ -23,7 +36,7 @@ public record Impairment(
     }
 
     Impairment towards(List<String> others) {
-        return new Impairment(others, cut, delayMicros, jitterMicros, lossPpm, bitsPerSecond);
+        return new Impairment(others, cut, delayMicros, jitterMicros, lossPpm, bitsPerSecond, peersBitsPerSecond);
     }
 
     static Impairment cut(Collection<String> peers, Cut cut) {

@@ -52,7 +52,8 @@ public final class NetworkFaults {
                 delay.toNanos() / 1_000,
                 jitter.toNanos() / 1_000,
                 (int) Math.round(loss * 1e6),
-                on.contains(name) ? Math.round(mbit * 1e6) : 0));
+                on.contains(name) ? Math.round(mbit * 1e6) : 0,
+                on.contains(name) ? 0 : Math.round(mbit * 1e6)));
     }
 
     private static Set<String> others(String name, Set<String> on, Set<String> peers) {

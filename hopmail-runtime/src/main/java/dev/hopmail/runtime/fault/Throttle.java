@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** One direction of one link under bandwidth caps. Links take turns at a cap a slice at a time, as TCP's flows do. */
@@ -18,25 +17,22 @@ final class Throttle {
 
     private final EventLoop loop;
     private final Supplier<List<Faults.Rule>> rules;
-    private final Function<Faults.Rule, AtomicLong> freeAt;
+    private final boolean outbound;
     private final Consumer<ByteBuf> next;
     private final ArrayDeque<ByteBuf> held = new ArrayDeque<>();
+    private long pacedUntil = System.nanoTime();
     private long heldBytes;
     private boolean waiting;
 
-    Throttle(
-            EventLoop loop,
-            Supplier<List<Faults.Rule>> rules,
-            Function<Faults.Rule, AtomicLong> freeAt,
-            Consumer<ByteBuf> next) {
+    Throttle(EventLoop loop, Supplier<List<Faults.Rule>> rules, boolean outbound, Consumer<ByteBuf> next) {
         this.loop = loop;
         this.rules = rules;
-        this.freeAt = freeAt;
+        this.outbound = outbound;
         this.next = next;
     }
 
     void offer(ByteBuf bytes) {
-        if (held.isEmpty() && !isCapped()) {
+        if (!holdsBack()) {
             next.accept(bytes);
             return;
         }
@@ -45,10 +41,14 @@ final class Throttle {
         pump();
     }
 
-    private boolean isCapped() {
+    boolean holdsBack() {
+        if (!held.isEmpty()) {
+            return true;
+        }
         List<Faults.Rule> current = rules.get();
         for (int i = 0; i < current.size(); i++) {
-            if (current.get(i).impairment().bitsPerSecond() > 0) {
+            Impairment impairment = current.get(i).impairment();
+            if (impairment.bitsPerSecond() > 0 || (outbound && impairment.peersBitsPerSecond() > 0)) {
                 return true;
             }
         }
@@ -83,8 +83,16 @@ final class Throttle {
             long bitsPerSecond = rule.impairment().bitsPerSecond();
             if (bitsPerSecond > 0) {
                 long cost = length * 8_000_000_000L / bitsPerSecond;
-                long done = freeAt.apply(rule).updateAndGet(free -> Math.max(free, now - CREDIT_NANOS) + cost);
+                AtomicLong freeAt = outbound ? rule.outboundFreeAt() : rule.inboundFreeAt();
+                long done = freeAt.updateAndGet(free -> Math.max(free, now - CREDIT_NANOS) + cost);
                 wait = Math.max(wait, done - now);
+            }
+            long peersBitsPerSecond = rule.impairment().peersBitsPerSecond();
+            if (outbound && peersBitsPerSecond > 0) {
+                // A slice leaves as it starts to cross, since the peer charges for the crossing.
+                long start = Math.max(pacedUntil, now - CREDIT_NANOS);
+                pacedUntil = start + length * 8_000_000_000L / peersBitsPerSecond;
+                wait = Math.max(wait, start - now);
             }
         }
         return wait;

@@ -18,7 +18,7 @@ final class Dialler {
         SocketLink link = SocketLink.dialled(loop, channel, server, address, group);
         channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
         Sockets.prepare(channel, loop.network().dialling(), loop.network().faults());
-        channel.pipeline().addLast(link);
+        channel.pipeline().addLast(link.handler());
         loop.execute(() -> {
             if (channel.isOpen()) {
                 loop.io().register(channel);

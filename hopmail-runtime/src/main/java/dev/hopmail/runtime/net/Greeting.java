@@ -1,6 +1,8 @@
 package dev.hopmail.runtime.net;
 
 import dev.hopmail.core.codec.Codec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 
 /** The first frame in each direction. Every version keeps these two layouts, so that a mismatch can be named. */
 public final class Greeting {
@@ -9,6 +11,12 @@ public final class Greeting {
     static final Codec<Welcome> WELCOME = Codec.of(Welcome.class);
 
     private Greeting() {}
+
+    /** Behind its length. */
+    static <T> ByteBuf encode(Codec<T> codec, T greeting) {
+        byte[] bytes = codec.encode(greeting);
+        return Unpooled.buffer().writeInt(bytes.length).writeBytes(bytes);
+    }
 
     /** From the end that dialled. */
     public record Hello(int version, String cluster, int wantedGroup, int ownGroup) {}

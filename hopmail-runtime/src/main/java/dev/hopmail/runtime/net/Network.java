@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.net;
 
+import dev.hopmail.core.link.Exchange;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.runtime.fault.Faults;
@@ -7,11 +8,9 @@ import dev.hopmail.runtime.tls.Credentials;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -40,7 +39,7 @@ public final class Network implements AutoCloseable {
     private final Map<Integer, NodeLoop> routes = new ConcurrentHashMap<>();
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final Set<String> recentWarnings = new HashSet<>();
-    private volatile @Nullable Exchange exchange;
+    private final Exchange exchange;
     private long warningsSince = System.nanoTime();
     private volatile Set<Identity> revoked = Set.of();
     private volatile BiConsumer<String, String> onDialFailure = (_, _) -> {};
@@ -53,6 +52,7 @@ public final class Network implements AutoCloseable {
         this.credentials = credentials;
         this.cluster = credentials.cluster();
         this.faults = faults;
+        this.exchange = new Exchange(credentials.identity().name());
         this.revokedServers = new RevokedServers(credentials);
         // A link checks the server's name in the cluster instead of its address, which may change.
         this.dialling = tls(SslContextBuilder.forClient()
@@ -89,19 +89,13 @@ public final class Network implements AutoCloseable {
     public int listen(String address) {
         SslContext accepting =
                 tls(SslContextBuilder.forServer(credentials.keyManager()).clientAuth(ClientAuth.REQUIRE));
-        if (exchange == null) {
-            Exchange made = new Exchange(this);
-            exchange = made;
-            made.open();
+        if (!exchange.isOpen()) {
+            NodeLoop loop = loop("exchange", Exchange.GROUP);
+            loop.start(exchange.open(loop));
         }
         Listener listener = new Listener(this, accepting, address);
         listeners.add(listener);
         return listener.port();
-    }
-
-    /** Tells a server that listens where the others do, by name. Its members can reach other groups only there. */
-    public void locate(Map<String, String> addresses) {
-        Objects.requireNonNull(exchange).addresses = Map.copyOf(addresses);
     }
 
     /** Replaces the set of revoked identities, and ends their links. */
@@ -151,14 +145,8 @@ public final class Network implements AutoCloseable {
         return dialling;
     }
 
-    /** Null unless it listens. */
-    @Nullable
     Exchange exchange() {
         return exchange;
-    }
-
-    Collection<NodeLoop> routes() {
-        return routes.values();
     }
 
     void route(int group, NodeLoop loop) {

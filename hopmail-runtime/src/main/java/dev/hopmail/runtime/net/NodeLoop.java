@@ -1,7 +1,7 @@
 package dev.hopmail.runtime.net;
 
-import dev.hopmail.core.node.Env;
-import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.link.Circuits;
+import dev.hopmail.core.link.LinkOwner;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * One node's thread, with all its links, timers and tasks. Each burst reads the sockets, runs what is due, lets the
  * node flush, and then writes once to each link that has something to send.
  */
-public final class NodeLoop implements Env, AutoCloseable {
+public final class NodeLoop implements LinkOwner, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeLoop.class);
 
     private static final long SECOND = 1_000_000_000;
@@ -51,7 +51,7 @@ public final class NodeLoop implements Env, AutoCloseable {
     private final PriorityQueue<Timer> timers = new PriorityQueue<>();
     private final Set<SocketLink> links = new HashSet<>();
     private final List<SocketLink> dirty = new ArrayList<>();
-    private final Circuits circuits = new Circuits(this);
+    private final Circuits circuits;
     private final Object taskLock = new Object();
     private List<Runnable> tasks = new ArrayList<>();
     private List<Runnable> spareTasks = new ArrayList<>();
@@ -66,6 +66,7 @@ public final class NodeLoop implements Env, AutoCloseable {
         this.network = network;
         this.group = group;
         this.accepts = accepts;
+        this.circuits = new Circuits(this, network.exchange(), group);
         this.clocks = network.faults().clocks();
         io = new ManualIoEventLoop(null, Sockets.poller()) {
             @Override
@@ -80,6 +81,7 @@ public final class NodeLoop implements Env, AutoCloseable {
     public void start(Node started) {
         node = started;
         schedule(0, started::start);
+        circuits.start();
         every(SECOND, () -> List.copyOf(links).forEach(SocketLink::everySecond));
         helm.start();
         if (accepts) {
@@ -155,8 +157,8 @@ public final class NodeLoop implements Env, AutoCloseable {
 
     @Override
     public Link connect(String server, String address, int wantedGroup) {
-        if (network.exchange() != null && group >= 0 && wantedGroup >= 0 && wantedGroup != group) {
-            return circuits.to(server, wantedGroup);
+        if (circuits.reach(wantedGroup)) {
+            return circuits.connect(server, address, wantedGroup);
         }
         SocketLink link = Dialler.dial(this, server, address, wantedGroup);
         links.add(link);
@@ -172,6 +174,7 @@ public final class NodeLoop implements Env, AutoCloseable {
             }
             runTasks();
             circuits.flush();
+            circuits.close();
         }
         List.copyOf(links).forEach(SocketLink::close);
         var _ = io.shutdownGracefully(0, 1, TimeUnit.SECONDS);
@@ -219,13 +222,9 @@ public final class NodeLoop implements Env, AutoCloseable {
         return timers.isEmpty() ? SECOND : clocks.realNanos(timers.peek().due() - nanos());
     }
 
-    void deliver(Link link, Frame frame) {
-        try {
-            node().receive(link, frame);
-        } catch (Throwable bug) {
-            // Netty would catch it and carry on, with the node half changed.
-            Halt.because(bug);
-        }
+    @Override
+    public void warn(String problem) {
+        network.warn(problem);
     }
 
     /** Takes over an accepted channel, which no loop holds. Called on a handshake thread. */
@@ -238,7 +237,7 @@ public final class NodeLoop implements Env, AutoCloseable {
             }
             SocketLink link = SocketLink.accepted(this, channel, peer, peerGroup);
             links.add(link);
-            channel.pipeline().replace(Reception.class, "link", link);
+            channel.pipeline().replace(Reception.class, "link", link.handler());
             channel.config().setAutoRead(true);
             if (closing || network.isRevoked(peer)) {
                 link.close();
@@ -263,12 +262,9 @@ public final class NodeLoop implements Env, AutoCloseable {
         links.remove(link);
     }
 
-    Node node() {
+    @Override
+    public Node node() {
         return Objects.requireNonNull(node);
-    }
-
-    Circuits circuits() {
-        return circuits;
     }
 
     Network network() {

@@ -1,6 +1,6 @@
 package dev.hopmail.runtime.net;
 
-import dev.hopmail.core.codec.In;
+import dev.hopmail.core.link.FrameReader;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -49,11 +49,11 @@ final class Reception extends ChannelInboundHandlerAdapter {
                 context.close();
                 return;
             }
-            reader.append(bytes);
-            In frame = reader.next(Greeting.MAX_BYTES);
-            if (frame != null) {
+            Sockets.copy(bytes, reader);
+            Greeting.Hello hello = reader.greeting(Greeting.HELLO, Greeting.MAX_BYTES);
+            if (hello != null) {
                 decided = true;
-                decide(context, FrameReader.decode(Greeting.HELLO, frame));
+                decide(context, hello);
             }
         } finally {
             bytes.release();
@@ -93,7 +93,7 @@ final class Reception extends ChannelInboundHandlerAdapter {
         if (!routine) {
             network.warn("refused a link from " + machine(context) + ": " + reason);
         }
-        FrameWriter.single(Greeting.WELCOME, new Greeting.Welcome(reason, routine), context::writeAndFlush);
+        context.writeAndFlush(Greeting.encode(Greeting.WELCOME, new Greeting.Welcome(reason, routine)));
         context.close();
     }
 

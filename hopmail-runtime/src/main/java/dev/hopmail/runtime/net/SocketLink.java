@@ -1,18 +1,17 @@
 package dev.hopmail.runtime.net;
 
-import dev.hopmail.core.codec.Codec;
-import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.MalformedException;
+import dev.hopmail.core.link.StreamLink;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
-import dev.hopmail.core.node.Link;
 import dev.hopmail.runtime.fault.Impairer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,10 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /** A link on one TLS connection. Everything here runs on its node's thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports a failed write or close through the pipeline.
-final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Impairer.Receiver {
+final class SocketLink extends StreamLink implements Impairer.Receiver {
     private static final Logger LOG = LoggerFactory.getLogger(SocketLink.class);
-    private static final Codec<Frame> FRAMES = Codec.of(Frame.class);
-    private static final long MAX_BACKLOG_BYTES = 2L * Frame.MAX_BYTES;
     private static final int HEARTBEAT_SECONDS = 3;
     // The protocol notices a silent peer far sooner. This only frees what a vanished one leaves behind.
     private static final int DEAD_SECONDS = 12;
@@ -45,18 +42,19 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
     private final Channel channel;
     private final String address;
     private final int peerGroup;
-    private final FrameReader reader = new FrameReader();
-    private final FrameWriter writer = new FrameWriter();
+    private final SocketWriter writer;
+    private final boolean dialled;
     private Identity peer;
     private Phase phase;
     private @Nullable Impairer impairer;
-    private boolean knownToNode;
+    private boolean closedByNode;
     private boolean dirty;
     // Counted in ticks, not by a clock, so that a process waking from a pause does not blame its peers.
     private int secondsSinceRead;
     private int secondsSinceWrite;
 
     private SocketLink(NodeLoop loop, Channel channel, String address, Identity peer, int peerGroup, Phase phase) {
+        super(loop);
         this.loop = loop;
         this.network = loop.network();
         this.channel = channel;
@@ -64,7 +62,8 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
         this.peer = peer;
         this.peerGroup = peerGroup;
         this.phase = phase;
-        this.knownToNode = phase == Phase.DIALLING;
+        this.dialled = phase == Phase.DIALLING;
+        this.writer = new SocketWriter(queue, this::transmit, this::writable);
     }
 
     static SocketLink dialled(NodeLoop loop, Channel channel, String server, String address, int group) {
@@ -79,7 +78,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
     /** Starts an accepted link. A heartbeat stands in for its hello, so that a fault can hold the welcome back. */
     void greet() {
         impairer = network.faults().impairer(channel, peer.name(), this);
-        take(Unpooled.wrappedBuffer(new byte[FrameReader.HEADER_BYTES]));
+        take(Unpooled.wrappedBuffer(new byte[Short.BYTES]));
     }
 
     @Override
@@ -93,18 +92,13 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
     }
 
     @Override
-    public void send(Frame frame) {
-        if (phase == Phase.ENDED) {
-            return;
-        }
-        int length = writer.add(FRAMES, frame);
-        if (length > Frame.MAX_BYTES) {
-            refuse("its " + frame.getClass().getSimpleName() + " of " + length + " bytes is too big to send");
-        } else if (writer.size() > MAX_BACKLOG_BYTES) {
-            refuseBacklog();
-        } else {
-            markDirty();
-        }
+    public boolean ended() {
+        return phase == Phase.ENDED;
+    }
+
+    @Override
+    protected void writeSoon(boolean patient) {
+        markDirty();
     }
 
     private void markDirty() {
@@ -114,55 +108,49 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
         }
     }
 
-    /** Hands the socket all that this burst has sent. */
+    /** Hands the socket as much as it will take. */
     void write() {
         dirty = false;
-        if (phase != Phase.OPEN || writer.size() == 0) {
-            return;
-        }
-        writer.drainTo(this::transmit);
-        if (backlogBytes() > MAX_BACKLOG_BYTES) {
-            refuseBacklog();
-        }
-    }
-
-    private void transmit(ByteBuf bytes) {
-        secondsSinceWrite = 0;
-        if (impairer == null) {
-            channel.writeAndFlush(bytes, channel.voidPromise());
-        } else {
-            impairer.write(bytes);
-        }
-    }
-
-    private void refuseBacklog() {
-        refuse("it is more than " + (MAX_BACKLOG_BYTES >> 20) + " MiB behind");
-    }
-
-    @Override
-    public long backlogBytes() {
-        ChannelOutboundBuffer unwritten = channel.unsafe().outboundBuffer();
-        return writer.size()
-                + (unwritten == null ? 0 : unwritten.totalPendingWriteBytes())
-                + (impairer == null ? 0 : impairer.unwrittenBytes());
-    }
-
-    @Override
-    public void whenDrained(long bytes, Runnable task) {
-        loop.schedule(1_000_000, () -> {
-            if (phase != Phase.ENDED && backlogBytes() <= bytes) {
-                task.run();
-            } else if (phase != Phase.ENDED) {
-                whenDrained(bytes, task);
+        if (phase == Phase.OPEN) {
+            if (writer.write()) {
+                loop.execute(this::markDirty);
             }
-        });
+            backlogFell();
+        }
+    }
+
+    private ChannelFuture transmit(ByteBuf bytes) {
+        secondsSinceWrite = 0;
+        return impairer == null ? channel.writeAndFlush(bytes) : impairer.write(bytes);
+    }
+
+    private void writable() {
+        if (paused()) {
+            // Its heartbeats lie unread, but it is taking its answers.
+            secondsSinceRead = 0;
+        }
+        markDirty();
+    }
+
+    @Override
+    protected long unwrittenBytes() {
+        return writer.unwrittenBytes();
+    }
+
+    @Override
+    protected void pauseChanged() {
+        if (impairer == null) {
+            channel.config().setAutoRead(!paused());
+        } else {
+            impairer.pause(paused());
+        }
     }
 
     @Override
     public void close() {
         // What was sent first, such as the reason, still goes out.
         write();
-        knownToNode = false;
+        closedByNode = true;
         shut();
     }
 
@@ -170,7 +158,6 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
         if (phase != Phase.ENDED) {
             phase = Phase.ENDED;
             loop.forget(this);
-            writer.drainTo(ByteBuf::release);
             if (impairer != null) {
                 impairer.close();
             }
@@ -182,8 +169,8 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
         }
     }
 
-    /** Ends the link for a reason that an operator should hear of. */
-    void refuse(String cause) {
+    @Override
+    protected void refuse(String cause) {
         if (phase != Phase.ENDED) {
             network.warn("closed the " + this + ": " + cause);
             ended(cause);
@@ -201,7 +188,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
         }
         shut();
         loop.execute(() -> {
-            if (knownToNode) {
+            if (!closedByNode && (dialled || heard())) {
                 loop.node().closed(this);
             }
         });
@@ -223,33 +210,24 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
         if (phase == Phase.OPEN ? secondsSinceRead > DEAD_SECONDS : secondsSinceRead > Network.SETUP_SECONDS) {
             ended("nothing was heard for " + (secondsSinceRead - 1) + " s");
         } else if (phase == Phase.OPEN && ++secondsSinceWrite >= HEARTBEAT_SECONDS) {
-            writer.addHeartbeat();
+            queue.addHeartbeat();
             markDirty();
         }
-        reader.trim();
-        writer.trim();
+        trim();
     }
 
-    @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (phase == Phase.DIALLING && event instanceof SslHandshakeCompletionEvent done && done.isSuccess()) {
-            Identity proved = Sockets.peerOf(channel);
-            if (proved.role() != Identity.Role.SERVER || !(peer.name().isEmpty() || peer.equals(proved))) {
-                refuse("the peer there is " + proved.name());
-            } else if (network.isRevoked(proved)) {
-                refuse("the identity " + proved.name() + " has been revoked");
-            } else {
-                peer = proved;
-                impairer = network.faults().impairer(channel, peer.name(), this);
-                Greeting.Hello hello = new Greeting.Hello(Frame.VERSION, network.cluster(), peerGroup, loop.group());
-                FrameWriter.single(Greeting.HELLO, hello, this::transmit);
-            }
+    private void handshaken() {
+        Identity proved = Sockets.peerOf(channel);
+        if (proved.role() != Identity.Role.SERVER || !(peer.name().isEmpty() || peer.equals(proved))) {
+            refuse("the peer there is " + proved.name());
+        } else if (network.isRevoked(proved)) {
+            refuse("the identity " + proved.name() + " has been revoked");
+        } else {
+            peer = proved;
+            impairer = network.faults().impairer(channel, peer.name(), this);
+            Greeting.Hello hello = new Greeting.Hello(Frame.VERSION, network.cluster(), peerGroup, loop.group());
+            transmit(Greeting.encode(Greeting.HELLO, hello));
         }
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-        take((ByteBuf) message);
     }
 
     private void take(ByteBuf bytes) {
@@ -264,39 +242,36 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
     public void received(ByteBuf bytes) {
         secondsSinceRead = 0;
         if (phase != Phase.ENDED) {
-            reader.append(bytes);
+            Sockets.copy(bytes, reader);
         }
         bytes.release();
         if (phase == Phase.GREETING) {
             phase = Phase.OPEN;
-            writer.add(Greeting.WELCOME, Greeting.Welcome.YES);
-            markDirty();
+            transmit(Greeting.encode(Greeting.WELCOME, Greeting.Welcome.YES));
+        } else if (phase == Phase.DIALLING) {
+            readWelcome();
         }
-        for (Frame frame = nextFrame(); frame != null; frame = nextFrame()) {
-            knownToNode = true;
-            loop.deliver(this, frame);
-        }
-    }
-
-    private @Nullable Frame nextFrame() {
         try {
-            if (phase == Phase.DIALLING) {
-                readWelcome();
+            if (phase == Phase.OPEN) {
+                readFrames();
             }
-            In frame = phase == Phase.OPEN ? reader.next(Frame.MAX_BYTES) : null;
-            return frame == null ? null : FrameReader.decode(FRAMES, frame);
-        } catch (MalformedException e) {
-            refuse("it sent a malformed frame: " + e.getMessage());
-            return null;
+        } catch (Throwable bug) {
+            // Netty would catch it and carry on, with the node half changed.
+            Halt.because(bug);
         }
     }
 
     private void readWelcome() {
-        In frame = reader.next(Greeting.MAX_BYTES);
-        if (frame == null) {
+        Greeting.Welcome welcome;
+        try {
+            welcome = reader.greeting(Greeting.WELCOME, Greeting.MAX_BYTES);
+        } catch (MalformedException e) {
+            refuse("it sent a malformed frame: " + e.getMessage());
             return;
         }
-        Greeting.Welcome welcome = FrameReader.decode(Greeting.WELCOME, frame);
+        if (welcome == null) {
+            return;
+        }
         if (welcome.refusal().isEmpty()) {
             phase = Phase.OPEN;
             markDirty();
@@ -307,18 +282,35 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link, Imp
         }
     }
 
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        lost("the peer closed the connection");
-    }
+    /** The end of its channel's pipeline. */
+    ChannelHandler handler() {
+        return new ChannelInboundHandlerAdapter() {
+            @Override
+            public void userEventTriggered(ChannelHandlerContext context, Object event) {
+                if (phase == Phase.DIALLING && event instanceof SslHandshakeCompletionEvent done && done.isSuccess()) {
+                    handshaken();
+                }
+            }
 
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-        if (Sockets.isRoutine(failure)) {
-            lost(Sockets.describe(failure));
-        } else {
-            refuse(Sockets.describe(failure));
-        }
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object message) {
+                take((ByteBuf) message);
+            }
+
+            @Override
+            public void channelInactive(ChannelHandlerContext context) {
+                lost("the peer closed the connection");
+            }
+
+            @Override
+            public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+                if (Sockets.isRoutine(failure)) {
+                    lost(Sockets.describe(failure));
+                } else {
+                    refuse(Sockets.describe(failure));
+                }
+            }
+        };
     }
 
     @Override

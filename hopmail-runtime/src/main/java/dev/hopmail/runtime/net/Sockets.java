@@ -1,14 +1,18 @@
 package dev.hopmail.runtime.net;
 
+import dev.hopmail.core.link.FrameReader;
+import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.fault.Faults;
 import dev.hopmail.runtime.tls.Credentials;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -45,6 +49,8 @@ final class Sockets {
 
     static void prepare(Channel channel, SslContext tls, Faults faults) {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        // What the kernel holds unsent, no control frame can pass. Only epoll's channels know this option.
+        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) Frame.FRAGMENT_BYTES);
         // A few reads at a time, so that one busy peer cannot keep the loop from the others.
         channel.config()
                 .setRecvByteBufAllocator(
@@ -54,6 +60,11 @@ final class Sockets {
         // The set-up as a whole has a deadline.
         handler.setHandshakeTimeoutMillis(0);
         channel.pipeline().addLast(handler);
+    }
+
+    static void copy(ByteBuf bytes, FrameReader reader) {
+        int length = bytes.readableBytes();
+        reader.append(length, (array, at) -> bytes.readBytes(array, at, length));
     }
 
     /** Who has completed the handshake on that channel. */

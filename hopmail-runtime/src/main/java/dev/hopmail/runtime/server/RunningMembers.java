@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** A server's members, each on a thread of its own, over the server's one store. */
 final class RunningMembers implements Members {
@@ -69,8 +68,6 @@ final class RunningMembers implements Members {
     @Override
     public void update(Topology topology) {
         network.revoke(topology.map().revokedIdentities());
-        network.locate(topology.map().servers().stream()
-                .collect(Collectors.toMap(ClusterMap.Server::name, ClusterMap.Server::address)));
         running.values().forEach(each -> each.loop().execute(() -> each.member().update(topology)));
     }
 

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.codec.Codec;
-import dev.hopmail.core.node.Carriage;
+import dev.hopmail.core.link.Exchange;
+import dev.hopmail.core.link.TrunkFrame;
+import dev.hopmail.core.link.TrunkFrame.Carriage;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Identity.Role;
@@ -14,9 +16,9 @@ import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.runtime.fault.Faults;
 import dev.hopmail.runtime.fault.Impairment;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -48,8 +50,7 @@ final class ExchangeTest {
         near = networks.open(Role.SERVER, "near");
         far = networks.open(Role.SERVER, "far", farFaults);
         farAddress = "127.0.0.1:" + far.listen("127.0.0.1:0");
-        far.locate(Map.of("near", "127.0.0.1:" + near.listen("127.0.0.1:0")));
-        near.locate(Map.of("far", farAddress));
+        near.listen("127.0.0.1:0");
         caller = new Probe(near.loop("depot-1", 1), false);
         var _ = new Probe(far.loop("depot-7", 7), true);
     }
@@ -66,8 +67,16 @@ final class ExchangeTest {
         return link;
     }
 
+    private static Carriage carriageOf(int from, byte[] frame) {
+        byte[] record = ByteBuffer.allocate(2 + frame.length)
+                .putShort((short) frame.length)
+                .put(frame)
+                .array();
+        return new Carriage(new TrunkFrame.Ends(from, 8, 1, 0), Frame.Priority.ORDINARY, 0, 0, 0, record);
+    }
+
     private static Carriage carriageOf(long number) {
-        return new Carriage(1, 8, Codec.of(Frame.class).encode(new CallFrame.NotLeader(number, "", 0)));
+        return carriageOf(1, Codec.of(Frame.class).encode(new CallFrame.NotLeader(number, "", 0)));
     }
 
     @ParameterizedTest
@@ -97,19 +106,22 @@ final class ExchangeTest {
     @Test
     void aSecondGroupNeedsNoConnectionOfItsOwn() throws Exception {
         answered(caller);
-        near.locate(Map.of());
-        answered(new Probe(near.loop("depot-2", 2), false));
+        Probe second = new Probe(near.loop("depot-2", 2), false);
+        second.send(second.dial("far", "no address", 7), 2, "");
+        second.expect(2);
     }
 
     @Test
-    void aCircuitToAMemberThatHasStoppedEnds() throws Exception {
+    void aCircuitEndsWhenItsMemberStopsAndSoDoesALaterOne() throws Exception {
         Probe stopping = new Probe(far.loop("depot-8", 8), true);
         Link link = caller.dial("far", farAddress, 8);
         caller.send(link, 1, "");
         caller.expect(1);
         stopping.loop().close();
-        caller.send(link, 2, "");
         caller.expectEnd(link);
+        Link again = caller.dial("far", farAddress, 8);
+        caller.send(again, 2, "");
+        caller.expectEnd(again);
     }
 
     @Test
@@ -159,7 +171,7 @@ final class ExchangeTest {
     }
 
     @Test
-    void aStuckMemberHoldsUpNoOtherAndItsQueueIsBounded() throws Exception {
+    void aStuckMemberHoldsUpNoOtherAndWhatItHasNoRoomForWaitsAtItsSender() throws Exception {
         Probe stuck = new Probe(far.loop("depot-8", 8), false);
         CompletableFuture<Void> release = new CompletableFuture<>();
         stuck.loop().execute(release::join);
@@ -173,34 +185,48 @@ final class ExchangeTest {
                 follower.send(behind, i, "x".repeat(64 << 10));
                 follower.expect(i);
             }
+            assertThat(caller.onLoop(link::backlogBytes)).isGreaterThan(160 << 20);
         } finally {
             release.complete(null);
         }
-        for (int i = 0; i < 12; i++) {
+        for (int i = 0; i < 20; i++) {
             stuck.expect(i);
         }
         stuck.expectSilence();
     }
 
     @Test
-    void aTrunkToAStalledServerDropsWhatItHasNoRoomForAndThenCarriesOn() throws Exception {
+    void aTrunkThatStallsLosesNothingAndItsSendersHearWhenItHasDrained() throws Exception {
         Probe quiet = new Probe(far.loop("depot-8", 8), false);
-        answered(caller);
+        Link link = caller.dial("far", farAddress, 8);
+        caller.send(link, 0, "");
+        quiet.expect(0);
         farFaults
-                .impair(1, new Impairment(List.of("near"), Impairment.Cut.HOLD, 0, 0, 0, 0))
+                .impair(1, new Impairment(List.of("near"), Impairment.Cut.NONE, 0, 0, 0, 1_000_000))
                 .join();
-        Trunks trunks = near.exchange().mail;
-        // Between groups that have no members here, so that nobody has to take them in afterwards.
-        Carriage filler = new Carriage(2, 9, new byte[1 << 20]);
-        for (long offered = 0; offered < 2 * Link.MOST_BACKLOG_BYTES; offered += filler.frames().length) {
-            trunks.consign("far", filler);
-            trunks.dispatch();
-            assertThat(trunks.backlogBytes("far")).isLessThan(Link.MOST_BACKLOG_BYTES + (8 << 20));
+        String text = "x".repeat(10_000);
+        for (int i = 1; i <= 12_000; i++) {
+            caller.send(link, i, text);
         }
+        CompletableFuture<Long> drained = new CompletableFuture<>();
+        caller.loop().execute(() -> link.whenDrained(0, () -> drained.complete(link.backlogBytes())));
+        assertThat(caller.onLoop(link::backlogBytes)).isGreaterThan(100 << 20);
+        assertThat(drained).isNotDone();
         farFaults.heal(1).join();
-        while (trunks.backlogBytes("far") > 0) {
-            Thread.sleep(10);
+        for (int i = 1; i <= 12_000; i++) {
+            quiet.expect(i);
         }
+        assertThat(drained.get()).isZero();
+    }
+
+    @Test
+    void bothMembersHearWhenOneClosesTheirCircuitAndTheNextStartsAfresh() throws Exception {
+        Probe quiet = new Probe(far.loop("depot-8", 8), false);
+        Link link = caller.dial("far", farAddress, 8);
+        caller.send(link, 1, "");
+        Link accepted = quiet.next().link();
+        caller.loop().execute(link::close);
+        quiet.expectEnd(accepted);
         caller.send(caller.dial("far", farAddress, 8), 2, "");
         quiet.expect(2);
     }
@@ -208,13 +234,13 @@ final class ExchangeTest {
     @Test
     void aHostCannotSpeakThroughTheExchange() throws Exception {
         Probe quiet = new Probe(far.loop("depot-8", 8), false);
-        Probe host = new Probe(networks.open(Role.HOST, "host-0").loop("claimant", Exchange.MAIL), false);
-        Link forged = host.dial("far", farAddress, Exchange.MAIL);
+        Probe host = new Probe(networks.open(Role.HOST, "host-0").loop("claimant", Exchange.GROUP), false);
+        Link forged = host.dial("far", farAddress, Exchange.GROUP);
         host.loop().execute(() -> forged.send(carriageOf(1)));
         quiet.expectSilence();
 
-        Probe server = new Probe(networks.open(Role.SERVER, "third").loop("exchange", Exchange.MAIL), false);
-        Link genuine = server.dial("far", farAddress, Exchange.MAIL);
+        Probe server = new Probe(networks.open(Role.SERVER, "third").loop("exchange", Exchange.GROUP), false);
+        Link genuine = server.dial("far", farAddress, Exchange.GROUP);
         server.loop().execute(() -> genuine.send(carriageOf(2)));
         quiet.expect(2);
     }
@@ -222,16 +248,15 @@ final class ExchangeTest {
     @Test
     void aMalformedFrameEndsOnlyItsOwnCircuit() throws Exception {
         Probe quiet = new Probe(far.loop("depot-8", 8), false);
-        Probe server = new Probe(networks.open(Role.SERVER, "third").loop("exchange", Exchange.MAIL), false);
-        Link trunk = server.dial("far", farAddress, Exchange.MAIL);
+        Probe server = new Probe(networks.open(Role.SERVER, "third").loop("exchange", Exchange.GROUP), false);
+        Link trunk = server.dial("far", farAddress, Exchange.GROUP);
         server.loop().execute(() -> {
-            trunk.send(new Carriage(2, 8, new byte[] {(byte) 255}));
+            trunk.send(carriageOf(2, new byte[] {(byte) 255}));
             trunk.send(carriageOf(3));
         });
-        Probe.Event end = quiet.next();
-        assertThat(end.frame()).isNull();
-        assertThat(end.link().peerGroup()).isEqualTo(2);
-        quiet.expect(3);
+        assertThat(List.of(quiet.next(), quiet.next()))
+                .extracting(event -> event.link().peerGroup() + (event.frame() == null ? " ended" : " spoke"))
+                .containsExactlyInAnyOrder("2 ended", "1 spoke");
     }
 
     @Test

@@ -3,12 +3,11 @@ package dev.hopmail.runtime.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.codec.Codec;
-import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.codec.Union;
+import dev.hopmail.core.link.FrameQueue;
+import dev.hopmail.core.link.FrameReader;
 import dev.hopmail.core.node.Frame;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.io.ByteArrayOutputStream;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
@@ -76,18 +75,17 @@ final class FrameFuzzTest {
     }
 
     private static byte[] stream(List<Frame> frames, Random random) {
-        FrameWriter writer = new FrameWriter();
+        FrameQueue queue = new FrameQueue(8 << random.nextInt(12));
+        ByteArrayOutputStream stream = new ByteArrayOutputStream();
         for (Frame frame : frames) {
-            writer.add(FRAMES, frame);
+            queue.add(frame);
             if (random.nextInt(4) == 0) {
-                writer.addHeartbeat();
+                queue.addHeartbeat();
+            }
+            while (queue.bytes() > 0) {
+                queue.take((_, bytes, offset, length) -> stream.write(bytes, offset, length));
             }
         }
-        ByteArrayOutputStream stream = new ByteArrayOutputStream();
-        writer.drainTo(bytes -> {
-            stream.writeBytes(ByteBufUtil.getBytes(bytes));
-            bytes.release();
-        });
         return stream.toByteArray();
     }
 
@@ -96,10 +94,10 @@ final class FrameFuzzTest {
         List<Frame> frames = new ArrayList<>();
         for (int at = 0; at < stream.length; ) {
             int length = Math.min(stream.length - at, 1 + random.nextInt(1 << random.nextInt(14)));
-            reader.append(Unpooled.wrappedBuffer(stream, at, length));
+            reader.append(Arrays.copyOfRange(stream, at, at + length));
             at += length;
-            for (In in = reader.next(Frame.MAX_BYTES); in != null; in = reader.next(Frame.MAX_BYTES)) {
-                frames.add(FrameReader.decode(FRAMES, in));
+            for (Frame frame = reader.next(Frame.MAX_BYTES); frame != null; frame = reader.next(Frame.MAX_BYTES)) {
+                frames.add(frame);
             }
             if (random.nextBoolean()) {
                 reader.trim();

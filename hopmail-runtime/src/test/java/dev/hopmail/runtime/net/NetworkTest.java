@@ -3,12 +3,15 @@ package dev.hopmail.runtime.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Identity.Role;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Node;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -24,6 +27,8 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -246,7 +251,7 @@ final class NetworkTest {
     @Test
     void aMalformedOrOversizeFrameEndsOnlyItsOwnLink() throws Exception {
         Link healthy = openLink();
-        for (byte[] bad : List.of(new byte[] {0x7F, 0, 0, 0}, new byte[] {0, 0, 0, 1, (byte) 255})) {
+        for (byte[] bad : List.of(firstFragment(Role.HOST.mostFrameBytes() + 1), new byte[] {0, 1, (byte) 255})) {
             try (Raw raw = greet(hostKeys(), Frame.VERSION)) {
                 raw.socket().getOutputStream().write(bad);
                 assertThat(raw.socket().getInputStream().read()).isEqualTo(-1);
@@ -256,17 +261,52 @@ final class NetworkTest {
         host.expect(2);
     }
 
+    /** It has nothing but its frame's length. */
+    private static byte[] firstFragment(int frameBytes) {
+        return ByteBuffer.allocate(6)
+                .putShort((short) 0x8004)
+                .putInt(frameBytes)
+                .array();
+    }
+
     @Test
-    void aPeerThatNeverReadsIsCutOff() throws Exception {
-        try (Raw raw = greet(hostKeys(), Frame.VERSION)) {
-            write(raw.socket(), Codec.of(Frame.class).encode(new CallFrame.NotLeader(1, "", 0)));
-            Link accepted = member.next().link();
-            String text = "x".repeat(1 << 20);
-            for (int i = 0; i < 200; i++) {
-                member.send(accepted, i, text);
-                member.onLoop(accepted::backlogBytes);
+    void aClientIsAllowedNoFrameMuchLargerThanAMessage() throws Exception {
+        Probe client = new Probe(networks.open(Role.SEND, "meter").loop("client"), false);
+        Link link = client.dial("", "localhost:" + port, 7);
+        client.send(link, 1, "x".repeat(Limits.MESSAGE_BYTES));
+        client.expect(1);
+        client.send(link, 2, "x".repeat(Limits.MESSAGE_BYTES + (1 << 20)));
+        client.expectEnd(link);
+    }
+
+    @Test
+    void aCallerThatReadsNoAnswersIsServedNoMoreUntilItDoes() throws Exception {
+        int calls = 200;
+        String text = "x".repeat(1 << 20);
+        Semaphore served = new Semaphore(0);
+        server.loop("depot-7", 7).start(new Node() {
+            @Override
+            public void start() {}
+
+            @Override
+            public void receive(Link link, Frame frame) {
+                link.send(new CallFrame.NotLeader(1, text, 0));
+                served.release();
             }
-            member.expectEnd(accepted);
+
+            @Override
+            public void closed(Link link) {}
+        });
+        try (Raw raw = greet(hostKeys(), Frame.VERSION)) {
+            byte[] call = Codec.of(Frame.class).encode(new CallFrame.Call(1, new ServerRequest.FindDistrict(), null));
+            for (int i = 0; i < calls; i++) {
+                raw.socket().getOutputStream().write(new byte[] {0, (byte) call.length});
+                raw.socket().getOutputStream().write(call);
+            }
+            served.acquire(8);
+            assertThat(served.tryAcquire(calls / 2, 1, TimeUnit.SECONDS)).isFalse();
+            raw.socket().getInputStream().skipNBytes((long) calls * text.length());
+            served.acquire(calls - 8);
         }
     }
 

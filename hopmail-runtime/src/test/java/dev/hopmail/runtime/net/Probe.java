@@ -3,6 +3,7 @@ package dev.hopmail.runtime.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.link.TrunkFrame;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
@@ -33,6 +34,9 @@ public final class Probe implements Node {
 
     @Override
     public void receive(Link link, Frame frame) {
+        if (frame instanceof TrunkFrame) {
+            return;
+        }
         events.add(new Event(
                 link, (CallFrame.NotLeader) frame, Thread.currentThread().getName()));
         if (echoes) {

@@ -4,6 +4,7 @@ package dev.hopmail.sim.fault;
 public enum Fault {
     LINK_BREAK,
     BAD_WEATHER,
+    NARROW_LINE,
     PARTITION,
     ONE_WAY_PARTITION,
     LEADER_CUT_OFF,

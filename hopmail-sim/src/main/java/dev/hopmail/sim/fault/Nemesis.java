@@ -69,6 +69,8 @@ public final class Nemesis {
         Runnable injection = switch (fault) {
             case LINK_BREAK -> () -> onAnyProcess(process -> process.breakLinks(dice.chance(0.5) ? 1 : 0.3));
             case BAD_WEATHER -> this::badWeather;
+            case NARROW_LINE ->
+                () -> repairs.later(network.bandwidth(List.of(anyMachine()), dice.anyScale(200_000, 20_000_000)));
             case PARTITION -> () -> partition(true);
             case ONE_WAY_PARTITION -> () -> partition(false);
             case LEADER_CUT_OFF -> this::cutOffLeader;

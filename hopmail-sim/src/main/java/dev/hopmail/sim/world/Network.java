@@ -1,5 +1,7 @@
 package dev.hopmail.sim.world;
 
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.link.StreamLink;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -10,10 +12,12 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Who can reach whom, and how well. */
 public final class Network {
+    private static final Codec<Frame> FRAMES = Codec.of(Frame.class);
     private static final long CONNECT_TIMEOUT_NANOS = 2 * World.SECOND;
     private static final long CONNECT_RETRY_NANOS = 250 * World.MILLI;
 
@@ -41,6 +45,9 @@ public final class Network {
     private final List<Cut> cuts = new ArrayList<>();
     private final Set<SimLink> stalled = new LinkedHashSet<>();
     private final List<Tap> taps = new ArrayList<>();
+    private final Map<String, SimMachine> servers = new HashMap<>();
+    private final Map<SimMachine, AccessLine> lines = new HashMap<>();
+    private int fragmentBytes = Frame.FRAGMENT_BYTES;
     private Weather weather = Weather.CALM;
 
     /** The delays are one way, within a region and between regions. */
@@ -52,11 +59,25 @@ public final class Network {
 
     public void listen(String address, SimMachine machine) {
         listeners.put(address, machine);
+        servers.put(machine.name(), machine);
     }
 
     public void weather(Weather next) {
         world.trace(next::toString);
         weather = next;
+    }
+
+    /** Sets the size of a large frame's fragments, before any process starts. */
+    public void fragments(int bytes) {
+        fragmentBytes = bytes;
+    }
+
+    /** Limits what each of those machines sends, and what it receives, until the returned action is run. */
+    public Runnable bandwidth(Collection<SimMachine> machines, long bitsPerSecond) {
+        world.trace(() -> names(machines) + " have " + bitsPerSecond + " bit/s");
+        List<AccessLine> narrowed = machines.stream().map(this::line).toList();
+        narrowed.forEach(line -> line.limits.add(bitsPerSecond));
+        return () -> narrowed.forEach(line -> line.limits.remove(bitsPerSecond));
     }
 
     public void tap(Tap tap) {
@@ -96,7 +117,7 @@ public final class Network {
     }
 
     private void handshake(SimLink link, SimMachine local, SimMachine remote, long deadline) {
-        if (!link.open()) {
+        if (link.ended()) {
             return;
         }
         SimProcess process = remote.process();
@@ -136,23 +157,56 @@ public final class Network {
         return base + dice.between(0, base / 2) + late;
     }
 
-    boolean unreliable() {
-        return weather.loss > 0 || weather.repeats > 0;
+    int fragmentBytes() {
+        return fragmentBytes;
     }
 
-    /** Delivers one frame any number of times, in no particular order with its neighbours. */
-    void scatter(SimMachine from, SimMachine to, Runnable arrival) {
-        if (blocked(from, to) || world.dice().chance(weather.loss)) {
-            return;
-        }
-        world.after(delay(from, to), arrival);
-        if (world.dice().chance(weather.repeats)) {
-            // Long enough for a repeat to outlive its lane, its pointer and several incarnations.
-            world.after(world.dice().anyScale(100 * World.MICRO, 10 * World.SECOND), arrival);
+    private AccessLine line(SimMachine machine) {
+        return lines.computeIfAbsent(machine, _ -> new AccessLine());
+    }
+
+    boolean narrow(SimMachine from, SimMachine to) {
+        return !lines.isEmpty()
+                && !from.equals(to)
+                && !(line(from).limits.isEmpty() && line(to).limits.isEmpty());
+    }
+
+    /** Returns how long a packet that is sent now waits for, and takes on, both machines' lines. */
+    long occupy(SimMachine from, SimMachine to, int bytes) {
+        return Math.max(line(from).send(world.now(), bytes), line(to).receive(world.now(), bytes)) - world.now();
+    }
+
+    /** Gives a node a frame that its link has carried. Between servers, bad weather does so any number of times. */
+    void deliver(SimNode to, StreamLink link, Frame frame, int bytes) {
+        boolean betweenServers = link.peer().role() == Identity.Role.SERVER
+                && to.process().identity().role() == Identity.Role.SERVER;
+        if (!betweenServers || (weather.loss == 0 && weather.repeats == 0)) {
+            hand(to, link, frame, bytes);
+        } else if (!world.dice().chance(weather.loss)) {
+            byte[] encoded = FRAMES.encode(frame);
+            Runnable arrival = () -> to.deliver(() -> hand(to, link, FRAMES.decode(encoded), bytes));
+            world.after(delay(sender(link), to.process().machine()) / 2, arrival);
+            if (world.dice().chance(weather.repeats)) {
+                // Long enough for a repeat to outlive its lane, its pointer and several incarnations.
+                world.after(world.dice().anyScale(100 * World.MICRO, 10 * World.SECOND), arrival);
+            }
         }
     }
 
-    boolean admit(SimMachine from, SimMachine to, Frame frame, int bytes) {
+    private SimMachine sender(StreamLink link) {
+        return link instanceof SimLink direct
+                ? direct.remote()
+                : Objects.requireNonNull(servers.get(link.peer().name()));
+    }
+
+    private void hand(SimNode to, StreamLink link, Frame frame, int bytes) {
+        if (!link.ended() && admit(sender(link), to.process().machine(), frame, bytes)) {
+            world.trace(() -> SimNode.name(sender(link), link.peerGroup()) + " > " + to + " " + Printer.print(frame));
+            to.node().receive(link, frame);
+        }
+    }
+
+    private boolean admit(SimMachine from, SimMachine to, Frame frame, int bytes) {
         for (int i = 0; i < taps.size(); i++) {
             if (!taps.get(i).admit(from, to, frame, bytes)) {
                 return false;

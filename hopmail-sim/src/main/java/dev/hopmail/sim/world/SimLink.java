@@ -1,22 +1,22 @@
 package dev.hopmail.sim.world;
 
-import dev.hopmail.core.codec.Codec;
-import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.link.StreamLink;
 import dev.hopmail.core.node.Identity;
-import dev.hopmail.core.node.Invariant;
-import dev.hopmail.core.node.Link;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One end of a connection. It carries encoded frames, so nodes share no objects. */
-final class SimLink implements Link {
-    private static final Codec<Frame> CODEC = Codec.of(Frame.class);
+/** One end of a connection. It carries bytes as TCP does: in order, within a window, and taking turns at a narrow line. */
+final class SimLink extends StreamLink {
+    private static final int WINDOW_FRAGMENTS = 256;
+    private static final int PACKET_BYTES = 16 << 10;
+    private static final int NARROW_PACKET_BYTES = 1_400;
+    private static final byte[] NO_BYTES = {};
 
-    /** What one burst sent, and whether the link was closed after it. */
-    private record Packet(long due, List<byte[]> frames, boolean last) {}
+    /** Bytes that travel together, and whether the link was closed after them. */
+    private record Packet(long due, byte[] bytes, boolean last) {}
 
     private final World world;
     private final Network network;
@@ -24,23 +24,24 @@ final class SimLink implements Link {
     private final SimMachine remote;
     private final Identity peer;
     private final int peerGroup;
-    private final boolean betweenServers;
     private final ArrayDeque<Packet> inFlight = new ArrayDeque<>();
-    private List<byte[]> unsent = new ArrayList<>();
     private @Nullable SimLink far;
     private boolean open = true;
     private boolean broken;
-    private long backlogBytes;
+    private boolean dirty;
+    private boolean awaitsLine;
+    // Written, and not yet read by the other end.
+    private long windowUsed;
+    private long receivedWhilePaused;
 
     SimLink(World world, Network network, SimNode owner, SimMachine remote, Identity peer, int peerGroup) {
+        super(owner);
         this.world = world;
         this.network = network;
         this.owner = owner;
         this.remote = remote;
         this.peer = peer;
         this.peerGroup = peerGroup;
-        betweenServers = peer.role() == Identity.Role.SERVER
-                && owner.process().identity().role() == Identity.Role.SERVER;
         owner.opened(this);
     }
 
@@ -55,39 +56,32 @@ final class SimLink implements Link {
     }
 
     @Override
-    public void send(Frame frame) {
-        byte[] bytes = CODEC.encode(frame);
-        Invariant.atMost("a frame's size", bytes.length, Frame.MAX_BYTES);
-        if (!open || broken || !owner.alive()) {
-            return;
-        }
-        owner.processor().charge(bytes.length);
-        if (unsent.isEmpty()) {
+    public boolean ended() {
+        return !open || !owner.alive();
+    }
+
+    @Override
+    protected void writeSoon(boolean patient) {
+        if (!dirty) {
+            dirty = true;
             owner.flushLater(this);
         }
-        unsent.add(bytes);
-        backlogBytes += bytes.length;
     }
 
     @Override
-    public long backlogBytes() {
-        return backlogBytes;
+    protected long unwrittenBytes() {
+        return 0;
     }
 
     @Override
-    public void whenDrained(long bytes, Runnable task) {
-        owner.schedule(1_000_000, () -> {
-            if (open && backlogBytes() <= bytes) {
-                task.run();
-            } else if (open) {
-                whenDrained(bytes, task);
-            }
-        });
+    protected void refuse(String cause) {
+        owner.warn("the link with " + peer.name() + ": " + cause);
     }
 
     @Override
     public void close() {
         if (open) {
+            awaitsLine = false;
             flush();
             abandon(true);
         }
@@ -98,34 +92,60 @@ final class SimLink implements Link {
         SimProcess process = owner.process();
         far = new SimLink(world, network, acceptor, process.machine(), process.identity(), owner.group());
         far.far = this;
-        pump();
-    }
-
-    boolean open() {
-        return open;
+        resume();
     }
 
     void flush() {
-        if (unsent.isEmpty()) {
-            return;
+        dirty = false;
+        while (far != null && !ended() && !broken && !awaitsLine && !windowFull() && queue.bytes() > 0) {
+            sendPacket();
         }
-        List<byte[]> frames = unsent;
-        unsent = new ArrayList<>();
-        if (betweenServers && far != null && network.unreliable()) {
-            backlogBytes -= size(frames);
-            frames.forEach(frame -> network.scatter(local(), remote, () -> arrive(List.of(frame), false)));
-        } else {
-            launch(frames, false);
+        backlogFell();
+    }
+
+    private boolean windowFull() {
+        return windowUsed >= (long) WINDOW_FRAGMENTS * owner.fragmentBytes();
+    }
+
+    private void sendPacket() {
+        boolean narrow = network.narrow(local(), remote);
+        Out packet = new Out(256);
+        boolean more = true;
+        while (more && packet.size() < (narrow ? NARROW_PACKET_BYTES : PACKET_BYTES)) {
+            more = queue.take((_, bytes, offset, length) -> packet.writeRaw(bytes, offset, length));
+        }
+        windowUsed += packet.size();
+        long onLine = narrow ? network.occupy(local(), remote, packet.size()) : 0;
+        launch(packet.toBytes(), onLine, false);
+        if (narrow) {
+            awaitsLine = true;
+            world.after(onLine, () -> {
+                awaitsLine = false;
+                resume();
+            });
+        }
+    }
+
+    private void windowFreed(long bytes) {
+        boolean wasFull = windowFull();
+        windowUsed -= bytes;
+        if (wasFull && !windowFull()) {
+            world.after(network.delay(remote, local()), this::resume);
+        }
+    }
+
+    private void resume() {
+        if (queue.bytes() > 0) {
+            owner.deliver(() -> writeSoon(false));
         }
     }
 
     /** Ends this side. If the peer is not told, it learns only by sending to a machine that has power. */
     void abandon(boolean tellingPeer) {
         open = false;
-        unsent.clear();
         owner.ended(this);
         if (tellingPeer) {
-            launch(List.of(), true);
+            launch(NO_BYTES, 0, true);
         }
     }
 
@@ -151,9 +171,9 @@ final class SimLink implements Link {
         });
     }
 
-    private void launch(List<byte[]> frames, boolean last) {
-        long delay = network.delay(local(), remote);
-        inFlight.add(new Packet(world.now() + delay, frames, last));
+    private void launch(byte[] bytes, long onLineNanos, boolean last) {
+        long delay = onLineNanos + network.delay(local(), remote);
+        inFlight.add(new Packet(world.now() + delay, bytes, last));
         world.after(delay, this::pump);
     }
 
@@ -163,23 +183,19 @@ final class SimLink implements Link {
                 network.whenHealed(this);
                 return;
             }
-            Packet packet = inFlight.remove();
-            backlogBytes -= size(packet.frames);
-            arrive(packet.frames, packet.last);
+            arrive(inFlight.remove());
         }
     }
 
     /** What a partition held up goes on its way, unless the sender's machine has forgotten it. */
     void retransmit() {
-        if (owner.alive()) {
-            pump();
-        } else {
+        if (!owner.alive()) {
             inFlight.removeIf(packet -> !packet.last);
-            pump();
         }
+        pump();
     }
 
-    private void arrive(List<byte[]> frames, boolean last) {
+    private void arrive(Packet packet) {
         SimLink target = Objects.requireNonNull(far);
         if (broken) {
             return;
@@ -189,36 +205,36 @@ final class SimLink implements Link {
             }
             return;
         }
-        if (!frames.isEmpty()) {
-            target.owner.deliver(target, size(frames), () -> frames.forEach(target::receive));
-        }
-        if (last) {
+        if (packet.last) {
             target.fail();
+        } else {
+            target.owner.deliver(target, packet.bytes.length, () -> target.receive(packet.bytes));
         }
     }
 
     private void receive(byte[] bytes) {
-        if (!open || !owner.alive()) {
-            return;
+        if (!ended()) {
+            world.witness(bytes);
+            receivedWhilePaused += bytes.length;
+            reader.append(bytes);
+            readFrames();
+            pauseChanged();
         }
-        Frame frame = CODEC.decode(bytes);
-        world.witness(bytes);
-        owner.processor().charge(bytes.length);
-        if (network.admit(remote, local(), frame, bytes.length)) {
-            world.trace(() -> Objects.requireNonNull(far).owner + " > " + owner + " " + Printer.print(frame));
-            owner.node().receive(this, frame);
+    }
+
+    @Override
+    protected void pauseChanged() {
+        if (!paused()) {
+            Objects.requireNonNull(far).windowFreed(receivedWhilePaused);
+            receivedWhilePaused = 0;
         }
+    }
+
+    SimMachine remote() {
+        return remote;
     }
 
     private SimMachine local() {
         return owner.process().machine();
-    }
-
-    private static long size(List<byte[]> frames) {
-        long bytes = 0;
-        for (byte[] frame : frames) {
-            bytes += frame.length;
-        }
-        return bytes;
     }
 }

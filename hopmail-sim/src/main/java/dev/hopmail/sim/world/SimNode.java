@@ -1,6 +1,10 @@
 package dev.hopmail.sim.world;
 
-import dev.hopmail.core.node.Env;
+import dev.hopmail.core.link.Circuits;
+import dev.hopmail.core.link.LinkOwner;
+import dev.hopmail.core.link.StreamLink;
+import dev.hopmail.core.link.TrunkFrame;
+import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
 import java.util.ArrayDeque;
@@ -13,7 +17,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One node's thread. Work that comes while it is busy is run as one burst, and sends leave when the burst ends. */
-public final class SimNode implements Env {
+public final class SimNode implements LinkOwner {
     private static final long BURST_NANOS = 40 * World.MICRO;
 
     private final World world;
@@ -25,6 +29,7 @@ public final class SimNode implements Env {
     private final Set<SimLink> links = new LinkedHashSet<>();
     private final List<SimLink> unflushed = new ArrayList<>();
     private final Processor processor;
+    private final Circuits circuits;
     private @Nullable Node node;
     private boolean alive = true;
     private boolean awake;
@@ -36,12 +41,14 @@ public final class SimNode implements Env {
         this.process = process;
         this.group = group;
         random = world.dice().split();
+        circuits = new Circuits(this, process.exchange(), group);
         processor = new Processor(world.capacity());
     }
 
     public void run(Node started) {
         node = started;
         inbox.addFirst(started::start);
+        circuits.start();
         wake();
     }
 
@@ -56,6 +63,7 @@ public final class SimNode implements Env {
 
     long queuedBytes() {
         return processor.unreadBytes()
+                + circuits.backlogBytes()
                 + links.stream().mapToLong(SimLink::backlogBytes).sum();
     }
 
@@ -99,7 +107,38 @@ public final class SimNode implements Env {
 
     @Override
     public Link connect(String server, String address, int peerGroup) {
-        return network.connect(this, server, address, peerGroup);
+        return circuits.reach(peerGroup)
+                ? circuits.connect(server, address, peerGroup)
+                : network.connect(this, server, address, peerGroup);
+    }
+
+    @Override
+    public int fragmentBytes() {
+        return network.fragmentBytes();
+    }
+
+    @Override
+    public void sent(Frame frame, int bytes) {
+        if (!(frame instanceof TrunkFrame)) {
+            processor.charge(bytes);
+        }
+    }
+
+    /** What a trunk carries is charged for, tapped and weathered once, when it reaches its member. */
+    @Override
+    public void deliver(StreamLink link, Frame frame, int bytes) {
+        if (frame instanceof TrunkFrame) {
+            node().receive(link, frame);
+        } else {
+            processor.charge(bytes);
+            network.deliver(this, link, frame, bytes);
+        }
+    }
+
+    @Override
+    public void warn(String problem) {
+        throw new IllegalStateException(
+                "every simulated peer keeps to the protocol, but " + this + " says: " + problem);
     }
 
     /** As {@link #execute}, for callers that are inside no node, which saves an event. */
@@ -155,6 +194,7 @@ public final class SimNode implements Env {
 
     private void endBurst() {
         if (alive) {
+            circuits.flush();
             unflushed.forEach(SimLink::flush);
             unflushed.clear();
             busyUntil = world.now() + world.dice().between(1, BURST_NANOS);
@@ -168,6 +208,7 @@ public final class SimNode implements Env {
     void end(boolean closingLinks) {
         alive = false;
         inbox.clear();
+        circuits.close();
         List.copyOf(links).forEach(link -> link.abandon(closingLinks));
     }
 
@@ -179,7 +220,8 @@ public final class SimNode implements Env {
         }
     }
 
-    Node node() {
+    @Override
+    public Node node() {
         return Objects.requireNonNull(node);
     }
 
@@ -209,6 +251,10 @@ public final class SimNode implements Env {
 
     @Override
     public String toString() {
-        return process.machine().name() + (group == Link.SUPERVISOR ? "" : "/" + group);
+        return name(process.machine(), group);
+    }
+
+    static String name(SimMachine machine, int group) {
+        return machine.name() + (group == Link.SUPERVISOR ? "" : "/" + group);
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.world;
 
+import dev.hopmail.core.link.Exchange;
 import dev.hopmail.core.node.Identity;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,6 +15,7 @@ public final class SimProcess {
     private final long nanosOrigin;
     private final int driftPerThousand;
     private final Map<Integer, SimNode> nodes = new TreeMap<>();
+    private final Exchange exchange;
     private boolean alive = true;
     private long pausedUntil;
 
@@ -25,6 +27,11 @@ public final class SimProcess {
         this.driftPerThousand = driftPerThousand;
         // Like System.nanoTime, whose origin means nothing.
         nanosOrigin = world.dice().between(0, 1_000_000 * World.SECOND);
+        exchange = new Exchange(identity.name());
+        if (identity.role() == Identity.Role.SERVER) {
+            SimNode thread = newNode(Exchange.GROUP);
+            thread.run(exchange.open(thread));
+        }
     }
 
     /** Makes the thread for a group's member, or with {@link Link#SUPERVISOR} for any other node. */
@@ -92,6 +99,10 @@ public final class SimProcess {
     @Nullable
     SimNode node(int group) {
         return nodes.get(group);
+    }
+
+    Exchange exchange() {
+        return exchange;
     }
 
     Identity identity() {

@@ -1,0 +1,26 @@
+package dev.hopmail.core.link;
+
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Node;
+
+/** A node's thread, as its links see it. */
+public interface LinkOwner extends Env {
+    Node node();
+
+    /** Gives the node a frame, which took that many bytes. */
+    default void deliver(StreamLink link, Frame frame, int bytes) {
+        node().receive(link, frame);
+    }
+
+    /** The node has sent a frame, which took that many bytes. */
+    default void sent(Frame frame, int bytes) {}
+
+    /** Reports a peer's misbehaviour to the operator. */
+    void warn(String problem);
+
+    /** The same throughout a cluster. The simulator shrinks it, so that ordinary runs have large frames. */
+    default int fragmentBytes() {
+        return Frame.FRAGMENT_BYTES;
+    }
+}

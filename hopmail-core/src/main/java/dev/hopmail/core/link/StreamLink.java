@@ -1,0 +1,145 @@
+package dev.hopmail.core.link;
+
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.codec.MalformedException;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Link;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A link over anything that carries bytes. A subclass empties {@link #queue} and fills {@link #reader}. */
+public abstract class StreamLink implements Link {
+    /** Past this backlog of answers, a caller's further calls wait unread. */
+    public static final long MOST_UNREAD_ANSWER_BYTES = 8 << 20;
+
+    private static final long RECEIPT_NANOS = 250_000_000;
+
+    private record Waiter(long bytes, Runnable task) {}
+
+    protected final FrameQueue queue;
+    protected final FrameReader reader = new FrameReader();
+    private final LinkOwner owner;
+    private final List<Waiter> waiters = new ArrayList<>(0);
+    private long receiptAt;
+    private boolean paused;
+    private boolean heard;
+
+    protected StreamLink(LinkOwner owner) {
+        this.owner = owner;
+        queue = new FrameQueue(owner.fragmentBytes());
+        receiptAt = owner.nanos() - RECEIPT_NANOS;
+    }
+
+    public abstract boolean ended();
+
+    /** Something has joined the queue. If {@code patient}, it may wait for company. */
+    protected abstract void writeSoon(boolean patient);
+
+    /** What has left the queue and still counts as backlog. */
+    protected abstract long unwrittenBytes();
+
+    /** Ends the link, for a reason that an operator should hear of. */
+    protected abstract void refuse(String cause);
+
+    /** {@link #paused} has changed. */
+    protected void pauseChanged() {}
+
+    @Override
+    public final void send(Frame frame) {
+        if (ended()) {
+            return;
+        }
+        int length = queue.add(frame);
+        owner.sent(frame, length);
+        if (length > Frame.MAX_BYTES) {
+            refuse("its " + frame.getClass().getSimpleName() + " of " + length + " bytes is too big to send");
+        } else {
+            writeSoon(frame.patient());
+        }
+    }
+
+    @Override
+    public final long backlogBytes() {
+        return ended() ? 0 : queue.bytes() + unwrittenBytes();
+    }
+
+    @Override
+    public final void whenDrained(long bytes, Runnable task) {
+        waiters.add(new Waiter(bytes, task));
+        backlogFell();
+    }
+
+    protected final void backlogFell() {
+        if (waiters.isEmpty()) {
+            return;
+        }
+        long backlog = backlogBytes();
+        waiters.removeIf(waiter -> {
+            if (backlog <= waiter.bytes) {
+                owner.execute(() -> {
+                    if (!ended()) {
+                        waiter.task.run();
+                    }
+                });
+            }
+            return backlog <= waiter.bytes;
+        });
+    }
+
+    /** Gives the node all that {@link #reader} holds. */
+    protected final void readFrames() {
+        for (Frame frame = nextFrame(); frame != null; frame = nextFrame()) {
+            heard = true;
+            owner.deliver(this, frame, reader.lastBytes());
+            if (frame instanceof CallFrame.Call && backlogBytes() > MOST_UNREAD_ANSWER_BYTES) {
+                pause();
+            }
+        }
+        boolean progress = reader.takeProgress();
+        if ((reader.takeReceipt() || progress) && !ended()) {
+            if (progress && owner.nanos() - receiptAt >= RECEIPT_NANOS) {
+                receiptAt = owner.nanos();
+                queue.addReceipt();
+                writeSoon(false);
+            }
+            heard = true;
+            owner.node().arriving(this);
+        }
+    }
+
+    private @Nullable Frame nextFrame() {
+        try {
+            return paused || ended() ? null : reader.next(peer().role().mostFrameBytes());
+        } catch (MalformedException e) {
+            refuse("it sent a malformed frame: " + e.getMessage());
+            return null;
+        }
+    }
+
+    private void pause() {
+        paused = true;
+        pauseChanged();
+        whenDrained(MOST_UNREAD_ANSWER_BYTES / 2, () -> {
+            paused = false;
+            readFrames();
+            pauseChanged();
+        });
+    }
+
+    /** Whether it wants no more bytes for now. */
+    protected final boolean paused() {
+        return paused;
+    }
+
+    /** Whether the node has been given anything from this link. */
+    protected final boolean heard() {
+        return heard;
+    }
+
+    /** Gives back memory that has not been needed since the last call. */
+    protected final void trim() {
+        queue.trim();
+        reader.trim();
+    }
+}

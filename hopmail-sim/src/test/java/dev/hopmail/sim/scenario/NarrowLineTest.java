@@ -1,0 +1,114 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.StateKey;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.core.log.LogFrame;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Large things on lines that take seconds to carry them. */
+final class NarrowLineTest {
+    private static final long MBIT = 1_000_000;
+
+    private final Rig rig = new Rig();
+
+    /** Gathers every sign that a leader, a host or a link was given up. */
+    private List<Frame> watchForTrouble() {
+        rig.runSeconds(3);
+        List<Frame> trouble = new ArrayList<>();
+        rig.network.tap((_, _, frame, _) -> {
+            if (frame instanceof LogFrame.Poll
+                    || frame instanceof DepotFrame.Welcome
+                    || (frame instanceof GroupFrame.Leading leading
+                            && !leading.hostsDown().isEmpty())) {
+                trouble.add(frame);
+            }
+            return true;
+        });
+        return trouble;
+    }
+
+    @Test
+    void aTurnOf16MiBCommitsAt100MbitWithNoElection() {
+        rig.on("grow", (turn, _) -> turn.set(StateKey.of("ballast", byte[].class), new byte[16 << 20]));
+        rig.create("a", "host-1");
+        rig.network.bandwidth(rig.cluster.machines(), 100 * MBIT);
+        List<Frame> trouble = watchForTrouble();
+        rig.send("a", "grow");
+        rig.runSeconds(6);
+        assertThat(rig.inspect("a").stateBytes()).isGreaterThan(16 << 20);
+        assertThat(trouble).isEmpty();
+    }
+
+    @Test
+    void aMessageOf1MiBToAHostAt2MbitFailsNoHostAndSmallMailPassesIt() {
+        List<String> handled = new ArrayList<>();
+        String large = "x".repeat(1 << 20);
+        rig.on(large, (_, _) -> handled.add("large"));
+        rig.on("after", (_, _) -> handled.add("after"));
+        rig.on("small", (_, _) -> handled.add("small"));
+        rig.create("a", "host-1");
+        rig.create("b", "host-1");
+        rig.send("b", "hello");
+        rig.network.bandwidth(rig.cluster.hosts().stream().map(SimHost::machine).toList(), 2 * MBIT);
+        List<Frame> trouble = watchForTrouble();
+        rig.send("a", large);
+        rig.send("a", "after");
+        rig.runSeconds(1);
+        rig.send("b", "small");
+        rig.runSeconds(0.15);
+        assertThat(handled).containsExactly("small");
+        // The diary makes the turn as large as the message.
+        rig.runSeconds(10);
+        assertThat(handled).containsExactly("small", "large", "after");
+        assertThat(rig.diary("a")).hasSize(2);
+        assertThat(trouble).isEmpty();
+    }
+
+    @Test
+    void betweenDepotsSmallMailPassesALargeLetterOfTheSameSender() {
+        List<String> handled = new ArrayList<>();
+        String large = "x".repeat(2 << 20);
+        rig.on("both", (turn, _) -> {
+            turn.send("b", large);
+            turn.send("c", "small");
+        });
+        rig.on(large, (_, _) -> handled.add("large"));
+        rig.on("small", (_, _) -> handled.add("small"));
+        rig.create("a", "host-1");
+        rig.create("b", "host-3");
+        rig.create("c", "host-3");
+        assertThat(rig.leaderOf(rig.depotOf("host-1"))).isNotSameAs(rig.leaderOf(rig.depotOf("host-3")));
+        rig.network.bandwidth(
+                rig.cluster.servers().stream().map(SimServer::machine).toList(), 100 * MBIT);
+        List<Frame> trouble = watchForTrouble();
+        rig.send("a", "both");
+        rig.until(() -> handled.size() == 2);
+        assertThat(handled).containsExactly("small", "large");
+        assertThat(trouble).isEmpty();
+    }
+
+    @Test
+    void aClientAt1MbitSendsALargeMessageOnlyOnce() {
+        rig.create("a", "host-1");
+        rig.send("a", "hello");
+        rig.network.bandwidth(rig.cluster.clientMachines(), MBIT);
+        List<Integer> largeCalls = new ArrayList<>();
+        rig.network.tap((from, _, _, bytes) ->
+                bytes < 1 << 20 || !rig.cluster.clientMachines().contains(from) || largeCalls.add(bytes));
+        CompletableFuture<Receipt> receipt = rig.sender.send("a", "x".repeat(1 << 20));
+        assertThat(rig.world.await(receipt, 10 * World.SECOND)).matches(Receipt::acknowledged);
+        rig.runSeconds(10);
+        assertThat(largeCalls).hasSize(1);
+    }
+}
