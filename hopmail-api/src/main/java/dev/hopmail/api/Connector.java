@@ -1,26 +1,57 @@
 package dev.hopmail.api;
 
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Performs committed effects, on a host. */
 public interface Connector {
     /**
-     * Whether the device durably ties each id to its action. If so, a command is retried until it is answered.
-     * Otherwise it is handed over at most once, and the connector must not retry it either.
+     * Whether the device durably ties each id to its action. If so, a command is retried until it is answered or its
+     * deadline passes. Otherwise it is handed over at most once, and the connector must not retry it either.
      */
     boolean storesIds();
 
     /**
-     * Starts one attempt, without blocking. The future must complete: exceptionally if no answer came in time.
+     * Whether every host reaches the very same devices under this connector's name, so that any host may perform an
+     * effect. Otherwise the connector is local, and each effect is bound to one host.
+     */
+    default boolean shared() {
+        return false;
+    }
+
+    /**
+     * Starts one attempt, without blocking. The future must complete: exceptionally if no answer came in time. Any
+     * exception means that the device may have acted, unless it is an {@link AttemptException} that says otherwise.
      */
     CompletableFuture<Result> perform(Command command);
 
     /**
      * One released effect. A device that stores ids checks {@code id} first, and then rejects an {@code incarnation}
      * below one that it has seen for this {@code agent}.
+     *
+     * @param host the host that makes this attempt
+     * @param deadline after which it must not be sent or carried out, or null
      */
-    record Command(String id, String agent, long incarnation, String device, Payload payload) {}
+    record Command(
+            String id,
+            String agent,
+            long incarnation,
+            String device,
+            Payload payload,
+            String host,
+            @Nullable Instant deadline) {
+        /** With no host and no deadline, for testing a connector. */
+        public Command(String id, String agent, long incarnation, String device, Payload payload) {
+            this(id, agent, incarnation, device, payload, "", null);
+        }
 
-    /** The device's answer. */
+        /** Whether its deadline has passed at that time. */
+        public boolean lateAt(Instant now) {
+            return deadline != null && now.isAfter(deadline);
+        }
+    }
+
+    /** The device's answer, which holds for every attempt at the command. */
     record Result(boolean confirmed, String detail) {}
 }

@@ -7,18 +7,33 @@ import org.jspecify.annotations.Nullable;
  * A command for something outside Hopmail. An agent's effects on one device are performed one at a time, in order.
  *
  * @param connector the name of a {@link Connector} that the hosts are configured with
- * @param deadline the effect expires if it has not been released by then
+ * @param deadline no attempt starts after it
+ * @param host where a local connector performs it, or null for the host that the agent last chose: the one that it was
+ *     created on, hopped to or was moved to by name
  */
 public record Effect(
         String connector,
         String device,
         Payload command,
-        @Nullable Instant deadline) {
+        @Nullable Instant deadline,
+        @Nullable String host) {
+    public Effect(String connector, String device, Payload command, @Nullable Instant deadline) {
+        this(connector, device, command, deadline, null);
+    }
+
     public static Effect of(String connector, String device, Object command) {
-        return new Effect(connector, device, Payload.of(command), null);
+        return new Effect(connector, device, Payload.forOutside(command), null);
     }
 
     public Effect before(Instant time) {
-        return new Effect(connector, device, command, time);
+        return new Effect(connector, device, command, time, host);
+    }
+
+    /**
+     * Binds it to that host, where the agent must be or be hopping to. Otherwise it is refused. It makes no difference
+     * on a shared connector.
+     */
+    public Effect at(String name) {
+        return new Effect(connector, device, command, deadline, name);
     }
 }

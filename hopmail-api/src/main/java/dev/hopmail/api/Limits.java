@@ -27,7 +27,21 @@ public final class Limits {
 
     public static final int SKIPPED_BYTES = 8 << 20;
 
+    /** An outcome's detail. A longer one is cut, and ends with {@link #CUT}. */
+    public static final int DETAIL_CHARS = 2_000;
+
+    public static final String CUT = " [cut short]";
+
     private Limits() {}
+
+    /** Fits an outcome's detail into its limit. */
+    public static String shortenDetail(String detail) {
+        if (detail.length() <= DETAIL_CHARS) {
+            return detail;
+        }
+        int end = DETAIL_CHARS - CUT.length();
+        return detail.substring(0, Character.isLowSurrogate(detail.charAt(end)) ? end - 1 : end) + CUT;
+    }
 
     /** Checks the name of an agent or a sender, and returns it. */
     public static String checkName(String what, String name) {

@@ -5,8 +5,9 @@ public record Outcome(String id, String device, Status status, String detail) {
     /** The order is part of the disk and wire formats. */
     public enum Status {
         CONFIRMED,
+        /** It has not acted, and never will. */
         REFUSED,
-        /** Its deadline passed and it was never released. */
+        /** Its deadline passed and no attempt can have reached the device. */
         EXPIRED,
         /** It may or may not have acted. The device's later commands wait until an operator resolves it. */
         UNKNOWN

@@ -76,8 +76,8 @@ public interface Turn {
     /**
      * Asks to move, with state, mailbox and timers, once this turn commits. The agent then hears {@link
      * Agent#onArrival} or {@link Agent#onHopFailed}. While a hop has to wait the agent keeps running here, and a later
-     * request replaces it. It waits up to a second for effects that the agent brought to this host and, if it was asked
-     * for on arrival, for the mail and the due timers that came with it.
+     * request replaces it. It waits for the agent's effects on local connectors, and for some of the mail, due timers and
+     * other effects that the agent brought to this host, so that one which never rests still finishes its work.
      */
     void hop(String host);
 
@@ -88,7 +88,7 @@ public interface Turn {
     void create(String name, String type, String host, Object firstMessage);
 
     /**
-     * Records an effect, which its connector performs after this turn commits.
+     * Records an effect, which its connector performs after this turn commits. See {@link Effect} for where.
      *
      * @return the effect's id, which the device and the {@link Outcome} also get
      */

@@ -1,7 +1,9 @@
 package dev.hopmail.client;
 
 import dev.hopmail.api.Arrival;
+import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An agent as its depot sees it.
@@ -43,6 +45,19 @@ public record AgentInfo(
     /** One mailbox entry. */
     public record Waiting(String sender, String kind, int bytes, long sentMicros) {}
 
-    /** One unfinished effect. */
-    public record PendingEffect(String id, String connector, String device, boolean unknown) {}
+    /**
+     * One unfinished effect.
+     *
+     * @param host the one that it is bound to, or empty if its connector is shared
+     * @param lastError why its latest attempt failed or its outcome is unknown, or empty
+     */
+    public record PendingEffect(
+            String id,
+            String connector,
+            String device,
+            boolean unknown,
+            String host,
+            @Nullable Instant deadline,
+            int attempts,
+            String lastError) {}
 }

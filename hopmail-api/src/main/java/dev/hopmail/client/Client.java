@@ -87,6 +87,12 @@ public interface Client extends AutoCloseable {
     /** Says whether an effect with an unknown outcome acted, which frees the device's later commands. */
     CompletableFuture<Void> resolve(String agent, String effectId, boolean acted);
 
+    /**
+     * Stops all further attempts at an effect. It ends as refused, or as unknown if an attempt may have acted. One that is
+     * under way is not stopped, and may still confirm it.
+     */
+    CompletableFuture<Void> withdraw(String agent, String effectId);
+
     @Override
     void close();
 }

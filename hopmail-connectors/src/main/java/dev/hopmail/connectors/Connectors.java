@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /** Makes a host's connectors from its configuration. */
 public final class Connectors {
@@ -35,7 +36,28 @@ public final class Connectors {
         return connectors;
     }
 
+    private record Shared(Connector connector) implements Connector {
+        @Override
+        public boolean storesIds() {
+            return connector.storesIds();
+        }
+
+        @Override
+        public boolean shared() {
+            return true;
+        }
+
+        @Override
+        public CompletableFuture<Result> perform(Command command) {
+            return connector.perform(command);
+        }
+    }
+
     private static Connector open(Settings settings) {
+        return settings.flag("shared") ? new Shared(make(settings)) : make(settings);
+    }
+
+    private static Connector make(Settings settings) {
         Optional<String> ownClass = settings.text("class");
         if (ownClass.isPresent()) {
             return instantiate(ownClass.get(), settings);

@@ -1,50 +1,41 @@
 package dev.hopmail.connectors;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
-
-import com.digitalpetri.modbus.client.ModbusTcpClient;
-import com.digitalpetri.modbus.exceptions.ModbusResponseException;
-import com.digitalpetri.modbus.pdu.ModbusRequestPdu;
-import com.digitalpetri.modbus.pdu.WriteSingleCoilRequest;
-import com.digitalpetri.modbus.pdu.WriteSingleRegisterRequest;
-import com.digitalpetri.modbus.tcp.client.NettyTcpClientTransport;
+import com.digitalpetri.modbus.ExceptionCode;
+import com.digitalpetri.modbus.FunctionCode;
+import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
-/**
- * Writes single coils and holding registers of one Modbus TCP unit, each command at most once.
- *
- * <p>The client library never repeats a write, but it holds one back while it reconnects and sends it even after its
- * timeout. So each command has a connection of its own, which is made before the write and closed after it.
- */
+/** Writes single coils and holding registers of one Modbus TCP unit, each command at most once and in order. */
 final class ModbusTcp implements Connector {
     // Illegal function, address and value, busy, and no path through a gateway. With any other code, such as "device
     // failure" or "target failed to respond", the write may have begun.
     private static final Set<Integer> REFUSALS = Set.of(0x01, 0x02, 0x03, 0x06, 0x0A);
+    private static final int EXCEPTION_BIT = 0x80;
+    private static final int COIL_ON = 0xFF00;
 
-    private final String host;
-    private final int port;
-    private final int unit;
-    private final Duration timeout;
+    private final ModbusLine line;
     private final Map<String, Integer> coils;
     private final Map<String, Integer> registers;
-
-    // Many units take only one connection, so commands take turns.
-    private CompletableFuture<?> latest = completedFuture(true);
+    private final Executor inOrder =
+            Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
 
     ModbusTcp(URI url, Settings settings) {
-        host = url.getHost();
-        port = url.getPort() < 0 ? 502 : url.getPort();
-        unit = settings.number("unit", 0, 255, 1);
-        timeout = settings.timeout();
+        line = new ModbusLine(
+                url.getHost(),
+                url.getPort() < 0 ? 502 : url.getPort(),
+                settings.number("unit", 0, 255, 1),
+                settings.timeout());
         coils = settings.addresses("coils");
         registers = settings.addresses("registers");
         if (coils.isEmpty() && registers.isEmpty()) {
@@ -64,31 +55,26 @@ final class ModbusTcp implements Connector {
     }
 
     @Override
-    public synchronized CompletableFuture<Result> perform(Command command) {
-        ModbusRequestPdu request;
+    public CompletableFuture<Result> perform(Command command) {
+        byte[] request;
         try {
             request = request(command);
         } catch (IllegalArgumentException e) {
-            return notSent(String.valueOf(e.getMessage()));
+            return CompletableFuture.completedFuture(new Result(false, "not sent: " + e.getMessage()));
         }
         long queuedNanos = System.nanoTime();
-        // Asynchronous, since connecting looks up the unit's name on the calling thread.
-        CompletableFuture<Result> result =
-                latest.thenComposeAsync(_ -> System.nanoTime() - queuedNanos > timeout.toNanos()
-                        ? notSent("earlier commands kept " + host + " busy for too long")
-                        : write(request));
-        latest = result.handle((_, _) -> true);
-        return result;
+        return CompletableFuture.supplyAsync(
+                () -> judge(request, line.exchange(request, command, queuedNanos)), inOrder);
     }
 
-    private ModbusRequestPdu request(Command command) {
+    private byte[] request(Command command) {
         String value = new String(command.payload().bytes(), StandardCharsets.UTF_8).strip();
         Integer coil = coils.get(command.device());
         if (coil != null) {
             if (!value.matches("true|false")) {
                 throw new IllegalArgumentException(command.device() + " is a coil, which takes true or false");
             }
-            return new WriteSingleCoilRequest(coil, Boolean.parseBoolean(value));
+            return request(FunctionCode.WRITE_SINGLE_COIL, coil, Boolean.parseBoolean(value) ? COIL_ON : 0);
         }
         Integer register = registers.get(command.device());
         if (register == null) {
@@ -98,37 +84,33 @@ final class ModbusTcp implements Connector {
         if (!value.matches("[0-9]{1,5}") || Integer.parseInt(value) > 65_535) {
             throw new IllegalArgumentException(command.device() + " is a register, which takes 0 to 65535");
         }
-        return new WriteSingleRegisterRequest(register, Integer.parseInt(value));
+        return request(FunctionCode.WRITE_SINGLE_REGISTER, register, Integer.parseInt(value));
     }
 
-    private CompletionStage<Result> write(ModbusRequestPdu request) {
-        NettyTcpClientTransport transport = NettyTcpClientTransport.create(config -> config.setHostname(host)
-                .setPort(port)
-                .setConnectTimeout(timeout)
-                .setConnectPersistent(false)
-                .setReconnectLazy(true));
-        ModbusTcpClient client = ModbusTcpClient.create(transport, config -> config.setRequestTimeout(timeout));
-        CompletableFuture<Result> answer = transport
-                .connect()
-                .handle((_, failure) -> failure == null
-                        ? client.sendAsync(unit, request)
-                                .thenApply(_ -> new Result(true, ""))
-                                .exceptionallyCompose(ModbusTcp::refusal)
-                        : notSent("cannot connect to " + host + ":" + port + ": " + failure.getMessage()))
-                .thenCompose(stage -> stage);
-        return answer.handle((_, _) -> true)
-                .thenCompose(_ -> transport.disconnect().handle((_, _) -> true))
-                .thenCompose(_ -> answer);
+    private static byte[] request(FunctionCode function, int address, int value) {
+        return ByteBuffer.allocate(5)
+                .put((byte) function.getCode())
+                .putShort((short) address)
+                .putShort((short) value)
+                .array();
     }
 
-    private static CompletionStage<Result> refusal(Throwable failure) {
-        return failure.getCause() instanceof ModbusResponseException answer
-                        && REFUSALS.contains(answer.getExceptionCode())
-                ? completedFuture(new Result(false, String.valueOf(answer.getMessage())))
-                : failedFuture(failure);
-    }
-
-    private static CompletableFuture<Result> notSent(String reason) {
-        return completedFuture(new Result(false, "not sent: " + reason));
+    /** Only the write's exact echo confirms it, and only an exception to that very function refuses it. */
+    private static Result judge(byte[] request, byte[] answer) {
+        if (Arrays.equals(request, answer)) {
+            return new Result(true, "");
+        }
+        if (answer.length != 2 || answer[0] != (byte) (request[0] | EXCEPTION_BIT)) {
+            HexFormat hex = HexFormat.ofDelimiter(" ");
+            throw AttemptException.uncertain(
+                    "the answer " + hex.formatHex(answer) + " is no echo of " + hex.formatHex(request));
+        }
+        int code = Byte.toUnsignedInt(answer[1]);
+        String exception = "Modbus exception " + code
+                + ExceptionCode.from(code).map(known -> ", " + known).orElse("");
+        if (!REFUSALS.contains(code)) {
+            throw AttemptException.uncertain(exception);
+        }
+        return new Result(false, exception);
     }
 }

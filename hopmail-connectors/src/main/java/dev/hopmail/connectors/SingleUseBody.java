@@ -6,13 +6,16 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.Flow;
 import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
-/** A request's body that fails any second attempt to send it, however the HTTP client is configured. */
+/** A request's body that fails a late or second attempt to send it, however the HTTP client is configured. */
 final class SingleUseBody implements HttpRequest.BodyPublisher {
     private final HttpRequest.BodyPublisher content;
+    private final BooleanSupplier late;
     private final AtomicBoolean taken = new AtomicBoolean();
 
-    SingleUseBody(byte[] bytes) {
+    SingleUseBody(byte[] bytes, BooleanSupplier late) {
+        this.late = late;
         content = HttpRequest.BodyPublishers.ofByteArray(bytes);
     }
 
@@ -28,11 +31,11 @@ final class SingleUseBody implements HttpRequest.BodyPublisher {
 
     @Override
     public void subscribe(Flow.Subscriber<? super ByteBuffer> subscriber) {
-        if (taken.compareAndSet(false, true)) {
+        if (!late.getAsBoolean() && taken.compareAndSet(false, true)) {
             content.subscribe(subscriber);
         } else {
             SubmissionPublisher<ByteBuffer> refusal = new SubmissionPublisher<>();
-            refusal.closeExceptionally(new IOException("no answer, and the command is never sent twice"));
+            refusal.closeExceptionally(new IOException("no answer, and the command is never sent twice or late"));
             refusal.subscribe(subscriber);
         }
     }

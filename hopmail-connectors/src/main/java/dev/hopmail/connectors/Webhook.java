@@ -2,8 +2,8 @@ package dev.hopmail.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -12,19 +12,26 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /**
  * Posts each command to one URL, as JSON, with its id as the idempotency key.
@@ -34,34 +41,29 @@ import tools.jackson.databind.node.ObjectNode;
  * speaks HTTP/1.1, follows nothing, and hands over a body that can be sent only once.
  */
 final class Webhook implements Connector {
-    private static final int DETAIL_BYTES = 1_000;
-
-    // An earlier attempt may have acted, so only the endpoint's own verdicts end the retries. A 401 or a 404 may come
-    // from a proxy in front of it, and a 409 means that the earlier attempt is still running.
-    private static final Set<Integer> VERDICTS = Set.of(400, 412, 422);
-
     private final URI url;
     private final boolean storesIds;
     private final Duration timeout;
-    private final Optional<String> token;
+    private final Optional<Path> tokenFile;
     private @Nullable HttpClient pooled;
 
     Webhook(URI url, Settings settings) {
         this.url = url;
         storesIds = settings.flag("stores_ids");
         timeout = settings.timeout();
-        token = settings.text("token_file").map(file -> readToken(Path.of(file), settings));
+        tokenFile = settings.text("token_file").map(Path::of);
+        tokenFile.ifPresent(file -> readToken(file, problem -> settings.wrong("token_file", problem)));
     }
 
-    private static String readToken(Path file, Settings settings) {
+    private static String readToken(Path file, Function<String, RuntimeException> wrong) {
         String token;
         try {
             token = Files.readString(file).replace("\uFEFF", "").strip();
         } catch (IOException e) {
-            throw settings.wrong("token_file", "cannot be read: " + e);
+            throw wrong.apply("cannot be read: " + e);
         }
         if (!token.matches("\\p{Graph}+")) {
-            throw settings.wrong("token_file", "must hold one line of ASCII without spaces");
+            throw wrong.apply("must hold one line of ASCII without spaces");
         }
         return token;
     }
@@ -73,34 +75,46 @@ final class Webhook implements Connector {
 
     @Override
     public CompletableFuture<Result> perform(Command command) {
-        SingleUseBody body;
+        byte[] json;
         try {
-            body = new SingleUseBody(json(command));
-        } catch (JacksonException e) {
-            return CompletableFuture.completedFuture(
-                    new Result(false, "not sent: the command is not JSON: " + e.getOriginalMessage()));
+            json = json(command);
+        } catch (JacksonException | CharacterCodingException e) {
+            String reason = e instanceof JacksonException wrong ? wrong.getOriginalMessage() : "it is not UTF-8";
+            return CompletableFuture.completedFuture(new Result(false, "not sent: the command is not JSON: " + reason));
         }
+        SingleUseBody body = new SingleUseBody(json, () -> command.lateAt(Instant.now()));
+        // Asynchronous, since it reads the token.
+        return CompletableFuture.supplyAsync(() -> request(command, body), Thread::startVirtualThread)
+                .thenCompose(request -> post(command, request, body));
+    }
+
+    private CompletableFuture<Result> post(Command command, HttpRequest request, SingleUseBody body) {
         // A kept connection may have been closed by the other end. That costs an endpoint that stores ids one retry,
-        // but would cost any other an unknown outcome, so those get a new connection each time.
-        HttpClient client = storesIds ? pooled() : newClient();
-        ByteArrayOutputStream detail = new ByteArrayOutputStream();
-        CompletableFuture<HttpResponse<Void>> exchange = client.sendAsync(
-                request(command, body),
-                HttpResponse.BodyHandlers.ofByteArrayConsumer(chunk -> chunk.ifPresent(
-                        bytes -> detail.write(bytes, 0, Math.min(bytes.length, DETAIL_BYTES - detail.size())))));
-        return exchange.thenApply(response ->
-                        result(response.statusCode(), detail.toString(UTF_8).strip()))
+        // but could cost any other command an unknown outcome, so those get a new connection each time.
+        boolean kept = storesIds && command.deadline() == null;
+        HttpClient client = kept ? pooled() : newClient();
+        WebhookAnswer answer = new WebhookAnswer();
+        CompletableFuture<HttpResponse<Void>> exchange = client.sendAsync(request, answer.reader());
+        return exchange.thenApply(response -> answer.judge(response, storesIds))
                 .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .whenComplete((_, _) -> {
                     exchange.cancel(true);
-                    if (!storesIds) {
+                    if (!kept) {
                         client.shutdownNow();
                     }
                 })
-                .exceptionallyCompose(failure -> !storesIds && couldNotConnect(failure) && body.withhold()
-                        ? CompletableFuture.completedFuture(new Result(
-                                false, "not sent: cannot connect to " + url.getAuthority() + ": " + failure.getCause()))
-                        : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(explain(failure, command, body)));
+    }
+
+    private Throwable explain(Throwable failure, Command command, SingleUseBody body) {
+        if ((couldNotConnect(failure) || command.lateAt(Instant.now())) && body.withhold()) {
+            return AttemptException.notSent("not sent: cannot connect to " + url.getAuthority() + ": "
+                    + Objects.requireNonNullElse(failure.getCause(), failure));
+        }
+        return failure.getCause() instanceof TimeoutException
+                ? AttemptException.uncertain(
+                        "no answer from " + url.getAuthority() + " within " + timeout.toMillis() + " ms")
+                : failure;
     }
 
     private static boolean couldNotConnect(Throwable failure) {
@@ -110,25 +124,20 @@ final class Webhook implements Connector {
                 || cause instanceof SSLHandshakeException;
     }
 
-    private Result result(int status, String detail) {
-        if (status / 100 == 2) {
-            return new Result(true, detail);
-        }
-        String answer = ("HTTP " + status + " " + detail).strip();
-        if (storesIds ? VERDICTS.contains(status) : status / 100 == 4) {
-            return new Result(false, answer);
-        }
-        // A server error or a redirect does not say whether the device acted.
-        throw new CompletionException(new IOException(answer));
-    }
-
     private HttpRequest request(Command command, SingleUseBody body) {
         HttpRequest.Builder request = HttpRequest.newBuilder(url)
                 .header("Content-Type", "application/json")
                 .header("Idempotency-Key", '"' + headerText(command.id()) + '"')
                 .header("Hopmail-Agent", headerText(command.agent()))
-                .header("Hopmail-Incarnation", Long.toString(command.incarnation()));
-        token.ifPresent(secret -> request.header("Authorization", "Bearer " + secret));
+                .header("Hopmail-Incarnation", Long.toString(command.incarnation()))
+                .header("Hopmail-Host", headerText(command.host()));
+        if (command.deadline() != null) {
+            request.header("Hopmail-Deadline", command.deadline().toString());
+        }
+        // Read for each attempt, so that a rotated token needs no restart.
+        tokenFile
+                .map(file -> readToken(file, problem -> AttemptException.notSent("not sent: token_file " + problem)))
+                .ifPresent(token -> request.header("Authorization", "Bearer " + token));
         return request.POST(body).build();
     }
 
@@ -137,7 +146,7 @@ final class Webhook implements Connector {
     }
 
     // The incarnation is not in the body: endpoints compare the bodies sent under one key, and it changes with a hop.
-    private static byte[] json(Command command) {
+    private static byte[] json(Command command) throws CharacterCodingException {
         JsonMapper mapper = JsonMapper.shared();
         ObjectNode body = mapper.createObjectNode()
                 .put("id", command.id())
@@ -147,9 +156,22 @@ final class Webhook implements Connector {
         if (command.payload().is(byte[].class)) {
             body.put("command", command.payload().bytes());
         } else {
-            body.set("command", mapper.readTree(command.payload().bytes()));
+            // As it was written: a tree would change its numbers.
+            String text = UTF_8.newDecoder()
+                    .decode(ByteBuffer.wrap(command.payload().bytes()))
+                    .toString();
+            checkOneValue(text);
+            body.putRawValue("command", new RawValue(text));
         }
         return mapper.writeValueAsBytes(body);
+    }
+
+    private static void checkOneValue(String text) {
+        try (JsonParser parser = JsonMapper.shared().createParser(text)) {
+            if (parser.nextToken() == null || parser.skipChildren().nextToken() != null) {
+                throw new StreamReadException(parser, "it must be exactly one value");
+            }
+        }
     }
 
     // Made on first use, since most hosts never operate anything and a client costs threads.

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Payload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -100,13 +102,23 @@ class ModbusTcpTest {
     }
 
     @Test
-    void aUnitThatIsDownIsARefusalAndNotAnUnknownOutcome() throws Exception {
+    void nothingIsSentToAUnitThatIsDown() throws Exception {
         unit.destroyForcibly().waitFor();
 
-        Connector.Result result = perform("breaker", true).join();
+        AttemptException failure =
+                WebhookTest.failure(connector, new Connector.Command("id", "keeper", 1, "breaker", Payload.of(true)));
 
-        assertThat(result.confirmed()).isFalse();
-        assertThat(result.detail()).startsWith("not sent: cannot connect");
+        assertThat(failure.reach()).isEqualTo(AttemptException.Reach.NOT_SENT);
+        assertThat(failure).hasMessageStartingWith("not sent: cannot connect");
+    }
+
+    @Test
+    void aLateCommandIsNotWritten() throws IOException {
+        Connector.Command late =
+                new Connector.Command("id", "keeper", 1, "breaker", Payload.of(true), "host-1", Instant.EPOCH);
+
+        assertThat(WebhookTest.failure(connector, late).reach()).isEqualTo(AttemptException.Reach.NOT_SENT);
+        assertThat(writes()).isEmpty();
     }
 
     private CompletableFuture<Connector.Result> perform(String device, Object value) {

@@ -3,23 +3,28 @@ package dev.hopmail.connectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.AttemptException.Reach;
 import dev.hopmail.api.Connector;
+import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,15 +104,24 @@ class WebhookTest {
         behaviour = exchange -> exchange.sendResponseHeaders(200, 0);
 
         assertThatThrownBy(open(Map.of("hook.timeout_ms", "3000")).perform(TRIP)::join)
-                .hasCauseInstanceOf(TimeoutException.class);
+                .hasMessageContaining("within 3000 ms");
 
         assertThat(posts).hasSize(1);
     }
 
     @ParameterizedTest
     @CsvSource({
-        "false, 202, confirmed", "false, 409, refused", "false, 404, refused", "false, 500, no answer",
-        "false, 307, no answer", "true, 422, refused", "true, 409, no answer", "true, 404, no answer",
+        "false, 201, confirmed",
+        "false, 202, no answer",
+        "true, 202, no answer",
+        "true, 207, no answer",
+        "false, 409, refused",
+        "false, 404, refused",
+        "false, 500, no answer",
+        "false, 307, no answer",
+        "true, 422, refused",
+        "true, 409, no answer",
+        "true, 404, no answer",
         "true, 503, no answer"
     })
     void onlyAClearAnswerEndsAnEffect(boolean storesIds, int status, String expected) {
@@ -122,14 +136,97 @@ class WebhookTest {
         assertThat(posts).hasSize(1);
     }
 
-    @Test
-    void anEndpointThatIsDownRefusesOnlyWhatWillNotBeRetried() {
-        Connector once = open(Map.of());
-        Connector retried = open(Map.of("hook.stores_ids", "true"));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nothingIsSentToAnEndpointThatIsDown(boolean storesIds) {
+        Connector connector = open(Map.of("hook.stores_ids", Boolean.toString(storesIds)));
         endpoint.stop(0);
 
-        assertThat(once.perform(TRIP).join().detail()).startsWith("not sent: cannot connect");
-        assertThatThrownBy(retried.perform(TRIP)::join).isInstanceOf(CompletionException.class);
+        assertThat(failure(connector, TRIP).reach()).isEqualTo(Reach.NOT_SENT);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"429|120|TURNED_AWAY|120", "503|soon|UNCERTAIN|0", "409|1|UNCERTAIN|1", "401||TURNED_AWAY|0"})
+    void aFailureSaysHowFarItGotAndHowLongToWait(int status, String header, Reach reach, long seconds) {
+        behaviour = exchange -> {
+            exchange.getResponseHeaders().add("Retry-After", String.valueOf(header));
+            answer(status, "why").handle(exchange);
+        };
+
+        AttemptException failure = failure(open(Map.of("hook.stores_ids", "true")), TRIP);
+
+        assertThat(failure).hasMessage("HTTP " + status + " why");
+        assertThat(failure.reach()).isEqualTo(reach);
+        assertThat(failure.retryAfter()).hasSeconds(seconds);
+    }
+
+    @Test
+    void theEndpointIsToldTheDeadlineAndGetsNoCommandAfterIt() {
+        Connector connector = open(Map.of());
+
+        assertThat(failure(connector, command("1", Instant.EPOCH)).reach()).isEqualTo(Reach.NOT_SENT);
+        connector.perform(command("2", Instant.parse("2999-01-01T00:00:00Z"))).join();
+
+        assertThat(posts).singleElement().satisfies(post -> {
+            assertThat(post.headers().getFirst("Hopmail-Deadline")).isEqualTo("2999-01-01T00:00:00Z");
+            assertThat(post.headers().getFirst("Hopmail-Host")).isEqualTo("host-1");
+        });
+    }
+
+    @Test
+    void aCommandArrivesAsItWasWrittenOrNotAtAll() {
+        Connector connector = open(Map.of());
+        String exact = "[19.90,98765432109876543.21,-0.0,1E+400]";
+
+        assertThat(connector.perform(command(exact, null)).join().confirmed()).isTrue();
+        for (String wrong : List.of("", "1,\"device\":\"other\"", "1 2", "{\"a\":1", "{} {}", "\"open")) {
+            assertThat(connector.perform(command(wrong, null)).join().detail())
+                    .startsWith("not sent: the command is not JSON");
+        }
+
+        assertThat(posts)
+                .singleElement()
+                .satisfies(post -> assertThat(post.body()).endsWith("\"command\":" + exact + "}"));
+    }
+
+    @Test
+    void anAnswerThatIsCutSaysSo() {
+        behaviour = answer(200, "é".repeat(Limits.DETAIL_CHARS));
+        assertThat(open(Map.of()).perform(TRIP).join().detail()).isEqualTo("é".repeat(Limits.DETAIL_CHARS));
+
+        behaviour = answer(200, "é".repeat(Limits.DETAIL_CHARS + 1));
+        assertThat(open(Map.of()).perform(TRIP).join().detail()).endsWith("é" + Limits.CUT);
+    }
+
+    @Test
+    void aRotatedTokenIsUsedAtOnce(@TempDir Path folder) throws IOException {
+        Path token = Files.writeString(folder.resolve("token"), "first");
+        Connector connector = open(Map.of("hook.token_file", token.toString()));
+
+        Files.writeString(token, "");
+        assertThat(failure(connector, TRIP)).hasMessageStartingWith("not sent: token_file");
+        Files.writeString(token, "second");
+        connector.perform(TRIP).join();
+
+        assertThat(posts).map(post -> post.headers().getFirst("Authorization")).containsExactly("Bearer second");
+    }
+
+    @Test
+    void aConnectorIsLocalUnlessItIsDeclaredShared() {
+        assertThat(open(Map.of()).shared()).isFalse();
+        assertThat(open(Map.of("hook.shared", "true")).shared()).isTrue();
+    }
+
+    private static Connector.Command command(String json, @Nullable Instant deadline) {
+        return new Connector.Command(
+                "id", "crew", 1, "breaker-7", new Payload("Value", json.getBytes(UTF_8)), "host-1", deadline);
+    }
+
+    static AttemptException failure(Connector connector, Connector.Command command) {
+        return (AttemptException)
+                catchThrowable(connector.perform(command)::join).getCause();
     }
 
     private Connector open(Map<String, String> more) {

@@ -1,5 +1,6 @@
 package dev.hopmail.testkit;
 
+import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +18,8 @@ public final class FakeDevice implements Connector {
     private final List<Command> actions = new ArrayList<>();
     private final Queue<String> refusals = new ArrayDeque<>();
     private int answersToLose;
+    private boolean shared;
+    private boolean unreachable;
 
     private FakeDevice(boolean storesIds) {
         this.storesIds = storesIds;
@@ -32,7 +35,18 @@ public final class FakeDevice implements Connector {
         return new FakeDevice(false);
     }
 
-    /** The commands that it has carried out, in order. */
+    /** Makes it one gateway for all hosts. Otherwise it stands for a device at each host, and effects are bound to one. */
+    public FakeDevice sharedByAllHosts() {
+        shared = true;
+        return this;
+    }
+
+    /** While it is unreachable, no command is sent to it. */
+    public void setReachable(boolean reachable) {
+        unreachable = !reachable;
+    }
+
+    /** The commands that it has carried out, in order. Each names the host at which it acted. */
     public List<Command> actions() {
         return List.copyOf(actions);
     }
@@ -53,7 +67,15 @@ public final class FakeDevice implements Connector {
     }
 
     @Override
+    public boolean shared() {
+        return shared;
+    }
+
+    @Override
     public CompletableFuture<Result> perform(Command command) {
+        if (unreachable) {
+            return CompletableFuture.failedFuture(AttemptException.notSent("the device is unreachable"));
+        }
         Result result = storesIds ? results.computeIfAbsent(command.id(), _ -> act(command)) : act(command);
         if (answersToLose > 0) {
             answersToLose--;

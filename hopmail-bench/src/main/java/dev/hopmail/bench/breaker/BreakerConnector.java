@@ -44,6 +44,11 @@ public final class BreakerConnector implements Connector {
     }
 
     @Override
+    public boolean shared() {
+        return true;
+    }
+
+    @Override
     public CompletableFuture<Result> perform(Command command) {
         return caller.call(new BreakerServer.Call(host, command)).orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }

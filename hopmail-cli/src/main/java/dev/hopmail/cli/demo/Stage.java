@@ -31,7 +31,8 @@ final class Stage implements AutoCloseable {
             Runtime.getRuntime().addShutdownHook(new Thread(this::abandon, "demo-clean-up"));
             folder = Files.createTempDirectory("hopmail-demo-");
             ClusterMap map = Planner.local(List.of(2, 2, 2), Ports.free(3), Layout.DEFAULT, List.of());
-            Map<String, String> connectors = Map.of("breakers.url", breaker.url(), "breakers.stores_ids", "true");
+            Map<String, String> connectors =
+                    Map.of("breakers.url", breaker.url(), "breakers.stores_ids", "true", "breakers.shared", "true");
             cluster = LocalCluster.of(ClusterFolder.create(folder.resolve("cluster"), map, connectors))
                     .testing()
                     .build();

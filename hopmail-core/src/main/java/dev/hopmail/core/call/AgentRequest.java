@@ -99,7 +99,8 @@ public sealed interface AgentRequest extends Request {
         RESOLVE_NOT_ACTED,
         /** As RESUME, but answered once what failed has passed or has failed again. */
         RETRY,
-        RESEND
+        RESEND,
+        WITHDRAW
     }
 
     /** An operator's order. A repeat carries the same {@code token}, and is not obeyed twice. */

@@ -319,6 +319,11 @@ public final class ClientNode implements Node, Client {
     }
 
     @Override
+    public CompletableFuture<Void> withdraw(String agent, String effectId) {
+        return done(order(agent, AgentRequest.Verb.WITHDRAW, effectId));
+    }
+
+    @Override
     public void close() {
         if (!closed) {
             closed = true;

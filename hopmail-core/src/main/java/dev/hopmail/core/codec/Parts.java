@@ -2,6 +2,8 @@ package dev.hopmail.core.codec;
 
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
+import java.time.DateTimeException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,10 +38,25 @@ final class Parts {
             return codec((out, value) -> out.writeBytes((byte[]) value), In::readBytes);
         } else if (type == Long.class) {
             return codec((out, value) -> out.writeLong((Long) value), In::readLong);
+        } else if (type == Instant.class) {
+            return codec(
+                    (out, value) -> {
+                        out.writeLong(((Instant) value).getEpochSecond());
+                        out.writeInt(((Instant) value).getNano());
+                    },
+                    Parts::readInstant);
         } else if (type == Integer.class) {
             return codec((out, value) -> out.writeInt((Integer) value), In::readInt);
         }
         return type.isEnum() ? enumeration(type) : (Codec<Object>) Codec.of(type);
+    }
+
+    private static Instant readInstant(In in) {
+        try {
+            return Instant.ofEpochSecond(in.readLong(), in.readInt());
+        } catch (DateTimeException | ArithmeticException e) {
+            throw new MalformedException("a time is out of range");
+        }
     }
 
     private static Codec<Object> enumeration(Class<?> type) {

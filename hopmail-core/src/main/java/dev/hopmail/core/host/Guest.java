@@ -26,6 +26,7 @@ final class Guest {
     final String name;
     final String type;
     final long incarnation;
+    final String chosenHost;
 
     // Changed by turns.
     final Memory memory;
@@ -68,6 +69,7 @@ final class Guest {
         name = copy.name();
         type = copy.type();
         incarnation = copy.incarnation();
+        chosenHost = copy.chosenHost();
         memory = new Memory(copy.memory());
         turns = copy.turns();
         arrival = copy.arrival();

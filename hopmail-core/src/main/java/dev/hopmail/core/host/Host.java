@@ -70,7 +70,7 @@ public final class Host implements Node {
         this.scheduler =
                 new Scheduler(new Workshop(env, name, code, connectors), handlers, new Front(), window, tuning);
         this.depotLinks = new DepotLinks(env, seeds, code, this::lost, scheduler::codeReady);
-        this.performer = new Performer(env, connectors, this::send);
+        this.performer = new Performer(env, name, connectors, this::send);
         this.cadence = new Cadence(env::load, PACE_NANOS, env.nanos());
     }
 

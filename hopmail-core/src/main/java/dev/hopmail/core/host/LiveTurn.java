@@ -302,7 +302,11 @@ final class LiveTurn implements Turn {
     @Override
     public String effect(Effect effect) {
         Connector connector = workshop.connectors().get(effect.connector());
-        if (connector == null) {
+        String place = effect.host() == null ? guest.chosenHost : Limits.checkText("a host's", effect.host());
+        String bound = connector != null && connector.shared() ? "" : place;
+        // Another host's local connector may differ from this one's, and only that host knows.
+        boolean elsewhere = !bound.isEmpty() && !bound.equals(workshop.host());
+        if (connector == null && !elsewhere) {
             throw new IllegalArgumentException(
                     "host " + workshop.host() + " has no connector named " + effect.connector() + "; it has "
                             + new TreeSet<>(workshop.connectors().keySet()));
@@ -311,9 +315,18 @@ final class LiveTurn implements Turn {
         Payload command = payload(effect.command());
         Instant deadline = effect.deadline();
         String device = effect.device();
-        record(new Action.Act(
-                effect.connector(), device, command, deadline == null ? 0 : micros(deadline), !connector.storesIds()));
-        return Action.Act.id(guest.name, guest.effects + ++effects);
+        // The time too, for a host that outlives a restore of its depot's data.
+        long nonce = (workshop.salt() + micros * 0x9E3779B97F4A7C15L) | 1;
+        Action.Act act = new Action.Act(
+                effect.connector(),
+                device,
+                command,
+                deadline == null ? 0 : micros(deadline),
+                connector != null && !elsewhere && !connector.storesIds(),
+                bound,
+                nonce);
+        record(act);
+        return act.id(guest.name, guest.effects + ++effects);
     }
 
     @Override

@@ -1,90 +1,180 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.AttemptException.Reach;
 import dev.hopmail.api.Connector;
-import dev.hopmail.api.Outcome;
+import dev.hopmail.api.Limits;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.HostFrame.Performed.Result;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Makes one attempt at each effect that the depot releases. The depot decides about retries. */
+/** Makes each attempt that the depot releases, at most once. The depot decides about retries. */
 final class Performer {
-    private static final int REMEMBERED = 20_000;
-    private static final int DETAIL_CHARS = 500;
+    private static final int REMEMBERED = 10_000;
+    private static final Logger LOG = LoggerFactory.getLogger(Performer.class);
 
-    private record Result(Outcome.Status status, String detail) {}
+    private record Attempt(String id, int number) {}
+
+    private record Ending(Result result, Reach reach, String detail, long retryAfterMicros) {
+        Ending(Result result, String detail) {
+            this(result, Reach.UNCERTAIN, detail, 0);
+        }
+
+        static Ending notSent(String reason) {
+            return new Ending(Result.FAILED, Reach.NOT_SENT, reason, 0);
+        }
+    }
+
+    /** An attempt that was made under that incarnation. */
+    private record Ended(long incarnation, Ending ending) {}
 
     private final Env env;
+    private final String host;
     private final Map<String, Connector> connectors;
     private final Consumer<HostFrame> uplink;
-    /** By effect id: the latest order for each attempt under way. */
-    private final Map<String, DepotFrame.Perform> underWay = new HashMap<>();
-    // For effects that must not be retried, in case the answer is lost with the uplink.
-    private final LinkedHashMap<String, Result> results = new LinkedHashMap<>();
+    /** The latest order for each attempt under way. */
+    private final Map<Attempt, DepotFrame.Perform> underWay = new HashMap<>();
+    // In case the answer is lost with the uplink.
+    private final LinkedHashMap<Attempt, Ended> ended = new LinkedHashMap<>();
 
-    Performer(Env env, Map<String, Connector> connectors, Consumer<HostFrame> uplink) {
+    Performer(Env env, String host, Map<String, Connector> connectors, Consumer<HostFrame> uplink) {
         this.env = env;
+        this.host = host;
         this.connectors = connectors;
         this.uplink = uplink;
     }
 
     void perform(DepotFrame.Perform order) {
-        String id = Action.Act.id(order.agent(), order.number());
         Action.Act effect = order.effect();
-        DepotFrame.Perform earlier = underWay.get(id);
-        Result known = results.get(id);
-        Connector connector = connectors.get(effect.connector());
-        if (earlier != null) {
-            if (effect.atMostOnce()) {
-                underWay.put(id, order);
-            } else if (earlier.incarnation() != order.incarnation()) {
-                // The device may have rejected that attempt for its old incarnation, so its answer is not this one's.
-                report(order, new Result(Outcome.Status.UNKNOWN, "an earlier attempt is still under way"));
-            }
+        Attempt attempt = new Attempt(effect.id(order.agent(), order.number()), order.attempt());
+        Ended known = ended.get(attempt);
+        if (underWay.containsKey(attempt)) {
+            underWay.put(attempt, order);
         } else if (known != null) {
             report(order, known);
         } else if (order.recall()) {
-            report(order, new Result(Outcome.Status.UNKNOWN, "its host or its link failed after it was released"));
-        } else if (connector == null || (!effect.atMostOnce() && !connector.storesIds())) {
-            Outcome.Status status = effect.atMostOnce() ? Outcome.Status.REFUSED : Outcome.Status.UNKNOWN;
-            report(order, new Result(status, "this host has no suitable connector named " + effect.connector()));
+            report(
+                    order,
+                    new Ended(
+                            order.incarnation(),
+                            new Ending(Result.LOST, "its host or its link failed after it was released")));
         } else {
-            underWay.put(id, order);
-            attempt(
-                    connector,
-                    new Connector.Command(id, order.agent(), order.incarnation(), effect.device(), effect.command()));
+            underWay.put(attempt, order);
+            start(attempt, order);
         }
     }
 
-    private void attempt(Connector connector, Connector.Command command) {
-        var _ = CompletableFuture.completedFuture(command)
-                .thenCompose(connector::perform)
-                .thenApply(answer -> new Result(
-                        answer.confirmed() ? Outcome.Status.CONFIRMED : Outcome.Status.REFUSED, answer.detail()))
-                .exceptionally(thrown -> new Result(Outcome.Status.UNKNOWN, String.valueOf(thrown.getCause())))
-                .thenAccept(result -> env.execute(() -> finished(command.id(), result)));
-    }
-
-    private void finished(String id, Result result) {
-        DepotFrame.Perform order = Objects.requireNonNull(underWay.remove(id));
-        if (order.effect().atMostOnce()) {
-            results.put(id, result);
-            if (results.size() > REMEMBERED) {
-                results.pollFirstEntry();
-            }
+    private void start(Attempt attempt, DepotFrame.Perform order) {
+        Action.Act effect = order.effect();
+        Connector connector = connectors.get(effect.connector());
+        Connector.Command command = new Connector.Command(
+                attempt.id(),
+                order.agent(),
+                order.incarnation(),
+                effect.device(),
+                effect.command(),
+                host,
+                effect.deadline());
+        if (connector == null) {
+            finish(attempt, command, Ending.notSent(host + " has no connector named " + effect.connector()));
+        } else if (!suits(connector, order)) {
+            finish(
+                    attempt,
+                    command,
+                    Ending.notSent(effect.connector() + " is local on " + host
+                            + ", and the effect is not bound to that host"));
+        } else if (command.lateAt(now())) {
+            finish(attempt, command, new Ending(Result.LATE, HostFrame.Performed.DEADLINE_PASSED));
+        } else if (order.uncertain() && !connector.storesIds()) {
+            finish(
+                    attempt,
+                    command,
+                    Ending.notSent(effect.connector() + " stores no ids on " + host + ", so it cannot be tried again"));
+        } else {
+            var _ = CompletableFuture.completedFuture(command)
+                    .thenCompose(connector::perform)
+                    .thenApply(answer -> new Ending(
+                            answer.confirmed() ? Result.ACTED : Result.REFUSED,
+                            Objects.requireNonNullElse(answer.detail(), "")))
+                    .whenComplete((ending, thrown) -> env.execute(
+                            () -> finish(attempt, command, thrown == null ? ending : failure(command, thrown))));
         }
-        report(order, result);
     }
 
-    private void report(DepotFrame.Perform order, Result result) {
-        String detail = result.detail().substring(0, Math.min(result.detail().length(), DETAIL_CHARS));
-        uplink.accept(
-                new HostFrame.Performed(order.agent(), order.incarnation(), order.number(), result.status(), detail));
+    /** Under a local connector's name, each host has other devices. */
+    private boolean suits(Connector connector, DepotFrame.Perform order) {
+        return connector.shared() || order.host().equals(host);
+    }
+
+    private Instant now() {
+        return Instant.EPOCH.plus(env.micros(), ChronoUnit.MICROS);
+    }
+
+    private Ending failure(Connector.Command command, Throwable thrown) {
+        Throwable cause = Objects.requireNonNullElse(thrown.getCause(), thrown);
+        if (!(cause instanceof AttemptException failure)) {
+            return new Ending(Result.FAILED, cause.toString());
+        }
+        String reason = String.valueOf(failure.getMessage());
+        if (failure.reach() == Reach.NOT_SENT && command.lateAt(now())) {
+            return new Ending(Result.LATE, HostFrame.Performed.DEADLINE_PASSED + "; " + reason);
+        }
+        return new Ending(Result.FAILED, failure.reach(), reason, TimeUnit.MICROSECONDS.convert(failure.retryAfter()));
+    }
+
+    private void finish(Attempt attempt, Connector.Command command, Ending ending) {
+        String detail = Limits.shortenDetail(ending.detail());
+        if (ending.result() != Result.ACTED && ending.result() != Result.REFUSED) {
+            LOG.warn(
+                    "Attempt {} at effect {} on {} failed: {}",
+                    attempt.number(),
+                    attempt.id(),
+                    command.device(),
+                    detail.replaceAll("\\p{Cntrl}", " "));
+        }
+        Ended known = new Ended(
+                command.incarnation(), new Ending(ending.result(), ending.reach(), detail, ending.retryAfterMicros()));
+        ended.put(attempt, known);
+        if (ended.size() > REMEMBERED) {
+            ended.pollFirstEntry();
+        }
+        report(Objects.requireNonNull(underWay.remove(attempt)), known);
+    }
+
+    private void report(DepotFrame.Perform order, Ended known) {
+        Connector connector = connectors.get(order.effect().connector());
+        // An effect that names no host may find its connector on the agent's next one.
+        boolean repeatable = !order.effect().atMostOnce()
+                && (connector == null || !suits(connector, order)
+                        ? order.host().isEmpty() && !order.effect().predatesBinding()
+                        : connector.storesIds());
+        Ending ending = known.ending();
+        if (repeatable && ending.result() == Result.REFUSED && known.incarnation() != order.incarnation()) {
+            // The device may have rejected that attempt only for its old incarnation.
+            ending = new Ending(Result.LOST, "its agent moved during the attempt");
+        }
+        uplink.accept(new HostFrame.Performed(
+                order.agent(),
+                order.incarnation(),
+                order.number(),
+                order.attempt(),
+                ending.result(),
+                ending.reach(),
+                repeatable,
+                ending.retryAfterMicros(),
+                ending.detail()));
     }
 }

@@ -4,5 +4,13 @@ import dev.hopmail.api.Connector;
 import dev.hopmail.core.node.Env;
 import java.util.Map;
 
-/** What a turn needs from its host. Safe on any thread. */
-record Workshop(Env env, String host, Code code, Map<String, Connector> connectors) {}
+/**
+ * What a turn needs from its host. Safe on any thread.
+ *
+ * @param salt drawn at each start, and mixed into effects' ids
+ */
+record Workshop(Env env, String host, Code code, Map<String, Connector> connectors, long salt) {
+    Workshop(Env env, String host, Code code, Map<String, Connector> connectors) {
+        this(env, host, code, connectors, env.random().nextLong());
+    }
+}

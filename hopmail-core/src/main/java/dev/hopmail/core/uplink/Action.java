@@ -1,8 +1,12 @@
 package dev.hopmail.core.uplink;
 
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Spawn;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** One thing that a turn did. */
@@ -57,13 +61,32 @@ public sealed interface Action {
      *
      * @param deadlineMicros or 0 for none
      * @param atMostOnce the device stores no ids, so the effect is never retried
+     * @param host the only one that may perform it, or empty if its connector is shared
+     * @param nonce sets its id apart from those of another cluster, or of another run of restored data. Never 0
      */
     @Tag(9)
-    record Act(String connector, String device, Payload command, long deadlineMicros, boolean atMostOnce)
+    record Act(
+            String connector,
+            String device,
+            Payload command,
+            long deadlineMicros,
+            boolean atMostOnce,
+            @Since(3) String host,
+            @Since(3) long nonce)
             implements Action {
-        /** The id of an agent's effect with that number. No name is used twice, so neither is an id. */
-        public static String id(String agent, long number) {
-            return agent + "#" + number;
+        /** Whether an older format stored it, with no host and no nonce. */
+        public boolean predatesBinding() {
+            return nonce == 0;
+        }
+
+        /** Its id, as that agent's effect with that number. */
+        public String id(String agent, long number) {
+            return agent + "#" + number
+                    + (predatesBinding() ? "" : "-" + HexFormat.of().toHexDigits(nonce));
+        }
+
+        public @Nullable Instant deadline() {
+            return deadlineMicros == 0 ? null : Instant.EPOCH.plus(deadlineMicros, ChronoUnit.MICROS);
         }
     }
 

@@ -85,12 +85,22 @@ public sealed interface DepotFrame extends Frame {
     }
 
     /**
-     * Releases a committed effect.
+     * Releases one attempt at a committed effect.
      *
-     * @param recall it may have been released before and must not be again, so only say what is known of it
+     * @param host the one that it is bound to, or empty if it needs a shared connector
+     * @param uncertain an earlier attempt may have acted
+     * @param recall this attempt may have been released before and must not be again, so only say what is known of it
      */
     @Tag(89)
-    record Perform(String agent, long incarnation, long number, Action.Act effect, boolean recall)
+    record Perform(
+            String agent,
+            long incarnation,
+            long number,
+            int attempt,
+            Action.Act effect,
+            String host,
+            boolean uncertain,
+            boolean recall)
             implements DepotFrame {
         @Override
         public long orderKey() {

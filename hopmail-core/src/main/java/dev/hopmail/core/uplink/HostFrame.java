@@ -1,6 +1,6 @@
 package dev.hopmail.core.uplink;
 
-import dev.hopmail.api.Outcome;
+import dev.hopmail.api.AttemptException;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Frame;
 import java.util.List;
@@ -62,10 +62,37 @@ public sealed interface HostFrame extends Frame {
         }
     }
 
-    /** How one attempt at an effect ended. */
+    /**
+     * How one attempt at an effect ended.
+     *
+     * @param reach how far it got, if it failed
+     * @param repeatable another may follow without the risk of acting twice
+     */
     @Tag(75)
-    record Performed(String agent, long incarnation, long number, Outcome.Status status, String detail)
+    record Performed(
+            String agent,
+            long incarnation,
+            long number,
+            int attempt,
+            Result result,
+            AttemptException.Reach reach,
+            boolean repeatable,
+            long retryAfterMicros,
+            String detail)
             implements HostFrame {
+        public static final String DEADLINE_PASSED = "its deadline passed";
+
+        /** The order is part of the disk format. */
+        public enum Result {
+            ACTED,
+            REFUSED,
+            /** It was not sent, because of its deadline. */
+            LATE,
+            FAILED,
+            /** Nobody knows what became of it. */
+            LOST
+        }
+
         @Override
         public long orderKey() {
             return agent.hashCode();

@@ -42,6 +42,7 @@ public final class TurnLimits {
                     case Action.Act act ->
                         name("a connector's", act.connector())
                                 + name("a device's", act.device())
+                                + (act.host().isEmpty() ? 0 : name("a host's", act.host()))
                                 + payload(act.command());
                     case Action.Note note -> note.note().length;
                     case Action.Retire _ -> 0;

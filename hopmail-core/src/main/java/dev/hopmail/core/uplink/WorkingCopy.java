@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What a host needs to run an agent. Its mail follows separately.
  *
  * @param effects how many it has ever recorded
+ * @param chosenHost where its effects on local connectors are bound, unless they name a host
  * @param careful it may have killed hosts, so each turn must be announced and run alone
  */
 public record WorkingCopy(
@@ -19,4 +20,5 @@ public record WorkingCopy(
         long effects,
         int unfinishedEffects,
         boolean retiring,
-        boolean careful) {}
+        boolean careful,
+        String chosenHost) {}

@@ -3,40 +3,59 @@ package dev.hopmail.sim.check;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.sim.world.World;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Only committed effects reach a device, in order, and none acts twice. Each gets one outcome, which is true.
+ * Only committed effects reach a device, in order, on their own host and never after their deadline. None acts
+ * twice. Each gets one outcome, which is true.
  *
- * <p>A device that stores no ids cannot fence a host that wakes late, so a command whose outcome was unknown may act
- * at any later time, though still only once.
+ * <p>A host may wake late, so a command whose outcome was unknown may act at any later time, though still only once.
  */
 public final class EffectsOnce extends Checker {
     private static final class Entry {
         final String agent;
         final Step.Commanded recorded;
-        final @Nullable Entry previous;
+        final Predicate<String> places;
+
+        @Nullable
+        String place;
+
+        boolean withdrawn;
         boolean handedOver;
         boolean acted;
         Outcome.@Nullable Status outcome;
 
-        Entry(String agent, Step.Commanded recorded, @Nullable Entry previous) {
+        Entry(String agent, Step.Commanded recorded, Predicate<String> places) {
             this.agent = agent;
             this.recorded = recorded;
-            this.previous = previous;
+            this.places = places;
+        }
+
+        /** Any other is tried until its device answers or its deadline passes. */
+        boolean mayBeGivenUp() {
+            return withdrawn || !recorded.kind().shared;
+        }
+
+        Key device() {
+            return new Key(agent, place, recorded.device());
         }
     }
 
-    private record Key(String agent, String device) {}
+    private record Key(String agent, @Nullable String place, String device) {}
 
     private final Map<String, Entry> effects = new HashMap<>();
-    private final Map<Key, Entry> latest = new HashMap<>();
+    private final Map<Key, Entry> lastSent = new HashMap<>();
+    private final Map<Key, Entry> lastActed = new HashMap<>();
+    private final Map<String, Choices> choices = new HashMap<>();
     private final Set<String> unfinished = new LinkedHashSet<>();
     private final Set<String> resolving = new HashSet<>();
 
@@ -46,10 +65,10 @@ public final class EffectsOnce extends Checker {
 
     @Override
     void committed(String agent, Step.Deed deed) {
+        choices(agent).committed(deed);
         if (deed instanceof Step.Commanded recorded) {
-            Key key = new Key(agent, recorded.device());
-            Entry entry = new Entry(agent, recorded, latest.get(key));
-            latest.put(key, entry);
+            Entry entry = new Entry(
+                    agent, recorded, recorded.host().isEmpty() ? choices(agent).now() : recorded.host()::equals);
             require(effects.put(recorded.effect(), entry) == null, () -> "two effects share " + recorded.effect());
             unfinished.add(recorded.effect());
         } else if (deed instanceof Step.Heard(String id, Outcome.Status status)) {
@@ -72,20 +91,51 @@ public final class EffectsOnce extends Checker {
         entry.outcome = status;
         boolean truthful = switch (status) {
             case CONFIRMED -> entry.acted;
-            case REFUSED -> entry.handedOver && !entry.acted;
+            case REFUSED -> !entry.acted && (entry.handedOver || entry.mayBeGivenUp());
             case EXPIRED -> entry.recorded.mayExpire() && !entry.handedOver;
-            case UNKNOWN -> !storesIds(entry.recorded.device());
+            case UNKNOWN -> entry.recorded.mayExpire() || entry.mayBeGivenUp();
         };
         require(truthful, () -> id + " is " + status + ": handed over " + entry.handedOver + ", acted " + entry.acted);
     }
 
-    /** Breakers store ids, and coils do not. */
-    public static boolean storesIds(String device) {
-        return device.startsWith("breaker");
+    private Choices choices(String agent) {
+        return choices.computeIfAbsent(agent, _ -> new Choices());
     }
 
-    /** A connector was given this command. */
-    public void handedOver(Connector.Command command) {
+    /** An operator is about to move the agent. */
+    public void moving(String agent, String host) {
+        choices(agent).operatorAsked(host);
+    }
+
+    /** An operator is about to withdraw the effect. */
+    public void withdrawing(String id) {
+        Entry entry = effects.get(id);
+        if (entry != null) {
+            entry.withdrawn = true;
+        }
+    }
+
+    /** A host gave this command to its connector, at that time by its own clock. */
+    public void attempted(Connector.Command command, String host, long micros) {
+        String id = command.id();
+        Entry entry = effects.get(id);
+        require(
+                !command.lateAt(Instant.EPOCH.plus(micros, ChronoUnit.MICROS)),
+                () -> id + " was tried after its deadline");
+        if (entry == null) {
+            return;
+        }
+        require(entry.recorded.mayExpire() == (command.deadline() != null), () -> id + " lost its deadline");
+        if (!entry.recorded.kind().shared) {
+            require(
+                    entry.place == null ? entry.places.test(host) : entry.place.equals(host),
+                    () -> id + " went to the device at " + host + ", which is not its own");
+            entry.place = host;
+        }
+    }
+
+    /** A connector sent this command. */
+    public void sent(Connector.Command command) {
         String id = command.id();
         Entry entry = effects.get(id);
         if (entry == null
@@ -94,11 +144,15 @@ public final class EffectsOnce extends Checker {
             broken(id + " was released, but the turn that recorded it has not committed");
             return;
         }
-        require(!entry.handedOver || storesIds(command.device()), () -> id + " was retried on a device without ids");
+        require(
+                !entry.handedOver || entry.recorded.kind().storesIds,
+                () -> id + " was retried on a device without ids");
         require(entry.outcome != Outcome.Status.EXPIRED, () -> id + " was released after it had expired");
         entry.handedOver = true;
-        Entry previous = entry.previous;
-        if (previous != null && previous.outcome == Outcome.Status.UNKNOWN) {
+        Entry previous = lastSent.put(entry.device(), entry);
+        if (previous != null
+                && previous.recorded.command() < entry.recorded.command()
+                && previous.outcome == Outcome.Status.UNKNOWN) {
             require(
                     resolving.contains(previous.recorded.effect()),
                     () -> id + " was released while " + previous.recorded.effect() + " was unknown");
@@ -116,11 +170,11 @@ public final class EffectsOnce extends Checker {
                 entry.outcome == null || entry.outcome == Outcome.Status.UNKNOWN,
                 () -> id + " acted after its outcome");
         entry.acted = true;
-        Entry previous = entry.previous;
-        if (previous != null && storesIds(entry.recorded.device())) {
+        Entry previous = resolving.contains(id) ? null : lastActed.put(entry.device(), entry);
+        if (previous != null) {
             require(
-                    previous.acted || previous.recorded.mayExpire(),
-                    () -> id + " acted before " + previous.recorded.effect());
+                    previous.recorded.command() < entry.recorded.command(),
+                    () -> id + " acted after " + previous.recorded.effect());
         }
     }
 

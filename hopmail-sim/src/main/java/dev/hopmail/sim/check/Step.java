@@ -1,5 +1,6 @@
 package dev.hopmail.sim.check;
 
+import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Tag;
@@ -41,8 +42,10 @@ public record Step(String host, long incarnation, long before, long after, List<
     @Tag(7)
     public record TimerFired(String name, long timer) implements Deed {}
 
+    /** {@code host} is the one that it names, or empty. */
     @Tag(8)
-    public record Commanded(String effect, String device, long command, boolean mayExpire) implements Deed {}
+    public record Commanded(String effect, DeviceKind kind, String host, String device, long command, boolean mayExpire)
+            implements Deed {}
 
     @Tag(9)
     public record Heard(String effect, Outcome.Status status) implements Deed {}
@@ -52,6 +55,12 @@ public record Step(String host, long incarnation, long before, long after, List<
 
     @Tag(11)
     public record Retired() implements Deed {}
+
+    @Tag(20)
+    public record AskedToHop(String host) implements Deed {}
+
+    @Tag(21)
+    public record Arrived(String host, long incarnation, Arrival.Cause cause) implements Deed {}
 
     /** The digest of a state, whatever the order of its keys. */
     public static long digest(Map<String, byte[]> values) {

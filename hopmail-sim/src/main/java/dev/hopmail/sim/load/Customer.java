@@ -95,6 +95,7 @@ final class Customer {
     private void move(String agent) {
         if (!agent.startsWith("pinned")) {
             String host = stage.dice.pick(stage.hosts);
+            stage.ledger.effectsOnce().moving(agent, host);
             stage.call(agent, () -> client.move(agent, host), _ -> stage.world.reach("moved by a client"), _ -> {});
         }
     }

@@ -1,62 +1,78 @@
 package dev.hopmail.sim.load;
 
+import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
+import dev.hopmail.sim.check.DeviceKind;
 import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 
-/** Breakers, which store ids and fence, and coils, which do neither. Requests and answers can be late or lost. */
+/**
+ * Each kind of device, once for all hosts if it is shared and otherwise once for each. Those that store ids also fence.
+ * A connection can fail, and requests and answers can be late or lost.
+ */
 public final class Devices {
-    static final String BREAKERS = "breaker";
-    static final String COILS = "coil";
-
     private static final long TIMEOUT_NANOS = 300 * World.MILLI;
 
     private final Stage stage;
-    private final Set<String> storedIds = new HashSet<>();
-    private final Map<String, Long> newestIncarnation = new HashMap<>();
+    /** By host, or under no name for the shared one. */
+    private final Map<String, Gateway> gateways = new HashMap<>();
 
     public Devices(Stage stage) {
         this.stage = stage;
     }
 
     public Map<String, Connector> connectors(SimProcess host) {
-        return Map.of(BREAKERS, new Wire(host, true), COILS, new Wire(host, false));
+        return Arrays.stream(DeviceKind.values())
+                .collect(Collectors.toMap(DeviceKind::name, kind -> new Wire(host, kind)));
     }
 
-    private Connector.Result operate(Connector.Command command, boolean storesIds) {
-        if (storesIds) {
-            if (storedIds.contains(command.id())) {
-                stage.world.reach("breaker saw an id again");
-                return new Connector.Result(true, "done before");
+    private final class Gateway {
+        private final Set<String> storedIds = new HashSet<>();
+        private final Map<String, Long> newestIncarnation = new HashMap<>();
+
+        Connector.Result operate(Connector.Command command, boolean storesIds) {
+            if (storesIds) {
+                if (storedIds.contains(command.id())) {
+                    stage.world.reach("breaker saw an id again");
+                    return new Connector.Result(true, "done before");
+                }
+                if (newestIncarnation.merge(command.agent(), command.incarnation(), Math::max)
+                        > command.incarnation()) {
+                    stage.world.reach("breaker fenced an incarnation");
+                    return new Connector.Result(false, "fenced");
+                }
+                storedIds.add(command.id());
             }
-            if (newestIncarnation.merge(command.agent(), command.incarnation(), Math::max) > command.incarnation()) {
-                stage.world.reach("breaker fenced an incarnation");
-                return new Connector.Result(false, "fenced");
-            }
-            storedIds.add(command.id());
+            stage.ledger.effectsOnce().acted(command.id());
+            return new Connector.Result(true, "done");
         }
-        stage.ledger.effectsOnce().acted(command.id());
-        return new Connector.Result(true, "done");
     }
 
     private final class Wire implements Connector {
         private final SimProcess host;
-        private final boolean storesIds;
+        private final DeviceKind kind;
 
-        Wire(SimProcess host, boolean storesIds) {
+        Wire(SimProcess host, DeviceKind kind) {
             this.host = host;
-            this.storesIds = storesIds;
+            this.kind = kind;
         }
 
         @Override
         public boolean storesIds() {
-            return storesIds;
+            return kind.storesIds;
+        }
+
+        @Override
+        public boolean shared() {
+            return kind.shared;
         }
 
         @Override
@@ -65,10 +81,17 @@ public final class Devices {
             if (!host.alive()) {
                 return answer;
             }
-            stage.ledger.effectsOnce().handedOver(command);
+            String place = host.machine().name();
+            stage.ledger.effectsOnce().attempted(command, place, host.machine().micros());
+            if (lost()) {
+                host.background(delay(), () -> answer.completeExceptionally(AttemptException.notSent("no connection")));
+                return answer;
+            }
+            stage.ledger.effectsOnce().sent(command);
+            Gateway gateway = gateways.computeIfAbsent(kind.shared ? "" : place, _ -> new Gateway());
             if (!lost()) {
                 stage.world.after(delay(), () -> {
-                    Result result = operate(command, storesIds);
+                    Result result = gateway.operate(command, kind.storesIds);
                     if (!lost()) {
                         host.background(delay(), () -> answer.complete(result));
                     }

@@ -8,7 +8,7 @@ import dev.hopmail.sim.world.World;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Creates the first agents, and does what a person on call would: resumes, resolves, and now and then meddles. */
+/** Creates the first agents, and does what a person on call would: resumes, resolves, withdraws, and now and then meddles. */
 final class Operator {
     private final Stage stage;
     private final ClientNode client;
@@ -72,7 +72,7 @@ final class Operator {
         if (agent.phase() == AgentInfo.Phase.PAUSED) {
             stage.call(name, () -> client.resume(name), _ -> stage.world.reach("paused agent resumed"), _ -> {});
         }
-        if (name.startsWith("pinned")) {
+        if (agent.unfinishedEffects() > 0) {
             stage.call(name, () -> client.inspect(name), this::resolve, _ -> {});
         }
     }
@@ -82,6 +82,13 @@ final class Operator {
             if (effect.unknown()) {
                 boolean acted = stage.ledger.effectsOnce().inspect(effect.id());
                 stage.call(agent.name(), () -> client.resolve(agent.name(), effect.id(), acted), _ -> {}, _ -> {});
+            } else if (stage.busy() && stage.dice.chance(0.1)) {
+                stage.ledger.effectsOnce().withdrawing(effect.id());
+                stage.call(
+                        agent.name(),
+                        () -> client.withdraw(agent.name(), effect.id()),
+                        _ -> stage.world.reach("effect withdrawn"),
+                        _ -> {});
             }
         }
     }

@@ -10,6 +10,7 @@ import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
 import dev.hopmail.api.Undeliverable;
+import dev.hopmail.sim.check.DeviceKind;
 import dev.hopmail.sim.check.Letter;
 import dev.hopmail.sim.check.Step;
 import dev.hopmail.sim.world.Dice;
@@ -24,13 +25,14 @@ import java.util.Map;
  * An agent that does everything at random and notes what it did. Two runs of one turn never do the same, so anything
  * that leaks from a turn that did not commit is recognised.
  *
- * <p>Its name sets its role: {@code hot} ones hop all the time, and {@code pinned} ones drive a coil and never hop.
+ * <p>Its name sets its role: {@code hot} ones hop all the time, and {@code pinned} ones never hop.
  */
 public final class Worker implements Agent {
     public static final String TYPE = "Worker";
 
     private static final StateKey<byte[]> NONCE = StateKey.bytes("nonce");
     private static final StateKey<byte[]> BLOB = StateKey.bytes("blob");
+
     private static final String BEAT = "beat";
 
     private final Stage stage;
@@ -62,12 +64,13 @@ public final class Worker implements Agent {
     public void onArrival(Turn turn, Arrival arrival) {
         stage.world.reach("arrival " + arrival.cause());
         act(turn, () -> {
+            deeds.add(new Step.Arrived(turn.host(), turn.incarnation(), arrival.cause()));
             if (turn.get(BLOB).isEmpty()) {
                 turn.set(BLOB, dice.bytes(habits.stateBytes()));
                 setTimer(turn, BEAT, dice.around(habits.beatNanos()));
             }
             if (stage.busy() && turn.self().startsWith("hot") && dice.chance(0.7)) {
-                turn.hop(dice.pick(stage.hosts));
+                hop(turn, dice.pick(stage.hosts));
             }
         });
     }
@@ -80,7 +83,7 @@ public final class Worker implements Agent {
                 setTimer(turn, BEAT, Math.min(dice.around(habits.beatNanos()), 3 * World.SECOND));
                 send(turn, stage.anyAgent(), dice.chance(habits.burst()) ? dice.between(2, 12) : 1);
                 if (turn.self().startsWith("hot")) {
-                    turn.hop(dice.pick(stage.hosts));
+                    hop(turn, dice.pick(stage.hosts));
                 }
             }
         });
@@ -142,7 +145,7 @@ public final class Worker implements Agent {
             send(turn, stage.anyAgent(), 1);
         }
         if (!pinned && dice.chance(habits.hop())) {
-            turn.hop(dice.chance(0.02) ? "no-such-host" : dice.pick(stage.hosts));
+            hop(turn, dice.chance(0.02) ? "no-such-host" : dice.pick(stage.hosts));
         }
         if (dice.chance(habits.timer())) {
             setTimer(turn, "t" + dice.between(0, 2), dice.anyScale(World.MILLI, 2 * World.SECOND));
@@ -153,7 +156,7 @@ public final class Worker implements Agent {
             deeds.add(new Step.TimerCancelled(name));
         }
         if (dice.chance(habits.effect())) {
-            command(turn, pinned ? Devices.COILS : Devices.BREAKERS);
+            command(turn, pinned ? DeviceKind.COIL : dice.pick(List.of(DeviceKind.values())));
         }
         if (dice.chance(habits.create())) {
             create(turn);
@@ -167,6 +170,11 @@ public final class Worker implements Agent {
     /** Some agents always stay, so that the load never dies out. */
     static boolean mayRetire(String agent) {
         return agent.startsWith("brief");
+    }
+
+    private void hop(Turn turn, String host) {
+        turn.hop(host);
+        deeds.add(new Step.AskedToHop(host));
     }
 
     private void send(Turn turn, String receiver, int count) {
@@ -183,15 +191,23 @@ public final class Worker implements Agent {
         deeds.add(new Step.TimerSet(name, timer));
     }
 
-    private void command(Turn turn, String connector) {
+    private void command(Turn turn, DeviceKind kind) {
         long command = stage.ledger.nextId();
-        String device = connector + "-" + dice.between(0, 1) + "-of-" + turn.self();
-        Effect effect = Effect.of(connector, device, Letter.encode(command, 0));
+        String device = kind + "-" + dice.between(0, 1) + "-of-" + turn.self();
+        Effect effect = Effect.of(kind.name(), device, Letter.encode(command, 0));
+        String host = "";
+        if (dice.chance(0.2)) {
+            host = dice.chance(0.5) ? turn.host() : dice.pick(stage.hosts);
+            effect = effect.at(host);
+            if (!turn.self().startsWith("pinned") && dice.chance(0.5)) {
+                hop(turn, host);
+            }
+        }
         boolean mayExpire = dice.chance(0.3);
         if (mayExpire) {
             effect = effect.before(turn.now().plusNanos(dice.anyScale(World.MILLI, 2 * World.SECOND)));
         }
-        deeds.add(new Step.Commanded(turn.effect(effect), device, command, mayExpire));
+        deeds.add(new Step.Commanded(turn.effect(effect), kind, host, device, command, mayExpire));
     }
 
     // Few names, so that creations collide with each other and with agents that have retired.

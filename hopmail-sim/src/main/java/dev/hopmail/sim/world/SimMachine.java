@@ -91,7 +91,7 @@ public final class SimMachine {
         return powered;
     }
 
-    long micros() {
+    public long micros() {
         return trueMicros(world) + skewMicros;
     }
 }

@@ -88,11 +88,11 @@ class LedgerTest {
 
     @Test
     void aCoilThatIsRetried() {
-        commit("a", new Step.Commanded("a#1", "coil-1", 1, false));
+        commit("a", new Step.Commanded("a#1", DeviceKind.COIL, "", "coil-1", 1, false));
         var command = new Connector.Command("a#1", "a", 1, "coil-1", Payload.of(Letter.encode(1, 0)));
-        ledger.effectsOnce().handedOver(command);
+        ledger.effectsOnce().sent(command);
         world.runFor(1);
-        ledger.effectsOnce().handedOver(command);
+        ledger.effectsOnce().sent(command);
         expect("EffectsOnce");
     }
 }

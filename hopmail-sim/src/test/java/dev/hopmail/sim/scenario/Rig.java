@@ -294,6 +294,11 @@ final class Rig {
         }
 
         @Override
+        public boolean shared() {
+            return true;
+        }
+
+        @Override
         public CompletableFuture<Result> perform(Command command) {
             if (breakerActions.stream().noneMatch(done -> done.id().equals(command.id()))) {
                 breakerActions.add(command);

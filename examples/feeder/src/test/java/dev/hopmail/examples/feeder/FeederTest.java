@@ -34,7 +34,7 @@ class FeederTest {
     }
 
     private void startWith(FakeDevice device) {
-        switchgear = device;
+        switchgear = device.sharedByAllHosts();
         cluster = TestCluster.builder()
                 .agents(Dispatcher.class, Crew.class, Indicator.class)
                 .hosts("substation", "mill", "school", "quarry", "bridge", "yard", "control-room")

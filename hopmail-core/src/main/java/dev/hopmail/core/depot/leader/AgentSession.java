@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.leader;
 
 import dev.hopmail.core.depot.leader.hop.HopDelay;
 import dev.hopmail.core.depot.leader.host.HostSession;
+import dev.hopmail.core.depot.leader.host.Releases;
 import dev.hopmail.core.depot.leader.mail.EarlyDelivery;
 import dev.hopmail.core.depot.leader.mail.EarlyPosts;
 import dev.hopmail.core.depot.leader.query.Inquiries;
@@ -10,10 +11,8 @@ import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.store.SlabQueue;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What only the leader knows of a resident. Losing it costs time and nothing else. */
@@ -29,8 +28,8 @@ public final class AgentSession implements Resident.LeaderData {
 
     /** Clients that wait for one of its turns, or for its move. */
     public final List<Inquiries.Waiter> waiters = new ArrayList<>();
-    /** The effects that its host has been told of, or that have a record on the way. */
-    public final Set<Long> performing = new HashSet<>();
+    /** Null until it has an effect. */
+    public Releases.@Nullable Progress effects;
 
     public final HopDelay hopDelay = new HopDelay();
 

@@ -108,7 +108,7 @@ public final class DepotLeader implements DepotEvents {
         reports = new Reports(context, state);
         departures = new Departures(context, hosts, reports, shipper);
         rescue = new Rescue(context, uplinks, hosts, departures);
-        releases = new Releases(context);
+        releases = new Releases(context, departures::goBack);
         inquiries = new Inquiries(context, router, desk, departures);
         sweeper = new Sweeper(context, state, router, reports::retired);
         rounds = new AgentScan(context.env(), state);
@@ -124,6 +124,7 @@ public final class DepotLeader implements DepotEvents {
         }
         for (Resident agent : state.agents()) {
             outboxes.adopt(agent);
+            releases.review(agent);
             departures.review(agent);
         }
         uplinks.all().stream().filter(uplink -> uplink.open).forEach(hosts::welcome);
@@ -402,6 +403,7 @@ public final class DepotLeader implements DepotEvents {
     @Override
     public void stayed(Resident agent) {
         AgentSession.of(agent).leaving = false;
+        releases.review(agent);
         departures.review(agent);
         inquiries.review(agent);
     }
@@ -493,11 +495,18 @@ public final class DepotLeader implements DepotEvents {
 
     @Override
     public void released(Resident agent, Effects.Pending effect) {
-        releases.perform(agent, effect, false);
+        releases.released(agent, effect);
+    }
+
+    @Override
+    public void attemptEnded(Resident agent, long number) {
+        releases.attemptEnded(agent, number);
     }
 
     @Override
     public void effectEnded(Resident agent, long number) {
+        // First, or the next effect of an agent that always has one would hold its hop again.
+        departures.review(agent);
         releases.ended(agent, number);
     }
 }

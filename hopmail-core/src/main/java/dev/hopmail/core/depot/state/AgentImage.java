@@ -40,7 +40,8 @@ public record AgentImage(
         List<Long> orders,
         boolean ended,
         long weight,
-        @Since(3) List<Skips.Kept> skipped)
+        @Since(3) List<Skips.Kept> skipped,
+        @Since(3) String chosenHost)
         implements Cargo {
 
     static AgentImage of(Newborn newborn, long micros) {
@@ -71,6 +72,7 @@ public record AgentImage(
                 List.of(),
                 false,
                 newborn.weight(),
-                List.of());
+                List.of(),
+                "");
     }
 }

@@ -200,7 +200,10 @@ public final class ClientRules {
     /** Obeys an order, or says why it cannot. */
     private @Nullable String obey(Resident agent, AgentRequest.Command command, String operator) {
         switch (command.verb()) {
-            case MOVE -> agent.wantedHost = command.argument().equals(agent.host) ? "" : command.argument();
+            case MOVE -> move(agent, command.argument());
+            case WITHDRAW -> {
+                return effects.withdraw(agent, command.argument(), operator);
+            }
             case PAUSE -> {
                 agent.health = agent.health.pausedBy(operator);
                 rules.detach(agent);
@@ -231,6 +234,16 @@ public final class ClientRules {
             }
         }
         return null;
+    }
+
+    private void move(Resident agent, String host) {
+        agent.wantedHost = host.equals(agent.host) ? "" : host;
+        if (rules.format >= 3 && host.equals(agent.host) && !host.equals(Binding.chosenHost(agent))) {
+            // It adopts the host that a crash or a drain picked, and its copy must bind effects to that one from now
+            // on.
+            agent.chosenHost = host;
+            rules.reattach(agent);
+        }
     }
 
     private void resume(Resident agent) {

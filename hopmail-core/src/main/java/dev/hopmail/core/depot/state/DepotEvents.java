@@ -71,5 +71,8 @@ public interface DepotEvents {
 
     default void released(Resident agent, Effects.Pending effect) {}
 
+    /** An attempt failed, and another may follow. */
+    default void attemptEnded(Resident agent, long number) {}
+
     default void effectEnded(Resident agent, long number) {}
 }

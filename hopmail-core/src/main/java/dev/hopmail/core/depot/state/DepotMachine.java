@@ -35,7 +35,9 @@ public final class DepotMachine {
             case DepotRecord.Expire expire -> hops.expire(expire);
             case DepotRecord.Bury bury -> hops.bury(bury);
             case DepotRecord.Release release -> effects.release(release);
-            case DepotRecord.EndEffect end -> effects.end(end.outcome());
+            case DepotRecord.EndEffect end -> effects.end(end);
+            case DepotRecord.EndAttempt end -> effects.endAttempt(end);
+            case DepotRecord.Abandon abandon -> effects.abandon(abandon);
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.HopFailure;
+import dev.hopmail.api.Outcome;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.parcel.ParcelFrame;
@@ -52,8 +53,10 @@ public sealed interface DepotRecord {
     @Tag(11)
     record Release(String agent, long incarnation, long effect) implements DepotRecord {}
 
+    /** Only logs before format 3 hold it. */
     @Tag(12)
-    record EndEffect(HostFrame.Performed outcome) implements DepotRecord {}
+    record EndEffect(String agent, long incarnation, long effect, Outcome.Status status, String detail)
+            implements DepotRecord {}
 
     /** Removes an agent whose home has committed its retirement. */
     @Tag(13)
@@ -66,4 +69,13 @@ public sealed interface DepotRecord {
     /** A turn on an outside sender's message that its host was sent early, with what identifies that message. */
     @Tag(15)
     record CommitPreviewed(HostFrame.Turned turn, long epoch, long digest) implements DepotRecord {}
+
+    /** {@code waitMicros} is the back-off, if the attempt failed and another may follow. */
+    @Tag(16)
+    record EndAttempt(HostFrame.Performed attempt, long waitMicros) implements DepotRecord {}
+
+    /** Gives an effect up. Its outcome depends on how far its attempts have got by then. */
+    @Tag(17)
+    record Abandon(String agent, long incarnation, long effect, boolean expired, String reason)
+            implements DepotRecord {}
 }

@@ -1,11 +1,13 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.api.AttemptException.Reach;
 import dev.hopmail.api.Outcome;
+import dev.hopmail.api.Outcome.Status;
 import dev.hopmail.core.mail.Entry;
-import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.HostFrame;
+import org.jspecify.annotations.Nullable;
 
-/** Commits effects' releases and outcomes, from the current incarnation only. */
+/** Commits each attempt at an effect before it is made, and then its end, from the current incarnation only. */
 final class EffectRules {
     private final Rules rules;
 
@@ -15,49 +17,133 @@ final class EffectRules {
 
     void release(DepotRecord.Release release) {
         Resident agent = rules.state.edit(release.agent(), release.incarnation());
-        Effects.Pending effect = agent == null ? null : agent.effects.head(release.effect());
+        Effects.Pending effect = open(agent, release.effect());
         if (agent != null && effect != null && !effect.released()) {
-            Effects.Pending released = new Effects.Pending(effect.number(), effect.act(), true, false);
-            agent.effects.replaceHead(released);
+            Effects.Pending released = effect.with(
+                    true,
+                    rules.format < 3 ? effect.attempts() : effect.attempts().next());
+            agent.effects.replace(released);
             rules.events.released(agent, released);
         }
     }
 
-    void end(HostFrame.Performed outcome) {
-        Resident agent = rules.state.edit(outcome.agent(), outcome.incarnation());
-        Effects.Pending effect = agent == null ? null : agent.effects.head(outcome.number());
-        if (agent == null || effect == null || effect.unknown()) {
+    private static Effects.@Nullable Pending open(@Nullable Resident agent, long number) {
+        Effects.Pending effect = agent == null ? null : agent.effects.get(number);
+        return effect == null || effect.unknown() ? null : effect;
+    }
+
+    void end(DepotRecord.EndEffect end) {
+        Resident agent = rules.state.edit(end.agent(), end.incarnation());
+        Effects.Pending effect = open(agent, end.effect());
+        if (agent != null && effect != null && (end.status() != Status.EXPIRED || !effect.released())) {
+            finish(agent, effect, end.status(), end.detail());
+        }
+    }
+
+    void endAttempt(DepotRecord.EndAttempt end) {
+        HostFrame.Performed attempt = end.attempt();
+        Resident agent = rules.state.edit(attempt.agent(), attempt.incarnation());
+        Effects.Pending effect = open(agent, attempt.number());
+        // Word that an earlier attempt was not sent says nothing about the one under way.
+        if (agent == null
+                || effect == null
+                || !effect.released()
+                || effect.attempts().made() != attempt.attempt()) {
             return;
         }
-        // "Expired" promises that the device never saw it.
-        if (outcome.status() != Outcome.Status.EXPIRED || effect.needsRelease()) {
-            finish(agent, effect, outcome.status(), outcome.detail());
+        String detail = attempt.detail();
+        Effects.Attempts before = effect.attempts();
+        switch (attempt.result()) {
+            case ACTED -> finish(agent, effect, Status.CONFIRMED, detail);
+            case REFUSED -> finish(agent, effect, Status.REFUSED, detail);
+            case LATE -> abandon(agent, effect.with(false, before), Status.EXPIRED, withLastError(detail, effect));
+            case LOST -> retryOrEnd(agent, effect.with(false, before.lost(detail)), attempt);
+            case FAILED -> {
+                retryOrEnd(
+                        agent,
+                        effect.with(false, before.failure(attempt.reach(), detail, rules.micros, end.waitMicros())),
+                        attempt);
+            }
         }
+    }
+
+    private void retryOrEnd(Resident agent, Effects.Pending effect, HostFrame.Performed attempt) {
+        if (!attempt.repeatable()) {
+            abandon(agent, effect, Status.REFUSED, attempt.detail());
+        } else if (!effect.attempts().withdrawnBy().isEmpty()) {
+            withdrawn(agent, effect, effect.attempts().withdrawnBy());
+        } else {
+            agent.effects.replace(effect);
+            rules.events.attemptEnded(agent, effect.number());
+        }
+    }
+
+    void abandon(DepotRecord.Abandon abandon) {
+        Resident agent = rules.state.edit(abandon.agent(), abandon.incarnation());
+        Effects.Pending effect = open(agent, abandon.effect());
+        if (agent != null && effect != null) {
+            abandon(
+                    agent,
+                    effect,
+                    abandon.expired() ? Status.EXPIRED : Status.REFUSED,
+                    withLastError(abandon.reason(), effect));
+        }
+    }
+
+    /** Ends it without the device's word. "Refused" promises that no attempt acted, and "expired" that none arrived. */
+    private void abandon(Resident agent, Effects.Pending effect, Status untouched, String reason) {
+        if (effect.mayHaveActed()) {
+            finish(agent, effect.with(true, effect.attempts().lost(reason)), Status.UNKNOWN, reason);
+        } else {
+            finish(agent, effect, effect.attempts().reach() == Reach.NOT_SENT ? untouched : Status.REFUSED, reason);
+        }
+    }
+
+    private static String withLastError(String reason, Effects.Pending effect) {
+        return effect.attempts().error().isEmpty()
+                ? reason
+                : reason + "; the last attempt: " + effect.attempts().error();
+    }
+
+    /** Stops all further attempts, or says why it cannot. One that is under way still gets its true outcome. */
+    @Nullable
+    String withdraw(Resident agent, String id, String operator) {
+        Effects.Pending effect = agent.effects.withId(agent.name, id);
+        if (effect == null) {
+            return agent.name + " has no unfinished effect " + id + "; it may have ended already";
+        } else if (effect.unknown()) {
+            return id + " may have acted, and is no longer tried; look at the device and resolve it";
+        }
+        if (effect.released()) {
+            agent.effects.replace(effect.with(true, effect.attempts().withdrawal(operator)));
+        } else {
+            withdrawn(agent, effect, operator);
+        }
+        return null;
+    }
+
+    private void withdrawn(Resident agent, Effects.Pending effect, String operator) {
+        abandon(agent, effect, Status.REFUSED, withLastError("withdrawn by " + operator, effect));
     }
 
     /** Ends an effect whose outcome is unknown, and says whether there was one with that id. */
     boolean resolve(Resident agent, String id, boolean acted, String operator) {
-        for (Effects.Pending effect : agent.effects.heads()) {
-            if (effect.unknown() && Action.Act.id(agent.name, effect.number()).equals(id)) {
-                finish(
-                        agent,
-                        effect,
-                        acted ? Outcome.Status.CONFIRMED : Outcome.Status.REFUSED,
-                        "resolved by " + operator);
-                return true;
-            }
+        Effects.Pending effect = agent.effects.withId(agent.name, id);
+        if (effect == null || !effect.unknown()) {
+            return false;
         }
-        return false;
+        finish(agent, effect, acted ? Status.CONFIRMED : Status.REFUSED, "resolved by " + operator);
+        return true;
     }
 
-    private void finish(Resident agent, Effects.Pending effect, Outcome.Status status, String detail) {
-        if (status == Outcome.Status.UNKNOWN) {
-            agent.effects.replaceHead(new Effects.Pending(effect.number(), effect.act(), true, true));
+    private void finish(Resident agent, Effects.Pending effect, Status status, String detail) {
+        if (status == Status.UNKNOWN) {
+            agent.effects.replace(new Effects.Pending(effect.number(), effect.act(), true, true, effect.attempts()));
         } else {
-            agent.effects.removeHead(effect);
+            agent.effects.remove(effect);
         }
         Outcome outcome = new Outcome(
-                Action.Act.id(agent.name, effect.number()), effect.act().device(), status, detail);
+                effect.act().id(agent.name, effect.number()), effect.act().device(), status, detail);
         rules.save(agent, new Entry.EffectEnded(agent.mailbox.nextNumber(), outcome));
         rules.events.effectEnded(agent, effect.number());
     }

@@ -1,43 +1,103 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.api.AttemptException.Reach;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.uplink.Action;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** An agent's unfinished effects. Only the oldest for each device is ever released. */
 public final class Effects {
     /**
+     * What has been tried.
+     *
+     * @param made also the number of the latest, which is handed to a connector at most once
+     * @param reach the furthest that any has got, of those that have ended
+     * @param waitMicros from {@code failedMicros} until the next may start
+     * @param withdrawnBy the operator who wants none after the one under way, or empty
+     */
+    public record Attempts(
+            int made, int failed, Reach reach, String error, long failedMicros, long waitMicros, String withdrawnBy) {
+        static final Attempts NONE = new Attempts(0, 0, Reach.NOT_SENT, "", 0, 0, "");
+
+        Attempts next() {
+            return new Attempts(made + 1, failed, reach, error, failedMicros, waitMicros, withdrawnBy);
+        }
+
+        Attempts failure(Reach got, String why, long micros, long wait) {
+            return new Attempts(
+                    made, failed + 1, got.compareTo(reach) > 0 ? got : reach, why, micros, wait, withdrawnBy);
+        }
+
+        /** No fault of the device, so the next may start at once. */
+        Attempts lost(String why) {
+            return new Attempts(made, failed, Reach.UNCERTAIN, why, 0, 0, withdrawnBy);
+        }
+
+        Attempts withdrawal(String operator) {
+            return new Attempts(made, failed, reach, error, failedMicros, waitMicros, operator);
+        }
+    }
+
+    /**
      * One effect.
      *
-     * @param released committed before it is handed to a host, if it has a deadline or must not be retried
+     * @param released its latest attempt may be under way. Committed before a host is told
      * @param unknown it may or may not have acted, and holds its device until an operator says which
      */
-    public record Pending(long number, Action.Act act, boolean released, boolean unknown) {
-        public boolean needsRelease() {
-            return !released && (act.atMostOnce() || act.deadlineMicros() != 0);
+    public record Pending(
+            long number,
+            Action.Act act,
+            boolean released,
+            boolean unknown,
+            @Since(3) Attempts attempts) {
+
+        boolean mayHaveActed() {
+            return released || uncertain();
+        }
+
+        /** Whether an attempt before the one under way may have acted. */
+        public boolean uncertain() {
+            // Older formats kept no record of attempts at an effect that could be retried for ever.
+            return attempts.reach() == Reach.UNCERTAIN
+                    || (act.predatesBinding() && !act.atMostOnce() && act.deadlineMicros() == 0);
+        }
+
+        Pending with(boolean nowReleased, Attempts changed) {
+            return new Pending(number, act, nowReleased, unknown, changed);
         }
     }
 
     /** Effects as they travel, in the order of their numbers. */
     public record Image(List<Pending> pending, long recorded) {}
 
-    private record Device(String connector, String name) {
+    private record Device(String host, String connector, String name) {
         static Device of(Pending pending) {
-            return new Device(pending.act().connector(), pending.act().device());
+            return new Device(
+                    pending.act().host(),
+                    pending.act().connector(),
+                    pending.act().device());
         }
     }
 
-    // Most agents have no effect under way, and then share these empty maps.
-    private Map<Device, ArrayDeque<Pending>> queues = Map.of();
-    /** The same queues, by the number of each one's oldest effect. */
-    private Map<Long, ArrayDeque<Pending>> byHead = Map.of();
+    private static final Comparator<Pending> BY_DEADLINE = Comparator.<Pending>comparingLong(
+                    effect -> effect.act().deadlineMicros())
+            .thenComparingLong(Pending::number);
+
+    // Most agents have no effect under way, and then share these empty collections.
+    private Map<Long, Pending> byNumber = Map.of();
+    private Map<Device, SequencedSet<Long>> queues = Map.of();
+    private SortedSet<Pending> expiring = Collections.emptySortedSet();
 
     private long recorded;
     private int size;
@@ -48,59 +108,70 @@ public final class Effects {
     }
 
     public Image image() {
-        List<Pending> all = new ArrayList<>(size);
-        queues.values().forEach(all::addAll);
-        all.sort(Comparator.comparingLong(Pending::number));
-        return new Image(all, recorded);
+        return new Image(List.copyOf(byNumber.values()), recorded);
     }
 
     void record(Action.Act act) {
-        enqueue(new Pending(++recorded, act, false, false));
+        enqueue(new Pending(++recorded, act, false, false, Attempts.NONE));
     }
 
     private void enqueue(Pending pending) {
-        if (size == 0) {
+        if (size++ == 0) {
+            byNumber = new LinkedHashMap<>();
             queues = new LinkedHashMap<>();
-            byHead = new HashMap<>();
+            expiring = new TreeSet<>(BY_DEADLINE);
         }
-        ArrayDeque<Pending> queue = queues.computeIfAbsent(Device.of(pending), _ -> new ArrayDeque<>(2));
-        queue.add(pending);
-        byHead.put(queue.getFirst().number(), queue);
-        size++;
+        queues.computeIfAbsent(Device.of(pending), _ -> new LinkedHashSet<>(2)).add(pending.number());
+        replace(pending);
     }
 
     /** The oldest effect for each device. */
     public List<Pending> heads() {
-        return size == 0
-                ? List.of()
-                : queues.values().stream().map(ArrayDeque::getFirst).toList();
+        if (size == 0) {
+            return List.of();
+        }
+        List<Pending> heads = new ArrayList<>(queues.size());
+        queues.forEach((device, queue) -> {
+            // An older effect that names no host may be for this very device, and must not be overtaken.
+            SequencedSet<Long> unbound = queues.get(new Device("", device.connector(), device.name()));
+            if (unbound == null || unbound.getFirst() >= queue.getFirst()) {
+                heads.add(Objects.requireNonNull(get(queue.getFirst())));
+            }
+        });
+        return heads;
     }
 
-    public @Nullable Pending head(long number) {
-        ArrayDeque<Pending> queue = byHead.get(number);
-        return queue == null ? null : queue.getFirst();
+    /** Those with a deadline that wait for an attempt, the most urgent first. */
+    public Iterable<Pending> expiring() {
+        return expiring;
     }
 
-    void replaceHead(Pending changed) {
-        ArrayDeque<Pending> queue = Objects.requireNonNull(queues.get(Device.of(changed)));
-        queue.removeFirst();
-        queue.addFirst(changed);
+    public @Nullable Pending get(long number) {
+        return byNumber.get(number);
     }
 
-    void removeHead(Pending head) {
-        ArrayDeque<Pending> queue = Objects.requireNonNull(queues.get(Device.of(head)));
-        byHead.remove(queue.removeFirst().number());
-        size--;
-        if (queue.isEmpty()) {
-            queues.remove(Device.of(head));
-        } else {
-            byHead.put(queue.getFirst().number(), queue);
+    @Nullable
+    Pending withId(String agent, String id) {
+        return byNumber.values().stream()
+                .filter(effect -> effect.act().id(agent, effect.number()).equals(id))
+                .findFirst()
+                .orElse(null);
+    }
+
+    void replace(Pending changed) {
+        byNumber.put(changed.number(), changed);
+        expiring.remove(changed);
+        if (changed.act().deadlineMicros() != 0 && !changed.released() && !changed.unknown()) {
+            expiring.add(changed);
         }
     }
 
-    /** Whether a hop now would turn a command's outcome into "unknown". */
-    public boolean awaitsItsHost() {
-        return size > 0 && heads().stream().anyMatch(head -> head.act().atMostOnce() && !head.unknown());
+    void remove(Pending effect) {
+        byNumber.remove(effect.number());
+        expiring.remove(effect);
+        queues.computeIfPresent(
+                Device.of(effect), (_, queue) -> queue.remove(effect.number()) && queue.isEmpty() ? null : queue);
+        size--;
     }
 
     public long recorded() {

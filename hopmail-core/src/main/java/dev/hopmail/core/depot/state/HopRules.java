@@ -28,7 +28,7 @@ final class HopRules {
         if (agent == null || agent.ended) {
             return;
         }
-        if (depart.cause() == Arrival.Cause.HOPPED && !agent.wantedHost.equals(depart.host())) {
+        if (depart.cause() == Arrival.Cause.HOPPED && !mayHop(agent, depart.host())) {
             rules.events.stayed(agent);
             return;
         }
@@ -50,7 +50,19 @@ final class HopRules {
         rules.events.departed(agent, from, depart, parcel);
     }
 
+    /** Turns that were in flight when the hop was decided may have recorded effects that it would strand. */
+    private boolean mayHop(Resident agent, String host) {
+        if (rules.format < 3) {
+            return agent.wantedHost.equals(host);
+        }
+        return agent.wantedHost.equals(host) ? !Binding.holdsHop(agent, host) : Binding.callsBackTo(agent, host);
+    }
+
     private void beginIncarnation(Resident agent, DepotRecord.Depart depart) {
+        if (rules.format >= 3) {
+            String chosen = agent.wantedHost.equals(depart.host()) ? depart.host() : Binding.chosenHost(agent);
+            agent.chosenHost = depart.cause() == Arrival.Cause.HOPPED ? "" : chosen;
+        }
         // An agent must hear of its creation, wherever it first runs.
         if (agent.arrival == null || agent.arrival.cause() != Arrival.Cause.CREATED) {
             agent.arrival = new Arrival(depart.cause(), agent.host);

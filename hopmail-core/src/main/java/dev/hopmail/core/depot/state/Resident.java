@@ -54,6 +54,8 @@ public final class Resident {
     public @Nullable Arrival arrival;
     /** A hop that was asked for and has neither happened nor failed, or empty. */
     public String wantedHost;
+    /** Empty while the trail shows it. Read it through {@link Binding#chosenHost}. */
+    String chosenHost;
     /** Depots passed since the home was last known to have heard of it. */
     public int chain;
 
@@ -88,6 +90,7 @@ public final class Resident {
         health = image.health().fine() ? Health.FINE : image.health();
         arrival = image.arrival();
         wantedHost = image.wantedHost();
+        chosenHost = image.chosenHost();
         chain = image.chain();
         trail = Trail.pack(image.trail());
         orders = image.orders();
@@ -129,7 +132,8 @@ public final class Resident {
                 orders,
                 ended,
                 weight(),
-                skipped);
+                skipped,
+                chosenHost);
     }
 
     public long weight() {
@@ -147,7 +151,8 @@ public final class Resident {
                 effects.recorded(),
                 effects.size(),
                 mailbox.closed(),
-                health.careful());
+                health.careful(),
+                Binding.chosenHost(this));
     }
 
     public List<AgentInfo.Hop> trail() {

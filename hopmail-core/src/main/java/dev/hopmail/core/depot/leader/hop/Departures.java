@@ -7,6 +7,8 @@ import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
+import dev.hopmail.core.depot.leader.host.Releases;
+import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
@@ -14,7 +16,6 @@ import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.HostFrame;
-import dev.hopmail.core.uplink.Input;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -49,11 +50,11 @@ public final class Departures {
         if (actions.isEmpty() || !(actions.getLast() instanceof Action.Hop hop)) {
             return;
         }
-        if (turn.input().kind() == Input.Kind.ARRIVAL) {
-            AgentSession.of(agent).hopDelay.askedOnArrival();
-        }
+        AgentSession.of(agent).hopDelay.asked(turn.input().kind());
         if (!AgentSession.of(agent).leaving
-                && actions.stream().noneMatch(action -> action instanceof Action.Act act && act.atMostOnce())) {
+                && actions.stream()
+                        .noneMatch(action -> action instanceof Action.Act act
+                                && (act.atMostOnce() || !act.host().isEmpty()))) {
             decide(agent, hop.host());
         }
     }
@@ -69,9 +70,14 @@ public final class Departures {
             context.propose(new DepotRecord.FailHop(agent.name, agent.incarnation, failure));
             return true;
         }
-        if (agent.effects.awaitsItsHost()
-                || AgentSession.of(agent).hopDelay.holdBack(agent, context.env().nanos())
-                || !hasCredit(agent, host)) {
+        HopDelay delay = AgentSession.of(agent).hopDelay;
+        long now = context.env().nanos();
+        if (Binding.holdsHop(agent, hostName)
+                || delay.holdBack(agent, now, context.tuning().handlerMillis() * 1_000_000L)) {
+            delay.held(now);
+            return false;
+        }
+        if (!hasCredit(agent, host)) {
             return false;
         }
         // The brake that ends a chase: the chain grows no longer until the home has caught up.
@@ -83,6 +89,20 @@ public final class Departures {
         }
         depart(agent, host, Arrival.Cause.HOPPED);
         return true;
+    }
+
+    /** As {@link Releases.WayBack#goBack}. */
+    public @Nullable String goBack(Resident agent, String hostName) {
+        ClusterMap.Host host = context.topology().host(hostName);
+        String obstacle = host == null ? "no host has that name" : obstacle(host);
+        if (host != null
+                && obstacle == null
+                && !AgentSession.of(agent).leaving
+                && Binding.callsBackTo(agent, hostName)
+                && hasCredit(agent, host)) {
+            depart(agent, host, Arrival.Cause.HOPPED);
+        }
+        return obstacle;
     }
 
     /** Why no agent should go to that host now, or null. */
@@ -108,6 +128,7 @@ public final class Departures {
     void depart(Resident agent, ClusterMap.Host host, Arrival.Cause cause) {
         AgentSession stay = AgentSession.of(agent);
         stay.leaving = true;
+        stay.hopDelay.over();
         if (cause == Arrival.Cause.HOPPED) {
             context.observer()
                     .hopReached(
@@ -125,10 +146,16 @@ public final class Departures {
     }
 
     public void tick() {
-        waiting.removeIf(agent -> agent.session == null
-                || AgentSession.of(agent).leaving
-                || agent.wantedHost.isEmpty()
-                || decide(agent, agent.wantedHost));
+        waiting.removeIf(agent -> agent.session == null || stopsWaiting(agent));
+    }
+
+    private boolean stopsWaiting(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        boolean over = stay.leaving || agent.wantedHost.isEmpty() || decide(agent, agent.wantedHost);
+        if (over) {
+            stay.hopDelay.over();
+        }
+        return over;
     }
 
     /** Tells the observer of a step at the target, if the agent is here by a hop that was asked for. */

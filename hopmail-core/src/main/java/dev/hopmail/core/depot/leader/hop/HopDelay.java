@@ -1,49 +1,110 @@
 package dev.hopmail.core.depot.leader.hop;
 
 import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.host.HostSession;
+import dev.hopmail.core.depot.leader.host.Releases;
 import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Input;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The work that an agent brought to its host. Turns behind a hop are fenced, and so are its effects' outcomes. An agent
- * that always left at once would therefore finish none of it, so its next hop waits a little.
+ * that always left at once would therefore finish none of it. So its next hop waits a second for all of it, and beyond
+ * that for the first message, the first timer and each device's first command, however slow they are.
  */
 public final class HopDelay {
     private static final long PATIENCE_NANOS = 1_000_000_000;
+    private static final long STARVED_MICROS = 1_000_000;
+    private static final long OVERDUE_NANOS = 10_000_000_000L;
 
-    private long until;
+    private long loadedNanos;
+    private long mailFrom;
     private long mailThrough;
     private long effectsThrough;
-    private boolean askedOnArrival;
+    private Set<Long> firstEffects = Set.of();
+    private Action.@Nullable SetTimer firstTimer;
+    /** The kind of turn that asked for the hop, or null for an operator. */
+    private Input.@Nullable Kind askedBy;
+
+    private @Nullable Long heldNanos;
+    private boolean overdue;
 
     /** Its host has just been sent it. */
     public void count(Resident agent, long now) {
-        until = now + PATIENCE_NANOS;
-        mailThrough = agent.mailbox.taken() + agent.mailbox.size();
+        loadedNanos = now;
+        mailFrom = agent.mailbox.taken();
+        mailThrough = mailFrom + agent.mailbox.size();
         effectsThrough = agent.effects.recorded();
-        askedOnArrival = false;
+        firstEffects = agent.effects.size() == 0
+                ? Set.of()
+                : agent.effects.heads().stream().map(Effects.Pending::number).collect(Collectors.toSet());
+        firstTimer = agent.memory.nextTimer();
+        askedBy = null;
     }
 
-    /** Any other turn that asks for a hop has itself made headway with the mail or the timers. */
-    void askedOnArrival() {
-        askedOnArrival = true;
+    /** A turn that asks for a hop has itself made headway with the mail or the timers, unless it is the arrival. */
+    void asked(Input.Kind by) {
+        askedBy = askedBy == Input.Kind.ARRIVAL ? askedBy : by;
     }
 
-    boolean holdBack(Resident agent, long now) {
-        if (!AgentSession.of(agent).loaded || now - until >= 0) {
+    /** {@code handlerNanos} is how long one handler may run. */
+    boolean holdBack(Resident agent, long now, long handlerNanos) {
+        if (!AgentSession.of(agent).loaded) {
             return false;
         }
+        boolean patient = now - loadedNanos < PATIENCE_NANOS;
         for (Effects.Pending effect : agent.effects.heads()) {
-            if (effect.number() <= effectsThrough && !effect.unknown()) {
+            if ((patient ? effect.number() <= effectsThrough : firstEffects.contains(effect.number()))
+                    && Releases.active(agent, effect)) {
                 return true;
             }
         }
-        if (!askedOnArrival) {
+        boolean mailLeft = agent.mailbox.size() > 0 && agent.mailbox.taken() < mailThrough;
+        if (patient && askedBy == Input.Kind.ARRIVAL && (mailLeft || wasDue(agent, agent.memory.nextTimer(), 0))) {
+            return true;
+        }
+        // By then a handler has finished or failed, so whatever is left waits for something else.
+        if (askedBy == null || now - loadedNanos > handlerNanos + 2 * PATIENCE_NANOS) {
             return false;
         }
-        Action.SetTimer next = agent.memory.nextTimer();
-        return (agent.mailbox.size() > 0 && agent.mailbox.taken() < mailThrough)
-                || (next != null && next.dueMicros() <= agent.trail().getLast().micros());
+        boolean mailStarved = askedBy != Input.Kind.ENTRY && mailLeft && agent.mailbox.taken() == mailFrom;
+        boolean timerStarved = askedBy != Input.Kind.TIMER
+                && !AgentSession.of(agent).timersHeld
+                && firstTimer != null
+                && firstTimer.equals(agent.memory.timer(firstTimer.name()))
+                && wasDue(agent, firstTimer, askedBy == Input.Kind.ARRIVAL ? 0 : STARVED_MICROS);
+        return (mailStarved || timerStarved) && agent.outbox.queues().stream().noneMatch(ReceiverQueue::backlogged);
+    }
+
+    /** Whether the timer had been due for that long when the agent arrived, by its host's clock. */
+    private static boolean wasDue(Resident agent, Action.@Nullable SetTimer timer, long forMicros) {
+        HostSession host = AgentSession.of(agent).host;
+        long offset = host == null || host.uplink == null ? 0 : host.uplink.clockOffsetMicros;
+        return timer != null
+                && timer.dueMicros() + forMicros <= agent.trail().getLast().micros() + offset;
+    }
+
+    /** The hop is waiting for the agent's own work. */
+    void held(long now) {
+        if (heldNanos == null) {
+            heldNanos = now;
+        }
+        overdue = now - heldNanos > OVERDUE_NANOS;
+    }
+
+    /** No hop waits any longer. */
+    void over() {
+        heldNanos = null;
+        overdue = false;
+    }
+
+    /** Whether its hop has waited so long that an operator should know. */
+    public boolean overdue() {
+        return overdue;
     }
 }

@@ -6,6 +6,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
+import dev.hopmail.core.depot.leader.host.Releases;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
@@ -126,7 +127,7 @@ public final class Rescue {
                 break;
             }
             if (AgentSession.of(agent).leaving
-                    || (!session.down && agent.effects.awaitsItsHost())
+                    || (!session.down && Releases.holdsDrain(agent))
                     || !(everyone || justHopped(agent))) {
                 continue;
             }

@@ -29,7 +29,11 @@ public final class HostFrameGuard {
                         attempt.agent(),
                         attempt.incarnation(),
                         attempt.number(),
-                        attempt.status(),
+                        attempt.attempt(),
+                        attempt.result(),
+                        attempt.reach(),
+                        attempt.repeatable(),
+                        attempt.retryAfterMicros(),
                         clip(attempt.detail()));
             // Nothing of the rest is logged.
             default -> frame;

@@ -1,28 +1,71 @@
 package dev.hopmail.core.depot.leader.host;
 
-import dev.hopmail.api.Outcome;
+import dev.hopmail.api.AttemptException;
 import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Hands committed effects to their agent's host, one at a time for each device, until each has an outcome. */
+/** Decides when each committed effect is tried, tried again or given up, until it has an outcome. */
 public final class Releases {
-    private static final long RETRY_NANOS = 250_000_000;
+    private static final long FIRST_WAIT_MICROS = 250_000;
+    private static final long LONGEST_WAIT_MICROS = 30_000_000;
+    private static final long LONGEST_ASKED_WAIT_MICROS = 3_600_000_000L;
+    private static final long POLL_NANOS = 250_000_000;
+    // The wall clock may jump past a deadline.
+    private static final long LONGEST_SLEEP_NANOS = 1_000_000_000;
+    // Long enough for a host that was wrongly suspected, or only restarted, to be back.
+    private static final long AWAY_NANOS = 5_000_000_000L;
+
+    /** Takes an agent back to the host that it chose. */
+    public interface WayBack {
+        /** Says what is wrong with that host, or null if the agent is going or soon will. */
+        @Nullable
+        String goBack(Resident agent, String host);
+    }
+
+    /** What the leader knows of one agent's effects, for one stay on a host and one session of that host. */
+    public static final class Progress {
+        /** The effects that its host has been told of, or that have a record on the way. */
+        private final Set<Long> busy = new HashSet<>();
+
+        private final Map<Long, Long> retryNanos = new HashMap<>();
+        private @Nullable Long wakeNanos;
+        private @Nullable Long awayNanos;
+        /** While its host drains, the last effect that may still start there. */
+        private long lastBeforeDrain = Long.MAX_VALUE;
+    }
 
     private final GroupContext<DepotRecord> context;
+    private final WayBack wayBack;
 
-    public Releases(GroupContext<DepotRecord> context) {
+    public Releases(GroupContext<DepotRecord> context, WayBack wayBack) {
         this.context = context;
+        this.wayBack = wayBack;
+    }
+
+    private static Progress progress(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        if (stay.effects == null) {
+            stay.effects = new Progress();
+        }
+        return stay.effects;
     }
 
     /** Starts over, for a new host or a new session. */
     public void restart(Resident agent) {
-        AgentSession.of(agent).performing.clear();
+        AgentSession.of(agent).effects = null;
         review(agent);
     }
 
@@ -33,57 +76,211 @@ public final class Releases {
         }
     }
 
-    private void review(Resident agent) {
+    public void review(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
         stay.effectsSeen = agent.effects.recorded();
-        if (agent.effects.size() == 0 || stay.host == null || !stay.host.inSession()) {
+        if (agent.effects.size() == 0 || stay.leaving) {
             return;
         }
+        Progress progress = progress(agent);
+        expire(agent, progress);
+        boolean away = false;
         for (Effects.Pending effect : agent.effects.heads()) {
-            if (effect.unknown() || !stay.performing.add(effect.number())) {
+            if (effect.unknown() || progress.busy.contains(effect.number())) {
                 continue;
             }
-            long deadline = effect.act().deadlineMicros();
-            if (!effect.needsRelease()) {
-                perform(agent, effect, effect.act().atMostOnce());
-            } else if (deadline != 0 && context.env().micros() > deadline) {
-                context.propose(new DepotRecord.EndEffect(new HostFrame.Performed(
-                        agent.name,
-                        agent.incarnation,
-                        effect.number(),
-                        Outcome.Status.EXPIRED,
-                        "its deadline passed")));
-            } else {
-                context.propose(new DepotRecord.Release(agent.name, agent.incarnation, effect.number()));
+            if (Binding.awaitsOtherHost(agent, effect)) {
+                away = true;
+                awaitHost(agent, progress, effect);
+            } else if (inSession(agent) && !stay.leaving) {
+                advance(agent, progress, effect);
             }
         }
+        if (away) {
+            wakeIn(agent, progress, POLL_NANOS);
+        }
     }
 
-    /** For an effect that must not be retried, only its release's commit leads here without {@code recall}. */
-    public void perform(Resident agent, Effects.Pending effect, boolean recall) {
-        HostSessions.tell(
-                agent, new DepotFrame.Perform(agent.name, agent.incarnation, effect.number(), effect.act(), recall));
+    private static boolean inSession(Resident agent) {
+        HostSession host = AgentSession.of(agent).host;
+        return host != null && host.inSession();
     }
 
-    public void performed(Resident agent, HostFrame.Performed attempt) {
-        Effects.Pending effect = agent.effects.head(attempt.number());
-        if (effect == null || attempt.incarnation() != agent.incarnation) {
+    private void expire(Resident agent, Progress progress) {
+        for (Effects.Pending effect : agent.effects.expiring()) {
+            long leftMicros = effect.act().deadlineMicros() - context.env().micros();
+            if (leftMicros >= 0) {
+                wakeIn(agent, progress, Math.min(leftMicros + 1, LONGEST_SLEEP_NANOS / 1_000) * 1_000);
+                return;
+            }
+            abandon(agent, effect, true, HostFrame.Performed.DEADLINE_PASSED);
+        }
+    }
+
+    private void awaitHost(Resident agent, Progress progress, Effects.Pending effect) {
+        String host = Binding.hostOf(agent, effect);
+        String bound = "it is bound to " + host;
+        if (host.equals(agent.wantedHost)) {
+            return;
+        } else if (!host.equals(Binding.chosenHost(agent))) {
+            abandon(agent, effect, false, bound + ", and its agent is on " + agent.host);
             return;
         }
-        if (attempt.status() != Outcome.Status.UNKNOWN || effect.act().atMostOnce()) {
-            context.propose(new DepotRecord.EndEffect(attempt));
+        long now = context.env().nanos();
+        if (progress.awayNanos == null) {
+            progress.awayNanos = now;
+        }
+        String obstacle = wayBack.goBack(agent, host);
+        if (obstacle != null && now - progress.awayNanos >= AWAY_NANOS) {
+            abandon(agent, effect, false, bound + ", which its agent cannot go back to: " + obstacle);
+        }
+    }
+
+    private void abandon(Resident agent, Effects.Pending effect, boolean expired, String reason) {
+        if (progress(agent).busy.add(effect.number())) {
+            context.propose(new DepotRecord.Abandon(agent.name, agent.incarnation, effect.number(), expired, reason));
+        }
+    }
+
+    private void advance(Resident agent, Progress progress, Effects.Pending effect) {
+        if (effect.released()) {
+            perform(agent, effect, true);
             return;
         }
-        context.env().schedule(RETRY_NANOS, () -> {
-            if (agent.session != null && AgentSession.of(agent).performing.remove(attempt.number())) {
+        long wait = heldByDrain(agent, progress, effect) ? POLL_NANOS : nanosUntilRetry(progress, effect);
+        if (wait > 0) {
+            wakeIn(agent, progress, wait);
+        } else {
+            progress.busy.add(effect.number());
+            context.propose(new DepotRecord.Release(agent.name, agent.incarnation, effect.number()));
+        }
+    }
+
+    private boolean heldByDrain(Resident agent, Progress progress, Effects.Pending effect) {
+        ClusterMap.Host host = context.topology().host(agent.host);
+        if (host != null && !host.draining()) {
+            progress.lastBeforeDrain = Long.MAX_VALUE;
+        }
+        return effect.number() > progress.lastBeforeDrain;
+    }
+
+    /** The time of the failure is committed, so that an agent that hops does not start its back-off afresh. */
+    private long nanosUntilRetry(Progress progress, Effects.Pending effect) {
+        Effects.Attempts attempts = effect.attempts();
+        if (attempts.waitMicros() == 0) {
+            return 0;
+        }
+        long now = context.env().nanos();
+        long waited = Math.clamp(context.env().micros() - attempts.failedMicros(), 0, attempts.waitMicros());
+        return progress.retryNanos.computeIfAbsent(effect.number(), _ -> now + (attempts.waitMicros() - waited) * 1_000)
+                - now;
+    }
+
+    private void wakeIn(Resident agent, Progress progress, long nanos) {
+        long due = context.env().nanos() + nanos;
+        if (progress.wakeNanos != null && progress.wakeNanos - due <= 0) {
+            return;
+        }
+        progress.wakeNanos = due;
+        context.env().schedule(nanos, () -> {
+            if (agent.session != null
+                    && AgentSession.of(agent).effects == progress
+                    && progress.wakeNanos != null
+                    && progress.wakeNanos == due) {
+                progress.wakeNanos = null;
                 review(agent);
             }
         });
     }
 
+    /** Only the commit of an attempt's release leads here, so no attempt is made twice. */
+    public void released(Resident agent, Effects.Pending effect) {
+        long deadline = effect.act().deadlineMicros();
+        progress(agent).busy.add(effect.number());
+        if (deadline != 0 && context.env().micros() > deadline) {
+            unsent(agent, effect, HostFrame.Performed.Result.LATE, HostFrame.Performed.DEADLINE_PASSED);
+        } else if (!inSession(agent)) {
+            unsent(agent, effect, HostFrame.Performed.Result.FAILED, agent.host + " was out of reach");
+        } else {
+            perform(agent, effect, false);
+        }
+    }
+
+    private void unsent(Resident agent, Effects.Pending effect, HostFrame.Performed.Result result, String reason) {
+        performed(
+                agent,
+                new HostFrame.Performed(
+                        agent.name,
+                        agent.incarnation,
+                        effect.number(),
+                        effect.attempts().made(),
+                        result,
+                        AttemptException.Reach.NOT_SENT,
+                        true,
+                        0,
+                        reason));
+    }
+
+    private static void perform(Resident agent, Effects.Pending effect, boolean recall) {
+        progress(agent).busy.add(effect.number());
+        HostSessions.tell(
+                agent,
+                new DepotFrame.Perform(
+                        agent.name,
+                        agent.incarnation,
+                        effect.number(),
+                        effect.attempts().made(),
+                        effect.act(),
+                        Binding.hostOf(agent, effect),
+                        effect.uncertain(),
+                        recall));
+    }
+
+    public void performed(Resident agent, HostFrame.Performed attempt) {
+        Effects.Pending effect = agent.effects.get(attempt.number());
+        // A host has no word on an effect that is bound to another.
+        if (effect == null || attempt.incarnation() != agent.incarnation || Binding.awaitsOtherHost(agent, effect)) {
+            return;
+        }
+        long backOff = Math.min(FIRST_WAIT_MICROS << Math.min(effect.attempts().failed(), 16), LONGEST_WAIT_MICROS);
+        // Spread out, or a gateway that comes back would get every agent's command at once.
+        long wait = backOff - context.env().random().nextLong(backOff / 4);
+        context.propose(new DepotRecord.EndAttempt(
+                attempt, Math.clamp(attempt.retryAfterMicros(), wait, LONGEST_ASKED_WAIT_MICROS)));
+    }
+
+    public void attemptEnded(Resident agent, long number) {
+        Progress progress = progress(agent);
+        progress.busy.remove(number);
+        progress.retryNanos.remove(number);
+        review(agent);
+    }
+
     public void ended(Resident agent, long number) {
         context.count(Counter.EFFECTS_FINISHED);
-        AgentSession.of(agent).performing.remove(number);
-        review(agent);
+        attemptEnded(agent, number);
+    }
+
+    /** Whether an attempt at the effect is under way or about to be, and not waiting for a retry or another host. */
+    public static boolean active(Resident agent, Effects.Pending effect) {
+        return !effect.unknown()
+                && !Binding.awaitsOtherHost(agent, effect)
+                && (effect.attempts().failed() == 0 || progress(agent).busy.contains(effect.number()));
+    }
+
+    /**
+     * Whether a drain should leave the agent where it is for now. Effects recorded after the first call wait instead, or
+     * a busy agent could hold up a drain for ever.
+     */
+    public static boolean holdsDrain(Resident agent) {
+        if (agent.effects.size() == 0 || !inSession(agent)) {
+            return false;
+        }
+        Progress progress = progress(agent);
+        progress.lastBeforeDrain = Math.min(progress.lastBeforeDrain, agent.effects.recorded());
+        return agent.effects.heads().stream()
+                .anyMatch(effect -> effect.number() <= progress.lastBeforeDrain
+                        && active(agent, effect)
+                        && Binding.needsThisHost(agent, effect));
     }
 }

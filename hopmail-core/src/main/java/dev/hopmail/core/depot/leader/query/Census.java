@@ -10,14 +10,13 @@ import dev.hopmail.core.depot.leader.Distributions;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.mail.Transmission;
+import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
-import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.ReceiverQueue;
-import dev.hopmail.core.uplink.Action;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -64,10 +63,14 @@ public final class Census {
         List<AgentInfo.PendingEffect> effects = agent.effects.image().pending().stream()
                 .limit(inFull ? SHOWN : 0)
                 .map(effect -> new AgentInfo.PendingEffect(
-                        Action.Act.id(agent.name, effect.number()),
+                        effect.act().id(agent.name, effect.number()),
                         effect.act().connector(),
                         effect.act().device(),
-                        effect.unknown()))
+                        effect.unknown(),
+                        Binding.hostOf(agent, effect),
+                        effect.act().deadline(),
+                        effect.attempts().made(),
+                        effect.attempts().error()))
                 .toList();
         return new AgentInfo(
                 agent.name,
@@ -151,16 +154,7 @@ public final class Census {
         if (agent.health.isPaused()) {
             alerts.add(new DepotStatus.Alert("paused", agent.name, agent.health.reason()));
         }
-        for (Effects.Pending effect : agent.effects.heads()) {
-            if (effect.unknown()) {
-                String id = Action.Act.id(agent.name, effect.number());
-                alerts.add(new DepotStatus.Alert(
-                        "unknown-effect",
-                        agent.name,
-                        "effect " + id + " may or may not have acted on "
-                                + effect.act().device()));
-            }
-        }
+        EffectAlerts.add(agent, alerts);
         for (ReceiverQueue queue : agent.outbox.queues()) {
             if (Transmission.awaitsUnknownName(queue)) {
                 alerts.add(new DepotStatus.Alert(

@@ -1,0 +1,42 @@
+package dev.hopmail.core.depot.leader.query;
+
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.state.Binding;
+import dev.hopmail.core.depot.state.Effects;
+import dev.hopmail.core.depot.state.Resident;
+import java.util.List;
+
+/** What an operator must know about an agent's effects, and about a hop that its work holds up. */
+final class EffectAlerts {
+    // The back-off is this long after the third failure, or when the device has asked for it.
+    private static final long FAILING_WAIT_MICROS = 600_000;
+
+    private EffectAlerts() {}
+
+    static void add(Resident agent, List<DepotStatus.Alert> alerts) {
+        for (Effects.Pending effect : agent.effects.heads()) {
+            Effects.Attempts attempts = effect.attempts();
+            String subject = "effect " + effect.act().id(agent.name, effect.number());
+            String host = Binding.hostOf(agent, effect);
+            String device = effect.act().device() + (host.isEmpty() ? "" : " at " + host);
+            String error = attempts.error().isEmpty() ? "" : ": " + attempts.error();
+            if (effect.unknown()) {
+                alerts.add(new DepotStatus.Alert(
+                        "unknown-effect", agent.name, subject + " may or may not have acted on " + device + error));
+            } else if (attempts.waitMicros() > FAILING_WAIT_MICROS) {
+                alerts.add(new DepotStatus.Alert(
+                        "failing-effect",
+                        agent.name,
+                        subject + " on " + device + " has failed, last at attempt " + attempts.failed() + error));
+            }
+        }
+        if (!agent.wantedHost.isEmpty()
+                && agent.session != null
+                && AgentSession.of(agent).hopDelay.overdue()) {
+            String cause = agent.effects.size() > 0 ? "its effects" : "a slow handler";
+            alerts.add(new DepotStatus.Alert(
+                    "hop-held", agent.name, "its hop to " + agent.wantedHost + " waits for " + cause));
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.api.Arrival;
+import dev.hopmail.client.AgentInfo;
+import java.util.List;
+
+/** Which host an agent's effects belong to, and what that means for its moves. */
+public final class Binding {
+    /** No host can have this name, so effects are refused until the agent chooses one. */
+    private static final String FORGOTTEN = "(not known)";
+
+    private Binding() {}
+
+    /** The host that it was created on, hopped to or was moved to by name. Never one that a crash or a drain picked. */
+    public static String chosenHost(Resident agent) {
+        if (!agent.chosenHost.isEmpty()) {
+            return agent.chosenHost;
+        }
+        List<String> chosen = choices(agent.trail());
+        return chosen.isEmpty() ? FORGOTTEN : chosen.getLast();
+    }
+
+    private static List<String> choices(List<AgentInfo.Hop> trail) {
+        return trail.stream()
+                .filter(hop -> hop.cause() == Arrival.Cause.CREATED || hop.cause() == Arrival.Cause.HOPPED)
+                .map(AgentInfo.Hop::host)
+                .toList();
+    }
+
+    /**
+     * The only host that may perform the effect, or empty if it needs a shared connector. One from an older format does
+     * not say where it was recorded, which is certain only if its agent has never chosen a second host.
+     */
+    public static String hostOf(Resident agent, Effects.Pending effect) {
+        if (!effect.act().predatesBinding()) {
+            return effect.act().host();
+        }
+        List<AgentInfo.Hop> trail = agent.trail();
+        String first = trail.getFirst().host();
+        return trail.getFirst().cause() == Arrival.Cause.CREATED
+                        && choices(trail).stream().allMatch(first::equals)
+                ? first
+                : "";
+    }
+
+    /** Whether a hop to that host now would strand a local effect, or could make an outcome unknown. */
+    public static boolean holdsHop(Resident agent, String target) {
+        for (Effects.Pending effect : agent.effects.heads()) {
+            if (needsThisHost(agent, effect)
+                    || (awaitsOtherHost(agent, effect) && !hostOf(agent, effect).equals(target))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether going to that host is going back, for the sake of an effect, after a crash or a drain moved it. */
+    public static boolean callsBackTo(Resident agent, String target) {
+        List<Effects.Pending> heads = agent.effects.heads();
+        return heads.stream()
+                        .anyMatch(effect -> awaitsOtherHost(agent, effect)
+                                && hostOf(agent, effect).equals(target))
+                && heads.stream().noneMatch(effect -> needsThisHost(agent, effect))
+                && target.equals(chosenHost(agent));
+    }
+
+    /** Whether the effect is bound to the agent's present host, or a move could make its outcome unknown. */
+    public static boolean needsThisHost(Resident agent, Effects.Pending effect) {
+        String host = hostOf(agent, effect);
+        boolean fragile =
+                effect.act().atMostOnce() || (effect.released() && effect.act().deadlineMicros() != 0);
+        return !effect.unknown() && (host.isEmpty() ? fragile : host.equals(agent.host));
+    }
+
+    /** Whether the effect is bound to a host that the agent is not on. */
+    public static boolean awaitsOtherHost(Resident agent, Effects.Pending effect) {
+        String host = hostOf(agent, effect);
+        return !effect.unknown() && !host.isEmpty() && !host.equals(agent.host);
+    }
+}

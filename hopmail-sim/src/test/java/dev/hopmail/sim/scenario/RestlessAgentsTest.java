@@ -1,0 +1,66 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.Turn;
+import dev.hopmail.sim.world.Fiber;
+import dev.hopmail.sim.world.World;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** An agent that keeps hopping still finishes work that takes longer than its stays. */
+class RestlessAgentsTest {
+    private final Rig rig = new Rig();
+
+    private static void hopOn(Turn turn) {
+        turn.hop(turn.host().equals("host-1") ? "host-3" : "host-1");
+    }
+
+    @Test
+    void slowHandlersFinishThoughItHopsOnEachArrival() {
+        rig.allowBlocking();
+        rig.on("arrival", (turn, _) -> hopOn(turn));
+        rig.on("slow", (turn, _) -> {
+            Fiber.sleep(3 * World.SECOND);
+            turn.setTimer("slower", Duration.ofMillis(500));
+        });
+        rig.on("timer slower", (_, _) -> Fiber.sleep(5 * World.SECOND));
+        rig.await(rig.client.create("a", Rig.TYPE, "host-1", null));
+        rig.send("a", "slow");
+
+        assertThat(rig.awaitDiary("a", 2)).containsExactly("slow", "timer slower");
+        assertThat(rig.inspect("a").location().incarnation()).isGreaterThan(50);
+    }
+
+    @Test
+    void aHandlerThatNeverEndsPausesItAndItsHeldHopIsSeen() {
+        rig.allowBlocking();
+        rig.on("arrival", (turn, _) -> hopOn(turn));
+        rig.on("endless", (_, _) -> Fiber.sleep(40 * World.SECOND));
+        rig.await(rig.client.create("a", Rig.TYPE, "host-1", "endless"));
+        rig.runSeconds(15);
+        assertThat(rig.alerts()).containsExactly("hop-held a");
+        rig.runSeconds(120);
+
+        assertThat(rig.alerts()).containsExactly("paused a");
+    }
+
+    @Test
+    void anOpenIsFollowedByItsCloseThoughItHopsTenTimesASecond() {
+        rig.breakerDelay = 3 * World.SECOND;
+        rig.on("arrival", (turn, _) -> turn.setTimer("go", Duration.ofMillis(100)));
+        rig.on("timer go", (turn, _) -> hopOn(turn));
+        rig.on("cycle", (turn, _) -> {
+            turn.effect(Effect.of("breaker", "b", "open"));
+            turn.effect(Effect.of("breaker", "b", "close"));
+        });
+        rig.await(rig.client.create("a", Rig.TYPE, "host-1", "cycle"));
+        rig.runSeconds(10);
+
+        assertThat(rig.breakerActions)
+                .map(done -> done.payload().as(String.class))
+                .containsExactly("open", "close");
+        assertThat(rig.inspect("a").unfinishedEffects()).isZero();
+    }
+}

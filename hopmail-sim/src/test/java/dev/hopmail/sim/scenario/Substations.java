@@ -1,0 +1,160 @@
+package dev.hopmail.sim.scenario;
+
+import dev.hopmail.api.Agent;
+import dev.hopmail.api.Connector;
+import dev.hopmail.api.Message;
+import dev.hopmail.api.Outcome;
+import dev.hopmail.api.Turn;
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.Sender;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.log.LogTuning;
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.sim.cluster.Shape;
+import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.Software;
+import dev.hopmail.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Six hosts, each with a gateway that stores ids and a unit that does not, and one agent, created on host-1. */
+final class Substations {
+    static final String GATEWAY = "gateway";
+    static final String UNIT = "unit";
+    static final String CREW = "crew";
+
+    final World world;
+    final SimCluster cluster;
+    final ClientNode client;
+    final List<Connector.Command> attempts = new ArrayList<>();
+    /** As "command@host". */
+    final List<String> operated = new ArrayList<>();
+
+    final Set<Outcome> outcomes = new LinkedHashSet<>();
+    long answerNanos = 20 * World.MILLI;
+    /** While it is set, each attempt fails with it. */
+    @Nullable
+    RuntimeException failure;
+
+    private final Sender sender;
+    private final List<Consumer<Turn>> turns = new ArrayList<>();
+    private final Set<String> storedIds = new HashSet<>();
+
+    Substations(long seed, int districtSize) {
+        world = new World(seed);
+        Shape shape = new Shape(
+                3,
+                3,
+                1,
+                Shape.numberedHosts(6),
+                districtSize,
+                World.MILLI,
+                256 << 10,
+                Tuning.DEFAULT,
+                LogTuning.DEFAULT);
+        cluster = new SimCluster(
+                world,
+                shape,
+                new Software(
+                        Map.of("Crew", _ -> new Crew()),
+                        host -> Map.of(
+                                GATEWAY,
+                                new Device(host.machine().name(), true),
+                                UNIT,
+                                new Device(host.machine().name(), false))));
+        cluster.start();
+        client = cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(30));
+        sender = client.sender("ops");
+        await(client.create(CREW, "Crew", "host-1", null));
+        await(client.read(CREW));
+        run(turn -> {});
+        runSeconds(1);
+    }
+
+    /** Sends the agent a message, on which it does that. */
+    void run(Consumer<Turn> turn) {
+        turns.add(turn);
+        var _ = sender.send(CREW, turns.size() - 1);
+    }
+
+    void runSeconds(double seconds) {
+        world.runFor((long) (seconds * World.SECOND));
+    }
+
+    void awaitAttempt() {
+        world.runUntil(() -> !attempts.isEmpty(), World.SECOND);
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        return world.await(future, 60 * World.SECOND);
+    }
+
+    AgentInfo inspect() {
+        return await(client.inspect(CREW));
+    }
+
+    String host() {
+        return inspect().location().host();
+    }
+
+    List<Outcome.Status> statuses() {
+        return outcomes.stream().map(Outcome::status).toList();
+    }
+
+    void kill(String host) {
+        cluster.host(host).machine().kill();
+    }
+
+    void restart(String host) {
+        cluster.restart(cluster.host(host).machine());
+    }
+
+    private final class Crew implements Agent {
+        @Override
+        public void onMessage(Turn turn, Message message) {
+            turns.get(message.as(Integer.class)).accept(turn);
+        }
+
+        @Override
+        public void onOutcome(Turn turn, Outcome outcome) {
+            outcomes.add(outcome);
+        }
+    }
+
+    private final class Device implements Connector {
+        private final String host;
+        private final boolean storesIds;
+
+        Device(String host, boolean storesIds) {
+            this.host = host;
+            this.storesIds = storesIds;
+        }
+
+        @Override
+        public boolean storesIds() {
+            return storesIds;
+        }
+
+        @Override
+        public CompletableFuture<Result> perform(Command command) {
+            attempts.add(command);
+            if (failure != null) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            if (!storesIds || storedIds.add(host + command.id())) {
+                operated.add(command.payload().as(String.class) + "@" + host);
+            }
+            CompletableFuture<Result> answer = new CompletableFuture<>();
+            world.after(answerNanos, () -> answer.complete(new Result(true, "")));
+            return answer;
+        }
+    }
+}
