@@ -1,6 +1,7 @@
 package dev.hopmail.core.client;
 
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.Request;
 import java.util.concurrent.CompletableFuture;
@@ -40,11 +41,44 @@ final class Attempt {
     long startedAt;
     long sentAt;
     long retryAt;
+
+    /** The client's count of transmissions when it was last sent, and when it was last sent or asked after. */
+    long sentSerial;
+
+    long askedSerial;
+
     /** Transmissions that brought no answer, or one from a member that does not lead. */
     int misses;
 
-    int timeouts;
+    /** How often it has been asked after, or has waited out a refusal. */
+    int waits;
+
+    /** Its next transmission only asks after it: with a negated id, and for a post without the payload. */
+    boolean asking;
+
+    /** Copies that could take effect and have not been answered. */
+    int copies;
+
+    /** A home may have made a copy of its own. */
+    boolean copied;
+
+    /** When a refusal first came while it was {@link #inDoubt}. */
+    @Nullable
+    Long doubtedAt;
+
+    /** Its caller fences stray copies itself, and so is told of a refusal even in doubt. */
+    boolean fences;
+
+    /** The group that it last went to. */
+    int group = Integer.MIN_VALUE;
+
     Lines.@Nullable Line line;
+
+    /** Where it holds room, or waits for it if {@code queued}. */
+    @Nullable
+    Window window;
+
+    boolean queued;
 
     Attempt(Target target, Request request, long timeoutNanos) {
         this.target = target;
@@ -56,5 +90,37 @@ final class Attempt {
         passing = problem;
         passingNanos = nanos;
         return this;
+    }
+
+    AgentRequest.@Nullable Op op() {
+        return request instanceof AgentRequest.ToAgent toAgent ? toAgent.op() : null;
+    }
+
+    /** Whether some copy could still take effect, or could have done so unheard. */
+    boolean inDoubt() {
+        return copies > 0 || copied;
+    }
+
+    /** Whether one copy could be refused so, and another succeed. */
+    boolean mayDifferByCopy(Problem problem) {
+        return switch (op()) {
+            case AgentRequest.Post _ ->
+                problem == Problem.OVERLOADED || problem == Problem.OUT_OF_ORDER || problem == Problem.DENIED;
+            case AgentRequest.Command order -> order.verb() == AgentRequest.Verb.MOVE && problem == Problem.CONFLICT;
+            case null, default -> request instanceof AgentRequest.Create && problem == Problem.OVERLOADED;
+        };
+    }
+
+    /** The room that it takes in a {@link Window}, or 0. Reads and operators' orders never wait behind mail. */
+    int weight() {
+        if (request instanceof AgentRequest.Create create) {
+            return Window.CALL_BYTES
+                    + (create.first() == null ? 0 : create.first().bytes().length);
+        }
+        return switch (op()) {
+            case AgentRequest.Post post -> Window.CALL_BYTES + post.payload().bytes().length;
+            case AgentRequest.Open _, AgentRequest.Close _ -> Window.CALL_BYTES;
+            case null, default -> 0;
+        };
     }
 }

@@ -29,12 +29,16 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Repeats each call, wherever its target now is, until it is answered or its time is up. On the client's thread only. */
+/**
+ * Takes each call to wherever its target now is, until it is answered or its time is up. A payload is sent again only
+ * when a member has turned it away or the depot asks for it. On the client's thread only.
+ */
 final class Calls {
     private static final long TICK_NANOS = 10_000_000;
     private static final long PAUSE_NANOS = 20_000_000;
-    private static final long MIN_PATIENCE_NANOS = 125_000_000;
-    private static final long MAX_PATIENCE_NANOS = 2_000_000_000;
+    /** How long a refusal waits for the answers to other copies. */
+    private static final long DOUBT_NANOS = 2_000_000_000;
+
     private static final long REFRESH_NANOS = 1_000_000_000;
     private static final long MAP_NANOS = 60_000_000_000L;
     private static final long HINT_NANOS = 60_000_000_000L;
@@ -46,12 +50,15 @@ final class Calls {
     private final long timeoutNanos;
     private final Lines lines;
     private final Hints hints;
+    private final Backstop backstop;
+    private final HeldPosts held = new HeldPosts();
+    private final Map<Integer, Window> windows = new LinkedHashMap<>();
     private final Map<Long, Attempt> pending = new LinkedHashMap<>();
     private final PriorityQueue<Retry> retries = new PriorityQueue<>(
             (a, b) -> a.at() != b.at() ? Long.signum(a.at() - b.at()) : Long.compare(a.call().id, b.call().id));
     private Consumer<ClusterMap> onMap = _ -> {};
     private long ids;
-    private long usualNanos;
+    private long transmissions;
     private long refreshedAt;
     private boolean refreshing;
     private boolean ticking;
@@ -63,6 +70,7 @@ final class Calls {
         this.timeoutNanos = timeoutNanos;
         this.lines = new Lines(env, seeds);
         this.hints = new Hints(HINT_NANOS, env.nanos());
+        this.backstop = new Backstop(env.nanos());
         this.refreshedAt = env.nanos() - REFRESH_NANOS;
     }
 
@@ -94,12 +102,16 @@ final class Calls {
         call.id = ++ids;
         call.startedAt = env.nanos();
         pending.put(call.id, call);
+        call.asking = call.request instanceof AgentRequest.ToAgent(String agent, long _, AgentRequest.Post _)
+                && held.isFull(agent);
         transmit(call, call.startedAt);
         return call.answer;
     }
 
     void cancel(Attempt call) {
         pending.remove(call.id);
+        held.forget(call);
+        leaveWindow(call);
     }
 
     /** Asks a steward for the map. */
@@ -111,7 +123,7 @@ final class Calls {
                                 known == null ? -1 : known.map().version())))
                 .thenApply(answer -> {
                     if (answer instanceof ServerAnswer.CurrentMap) {
-                        retryWhere(call -> call.line == null, 0);
+                        repeatNow(call -> call.line == null);
                     }
                     return Objects.requireNonNull(lines.topology());
                 });
@@ -128,35 +140,100 @@ final class Calls {
     }
 
     private void transmit(Attempt call, long now) {
-        Request request = call.request;
-        Lines.Line line;
-        if (call.target instanceof Attempt.Near(String agent) && request instanceof AgentRequest.ToAgent toAgent) {
-            // In turns, since either the hinted depot or the home may be the one that is down.
-            Place hint = call.misses / 3 % 2 == 0 ? hints.get(agent) : null;
-            line = hint == null ? null : lines.leader(hint.depot());
-            if (hint != null && line != null) {
-                request = new AgentRequest.ToAgent(agent, hint.incarnation(), toAgent.op());
-            } else {
-                line = home(agent);
-            }
-        } else {
-            line = switch (call.target) {
-                case Attempt.AnySteward _ -> lines.steward();
-                case Attempt.OneMember one -> lines.member(one.server(), one.group());
-                case Attempt.Leader leader -> lines.leader(leader.group());
-                case Attempt.HomeOf of -> home(of.agent());
-                case Attempt.Near near -> home(near.agent());
-            };
+        transmit(call, false, now);
+    }
+
+    /** A post takes with it those that were refused for coming before it. */
+    private void transmit(Attempt first, boolean itsTurn, long now) {
+        Attempt call = first;
+        while (call != null && send(call, itsTurn && call.equals(first), now)) {
+            call = wantedSuccessor(call);
         }
-        call.line = line;
-        call.sentAt = now;
-        long crossedAt = line == null ? now : lines.send(line, new CallFrame.Call(call.id, request, onBehalfOf), now);
-        long patience = Math.max(MIN_PATIENCE_NANOS, 4 * usualNanos) << Math.min(call.timeouts / 4, 3);
-        retryAt(call, crossedAt + Math.min(patience, MAX_PATIENCE_NANOS));
+    }
+
+    private @Nullable Attempt wantedSuccessor(Attempt call) {
+        Attempt next = held.takeSuccessor(call);
+        if (next != null) {
+            next.asking = false;
+        }
+        return next;
+    }
+
+    /** Says whether a copy went that can take effect. */
+    private boolean send(Attempt call, boolean itsTurn, long now) {
+        held.forget(call);
+        leaveWindow(call);
+        Place hint = hint(call);
+        Lines.Line line = hint != null ? lines.leader(hint.depot()) : lineTo(call.target);
         if (line == null
                 || (call.misses >= 6 && !(call.target instanceof Attempt.AnySteward))
                 || now - refreshedAt > MAP_NANOS) {
             refresh(now);
+        }
+        call.line = null;
+        if (line == null) {
+            retryAt(call, now + backstop.patienceNanos(call));
+            return false;
+        }
+        call.group = line.group;
+        boolean copy = !(call.asking && call.op() instanceof AgentRequest.Post);
+        if (!call.asking
+                && call.weight() > 0
+                && !windows.computeIfAbsent(line.group, _ -> new Window()).admit(call, itsTurn)) {
+            // A call that leaves any later might be applied with nobody left to hear of it.
+            retryAt(call, now + (call.timeoutNanos - (now - call.startedAt)) / 2);
+            return false;
+        }
+        call.line = line;
+        call.sentAt = now;
+        call.askedSerial = ++transmissions;
+        call.sentSerial = call.asking ? call.sentSerial : call.askedSerial;
+        call.copies += copy ? 1 : 0;
+        Frame frame = new CallFrame.Call(call.asking ? -call.id : call.id, request(call, hint), onBehalfOf);
+        retryAt(call, lines.send(line, frame, now) + backstop.patienceNanos(call));
+        return copy;
+    }
+
+    private static Request request(Attempt call, @Nullable Place hint) {
+        if (!(call.request instanceof AgentRequest.ToAgent(String agent, long _, AgentRequest.Op op))) {
+            return call.request;
+        }
+        return new AgentRequest.ToAgent(
+                agent,
+                hint == null ? 0 : hint.incarnation(),
+                call.asking && op instanceof AgentRequest.Post post
+                        ? new AgentRequest.Offer(post.sender(), post.epoch(), post.number())
+                        : op);
+    }
+
+    /** In turns, since either the hinted depot or the home may be the one that is down. */
+    private @Nullable Place hint(Attempt call) {
+        Place hint =
+                call.target instanceof Attempt.Near(String agent) && call.misses / 3 % 2 == 0 ? hints.get(agent) : null;
+        return hint == null || lines.leader(hint.depot()) == null ? null : hint;
+    }
+
+    private Lines.@Nullable Line lineTo(Attempt.Target target) {
+        return switch (target) {
+            case Attempt.AnySteward _ -> lines.steward();
+            case Attempt.OneMember one -> lines.member(one.server(), one.group());
+            case Attempt.Leader leader -> lines.leader(leader.group());
+            case Attempt.HomeOf of -> home(of.agent());
+            case Attempt.Near near -> home(near.agent());
+        };
+    }
+
+    private static void leaveWindow(Attempt call) {
+        if (call.window != null) {
+            call.window.release(call);
+        }
+    }
+
+    private void sendQueued(@Nullable Window window, long now) {
+        for (Attempt call = window == null ? null : window.next();
+                call != null;
+                call = Objects.requireNonNull(window).next()) {
+            transmit(call, true, now);
         }
     }
 
@@ -165,7 +242,8 @@ final class Calls {
         return topology == null ? null : lines.leader(topology.homeOf(agent));
     }
 
-    private void retryAt(Attempt call, long at) {
+    private void retryAt(Attempt call, long wanted) {
+        long at = wanted - call.startedAt < call.timeoutNanos ? wanted : call.startedAt + call.timeoutNanos;
         call.retryAt = at;
         retries.add(new Retry(at, call));
         if (!ticking) {
@@ -174,16 +252,21 @@ final class Calls {
         }
     }
 
-    private void retryWhere(Predicate<Attempt> which, long delayNanos) {
-        long now = env.nanos();
-        for (Attempt call : List.copyOf(pending.values())) {
-            if (which.test(call) && delayNanos == 0) {
-                transmit(call, now);
-            } else if (which.test(call)) {
-                call.misses++;
-                call.line = null;
-                retryAt(call, now + delayNanos * Math.min(call.misses, 5));
-            }
+    /** Takes a call off its line, to be asked after. */
+    private void pause(Attempt call, long until) {
+        call.line = null;
+        call.asking = true;
+        leaveWindow(call);
+        retryAt(call, until);
+    }
+
+    private void repeatNow(Predicate<Attempt> which) {
+        for (Attempt call : pending.values().stream()
+                .filter(call -> !call.queued)
+                .filter(which)
+                .toList()) {
+            call.asking |= call.line != null;
+            transmit(call, env.nanos());
         }
     }
 
@@ -198,6 +281,7 @@ final class Calls {
                 retry(next.call(), now);
             }
         }
+        List.copyOf(windows.values()).forEach(window -> sendQueued(window, now));
         ticking = !retries.isEmpty();
         if (ticking) {
             env.schedule(TICK_NANOS, this::tick);
@@ -209,68 +293,117 @@ final class Calls {
     }
 
     private void retry(Attempt call, long now) {
-        if (call.line != null && call.line.busy(now) && now - call.startedAt < call.timeoutNanos) {
-            retryAt(call, now + MIN_PATIENCE_NANOS);
-            return;
-        }
-        if (call.line != null) {
-            call.misses++;
-            call.timeouts++;
-            lines.unanswered(call.line, call.sentAt, now);
-        }
-        if (now - call.startedAt < call.timeoutNanos) {
-            transmit(call, now);
-        } else {
+        Lines.Line line = call.line;
+        if (call.queued) {
+            String why = "too many of this client's calls wait for the cluster";
+            refuse(call, Problem.OVERLOADED, why);
+        } else if (line != null && !line.busy(now) && lines.unanswered(line, call.sentAt, now)) {
+            line.link.close();
+            closed(line.link);
+        } else if (now - call.startedAt >= call.timeoutNanos) {
             String why = lines.topology() == null
                     ? "no server answered; check that the cluster runs, and the addresses and credentials"
                     : "it may or may not have taken effect";
             fail(call, Problem.TIMEOUT, "no answer in " + call.timeoutNanos / 1_000_000 + " ms: " + why);
+        } else if (line != null && !line.busy(now) && backstop.mayAskAfter(call, line, now)) {
+            call.misses++;
+            call.waits++;
+            call.asking = true;
+            transmit(call, now);
+        } else if (line == null && ((call.waits == 0 && call.misses <= 2) || backstop.spend(now))) {
+            transmit(call, now);
+        } else {
+            retryAt(call, now + backstop.patienceNanos(call));
         }
     }
 
     void receive(Link link, Frame frame) {
         long now = env.nanos();
         lines.heard(link, now, false);
-        Attempt call = frame instanceof CallFrame.Return answer
-                ? pending.get(answer.id())
-                : frame instanceof CallFrame.NotLeader other ? pending.get(other.id()) : null;
-        if (call == null) {
+        long id = frame instanceof CallFrame.Return answer
+                ? answer.id()
+                : frame instanceof CallFrame.NotLeader other ? other.id() : 0;
+        Attempt call = pending.get(Math.abs(id));
+        Lines.Line line = lines.of(link);
+        if (call == null || line == null) {
             return;
         }
+        Window window = call.window;
+        boolean toOffer = id < 0 && call.op() instanceof AgentRequest.Post;
+        call.copies -= toOffer ? 0 : 1;
         if (frame instanceof CallFrame.Return answer) {
-            answered(call, answer, now);
-        } else if (frame instanceof CallFrame.NotLeader other && call.line != null && call.line.link.equals(link)) {
-            lines.redirect(call.line, other.leader());
-            call.line = null;
+            line.answeredSerial = Math.max(line.answeredSerial, id < 0 ? call.askedSerial : call.sentSerial);
+            boolean newLeader = !(call.target instanceof Attempt.OneMember) && lines.serves(line);
+            answered(call, answer, toOffer, now);
+            if (newLeader) {
+                repeatNow(other -> other.group == line.group
+                        && !line.equals(other.line)
+                        && !other.equals(call)
+                        && !(other.target instanceof Attempt.OneMember));
+            }
+        } else if (frame instanceof CallFrame.NotLeader other && line.equals(call.line)) {
+            lines.redirect(line, other.leader());
             if (++call.misses <= 2 && !other.leader().isEmpty()) {
-                transmit(call, now);
+                send(call, !call.queued && window != null, now);
             } else {
-                retryAt(call, now + PAUSE_NANOS * Math.min(call.misses, 4));
+                pause(call, now + PAUSE_NANOS * Math.min(call.misses, 4));
             }
         }
+        sendQueued(window, now);
     }
 
-    private void answered(Attempt call, CallFrame.Return answer, long now) {
+    private void answered(Attempt call, CallFrame.Return answer, boolean toOffer, long now) {
         if (call.target instanceof Attempt.Near(String agent)) {
             hints.learn(agent, answer.depot(), answer.incarnation());
         } else if (call.target instanceof Attempt.HomeOf(String agent)) {
             hints.learn(agent, answer.depot(), answer.incarnation());
         }
+        if (toOffer && !call.asking) {
+            // The payload has gone since, and will have an answer of its own.
+            return;
+        }
         switch (answer.answer()) {
             case AgentAnswer.Held(long epoch) -> laneHeld(call, epoch, now);
-            case ServerAnswer.Refused(Problem problem, String detail) -> refused(call, problem, detail, now);
-            case AgentAnswer.CopyRefused copy ->
-                refused(call, copy.refusal().problem(), copy.refusal().detail(), now);
+            case AgentAnswer.Wanted _ -> wanted(call, now);
+            case AgentAnswer.Pending _ -> {
+                // It has been taken, and all its copies share one fate.
+                call.copies = 0;
+                call.misses = 0;
+                backstop.refund();
+            }
+            case AgentAnswer.CopyRefused copy -> {
+                call.copied |= !toOffer;
+                refused(call, copy.refusal(), toOffer, now);
+            }
+            case ServerAnswer.Refused refusal -> refused(call, refusal, toOffer, now);
             case Answer result -> succeed(call, result, now);
         }
     }
 
+    private void wanted(Attempt call, long now) {
+        setFull(call, false);
+        backstop.refund();
+        call.asking = false;
+        call.misses = 0;
+        transmit(call, now);
+    }
+
+    private void setFull(Attempt call, boolean full) {
+        if (call.request instanceof AgentRequest.ToAgent(String agent, long _, AgentRequest.Post _)) {
+            held.setFull(agent, full);
+        }
+    }
+
     private void succeed(Attempt call, Answer answer, long now) {
-        usualNanos += (Math.min(now - call.sentAt, MAX_PATIENCE_NANOS) - usualNanos) / 64;
-        pending.remove(call.id);
+        backstop.answeredIn(now - call.sentAt);
+        cancel(call);
         if (answer instanceof ServerAnswer.CurrentMap(ClusterMap map)) {
             onMap.accept(map);
             lines.update(map);
+        }
+        Attempt next = wantedSuccessor(call);
+        if (next != null) {
+            transmit(next, now);
         }
         call.answer.complete(answer);
     }
@@ -282,23 +415,55 @@ final class Calls {
             } else if (epoch != open.after()) {
                 call.request =
                         new AgentRequest.ToAgent(agent, 0, new AgentRequest.Open(open.sender(), open.token(), epoch));
+                call.asking = false;
                 transmit(call, now);
             }
         }
     }
 
-    private void refused(Attempt call, Problem problem, String detail, long now) {
-        if (problem == call.passing
-                && now - call.startedAt < Math.min(call.passingNanos, call.timeoutNanos - 2 * MIN_PATIENCE_NANOS)) {
-            call.line = null;
-            retryAt(call, now + PAUSE_NANOS);
+    private void refused(Attempt call, ServerAnswer.Refused refusal, boolean toOffer, long now) {
+        Problem problem = refusal.problem();
+        if (toOffer && problem != Problem.OVERLOADED && problem != Problem.OUT_OF_ORDER) {
+            // Only the message itself can tell whether it was saved before.
+            wanted(call, now);
+            return;
+        }
+        if (problem == Problem.OVERLOADED) {
+            setFull(call, true);
+        }
+        boolean doubtful = call.inDoubt() && !call.fences && call.mayDifferByCopy(problem);
+        if (doubtful && call.doubtedAt == null) {
+            call.doubtedAt = now;
+        }
+        long wait = Backstop.backedOff(PAUSE_NANOS, call);
+        long age = now - call.startedAt;
+        boolean waits = (problem == call.passing && age < call.passingNanos)
+                || (doubtful && now - Objects.requireNonNull(call.doubtedAt) < DOUBT_NANOS);
+        if (waits && age + wait < call.timeoutNanos - 2 * Backstop.MIN_PATIENCE_NANOS) {
+            call.waits++;
+            pause(call, now + wait);
+            if (problem == Problem.OUT_OF_ORDER) {
+                held.hold(call);
+            }
+        } else {
+            refuse(call, problem, refusal.detail());
+        }
+    }
+
+    /** A refusal says that the call took no effect, so it is passed on only if that holds for every copy. */
+    private void refuse(Attempt call, Problem problem, String detail) {
+        if (call.inDoubt() && !call.fences && call.mayDifferByCopy(problem)) {
+            fail(
+                    call,
+                    Problem.TIMEOUT,
+                    detail + ", but an unanswered copy of this call may have taken effect, or may yet");
         } else {
             fail(call, problem, detail);
         }
     }
 
     private void fail(Attempt call, Problem problem, String detail) {
-        pending.remove(call.id);
+        cancel(call);
         call.answer.completeExceptionally(new HopmailException(problem, detail));
     }
 
@@ -309,7 +474,11 @@ final class Calls {
     void closed(Link link) {
         Lines.Line line = lines.closed(link);
         if (line != null) {
-            retryWhere(call -> call.line == line, PAUSE_NANOS);
+            for (Attempt call : pending.values()) {
+                if (line.equals(call.line)) {
+                    pause(call, env.nanos() + PAUSE_NANOS * Math.min(++call.misses, 5));
+                }
+            }
         }
     }
 

@@ -63,6 +63,8 @@ final class LaneWriter {
     private long epoch = AgentRequest.Open.VACANT;
     private long last;
     private long numberedBytes;
+    // After a refusal, until a message is saved: one message at a time, whose refusal then needs no reopening.
+    private boolean refused;
     // Kept until an opening is answered, so that one whose answer was lost is not taken for a rival's.
     private long token;
     private @Nullable CompletableFuture<Void> closing;
@@ -96,12 +98,20 @@ final class LaneWriter {
         if (phase == Phase.CLOSED && !unsent.isEmpty()) {
             open(null);
         }
-        while (phase == Phase.OPEN && !unsent.isEmpty() && numbered.size() < WINDOW && numberedBytes < WINDOW_BYTES) {
+        while (phase == Phase.OPEN
+                && !unsent.isEmpty()
+                && (!refused || !awaitsReceipt())
+                && numbered.size() < WINDOW
+                && numberedBytes < WINDOW_BYTES) {
             post(unsent.remove());
         }
         if (closing != null && phase != Phase.OPENING && unsent.isEmpty() && numbered.isEmpty()) {
             closeNow(closing);
         }
+    }
+
+    private boolean awaitsReceipt() {
+        return !numbered.isEmpty() && !numbered.getLast().receipt.isDone();
     }
 
     /** Opening fences every attempt so far, so its answer says for good which were saved. The rest get {@code refusal}. */
@@ -143,6 +153,7 @@ final class LaneWriter {
         numberedBytes += item.payload.bytes().length;
         item.call = calls.toAgent(agent, new AgentRequest.Post(sender, epoch, item.number, item.payload, null))
                 .outlasting(Problem.OUT_OF_ORDER, Long.MAX_VALUE);
+        item.call.fences = true;
         var _ = calls.start(item.call).whenComplete((answer, thrown) -> {
             posted(item, Calls.receipt(item.number, answer, thrown), thrown);
             pump();
@@ -151,16 +162,31 @@ final class LaneWriter {
 
     private void posted(Item item, Receipt receipt, @Nullable Throwable thrown) {
         if (thrown == null) {
+            refused = false;
             item.receipt.complete(receipt);
             awaitReply(item);
             return;
         }
         HopmailException failure = Calls.cause(thrown);
         switch (failure.problem()) {
-            // These cover one attempt only: a repeat on its way could still be saved.
-            case OVERLOADED, OUT_OF_ORDER -> open(failure);
+            case OVERLOADED, OUT_OF_ORDER -> refused(item, failure);
             case RETIRED -> item.end(Receipt.Status.REFUSED, Problem.RETIRED, receipt.detail());
             default -> abandon(failure);
+        }
+    }
+
+    private void refused(Item item, HopmailException failure) {
+        boolean alone = refused && item.number == last;
+        refused = true;
+        if (alone && !Objects.requireNonNull(item.call).inDoubt()) {
+            last--;
+            numbered.removeLast();
+            numberedBytes -= item.payload.bytes().length;
+            item.end(Receipt.Status.REFUSED, failure.problem(), String.valueOf(failure.getMessage()));
+            refuseUnsent(failure);
+        } else {
+            // Another copy, or a later message, could still be saved.
+            open(failure);
         }
     }
 

@@ -25,6 +25,12 @@ final class Lines {
         final String server;
         final int group;
         final Link link;
+
+        /** The latest transmission that it has answered, by the client's count. */
+        long answeredSerial;
+
+        long scoutedAt;
+
         private final Key key;
         private long heardAt;
         private boolean crossing;
@@ -37,6 +43,7 @@ final class Lines {
             this.key = key;
             this.link = link;
             this.heardAt = now - 1;
+            this.scoutedAt = now;
         }
 
         /** Whether it lives but is taken up with large frames, so that a repeat would only wait behind them. */
@@ -52,6 +59,7 @@ final class Lines {
     private final Map<Key, Line> byKey = new LinkedHashMap<>();
     private final Map<Link, Line> byLink = new HashMap<>();
     private final Map<Integer, String> leaders = new HashMap<>();
+    private final Map<Integer, Line> serving = new HashMap<>();
     private @Nullable Topology topology;
     private int seed;
 
@@ -137,7 +145,18 @@ final class Lines {
         }
     }
 
+    @Nullable
+    Line of(Link link) {
+        return byLink.get(link);
+    }
+
+    /** Notes that a line has answered as its group's leader, and says whether that is news. */
+    boolean serves(Line line) {
+        return line.server.equals(leaders.get(line.group)) && !line.equals(serving.put(line.group, line));
+    }
+
     void redirect(Line line, String leader) {
+        serving.remove(line.group, line);
         if (leader.isEmpty() || leader.equals(line.server)) {
             tryAnother(line);
         } else {
@@ -145,15 +164,12 @@ final class Lines {
         }
     }
 
-    /** A call has gone unanswered. If nothing at all has come back since, the member may be gone. */
-    void unanswered(Line line, long sentAt, long now) {
+    /** A call has gone unanswered. If nothing at all has come back since, the member may be gone. True gives it up. */
+    boolean unanswered(Line line, long sentAt, long now) {
         if (line.heardAt - sentAt < 0) {
             tryAnother(line);
         }
-        if (line.awaiting && now - line.awaitingSince > DEAD_NANOS) {
-            line.link.close();
-            closed(line.link);
-        }
+        return line.awaiting && now - line.awaitingSince > DEAD_NANOS;
     }
 
     private void tryAnother(Line line) {

@@ -12,21 +12,23 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks every member for its status, for as long as answers keep coming. A fixed time would be either long whenever a
+ * Asks every member one question, for as long as answers keep coming. A fixed time would be either long whenever a
  * server is down, or too short for a new client's handshakes on a busy machine, which would then see all as down.
  */
-final class RollCall {
+final class RollCall<A> {
     private static final long FIRST_ANSWER_NANOS = 10_000_000_000L;
 
     private final Env env;
     private final Calls calls;
+    private final Class<A> type;
     private final long startedAt;
     private final List<Attempt> asked = new ArrayList<>();
-    private final List<MemberStatus> accounts = new ArrayList<>();
-    private final CompletableFuture<List<MemberStatus>> result = new CompletableFuture<>();
+    private final List<A> accounts = new ArrayList<>();
+    private final CompletableFuture<List<A>> result = new CompletableFuture<>();
     private int ended;
 
-    private RollCall(Env env, Calls calls) {
+    private RollCall(Env env, Calls calls, Class<A> type) {
+        this.type = type;
         this.env = env;
         this.calls = calls;
         this.startedAt = env.nanos();
@@ -34,10 +36,18 @@ final class RollCall {
 
     /** On the client's thread only. */
     static CompletableFuture<List<MemberStatus>> take(Env env, Calls calls, ClusterMap map) {
-        RollCall roll = new RollCall(env, calls);
+        return take(env, calls, map, new ServerRequest.GetStatus(), MemberStatus.class)
+                .thenApply(accounts -> accounts.stream()
+                        .sorted(Comparator.comparingInt(MemberStatus::group).thenComparing(MemberStatus::server))
+                        .toList());
+    }
+
+    static <A> CompletableFuture<List<A>> take(
+            Env env, Calls calls, ClusterMap map, ServerRequest request, Class<A> type) {
+        RollCall<A> roll = new RollCall<>(env, calls, type);
         for (ClusterMap.Group group : map.groups()) {
             for (String server : group.members()) {
-                roll.asked.add(calls.to(new Attempt.OneMember(server, group.id()), new ServerRequest.GetStatus()));
+                roll.asked.add(calls.to(new Attempt.OneMember(server, group.id()), request));
             }
         }
         roll.finishIfQuiet(FIRST_ANSWER_NANOS);
@@ -48,8 +58,8 @@ final class RollCall {
     }
 
     private void hear(@Nullable Answer answer) {
-        if (answer instanceof MemberStatus status) {
-            accounts.add(status);
+        if (type.isInstance(answer)) {
+            accounts.add(type.cast(answer));
         }
         if (++ended == asked.size()) {
             finish();
@@ -71,8 +81,6 @@ final class RollCall {
 
     private void finish() {
         asked.forEach(calls::cancel);
-        result.complete(accounts.stream()
-                .sorted(Comparator.comparingInt(MemberStatus::group).thenComparing(MemberStatus::server))
-                .toList());
+        result.complete(List.copyOf(accounts));
     }
 }

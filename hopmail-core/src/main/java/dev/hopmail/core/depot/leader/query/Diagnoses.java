@@ -30,17 +30,14 @@ final class Diagnoses {
         List<Diagnosis.Receiver> receivers = agent.outbox.queues().stream()
                 .sorted(Comparator.comparingInt(ReceiverQueue::size).reversed().thenComparing(ReceiverQueue::receiver))
                 .limit(SHOWN)
-                .map(queue -> new Diagnosis.Receiver(queue.receiver(), queue.size(), queue.bytes(), reason(queue)))
+                .map(queue -> new Diagnosis.Receiver(
+                        queue.receiver(), queue.size(), queue.bytes(), Transmission.reason(queue)))
                 .toList();
         List<Diagnosis.Skipped> skipped = agent.skipped.stream()
                 .map(kept -> new Diagnosis.Skipped(
                         brief(kept.failure()), kept.micros(), kept.operator(), kept.entry() != null))
                 .toList();
         return new Diagnosis(failure == null ? null : brief(failure), timers, receivers, skipped);
-    }
-
-    private static String reason(ReceiverQueue queue) {
-        return Transmission.awaitsUnknownName(queue) ? "no agent has that name" : "not acknowledged yet";
     }
 
     private static Failure brief(Failure failure) {
