@@ -68,13 +68,8 @@ public final class HostCommand implements Callable<Integer> {
         Network network = process.network(Identity.Role.HOST);
         KnownServers known = new KnownServers(
                 servers, process.folder.folder().data(process.name).resolve("servers"));
-        HostProcess host = HostProcess.start(
-                network,
-                known.addresses(),
-                BundleCode.over(new BuiltInCode(), network, known.addresses()),
-                devices,
-                health,
-                tuning);
+        BundleCode code = BundleCode.over(new BuiltInCode(), network, known.addresses());
+        HostProcess host = HostProcess.start(network, known.addresses(), code, devices, health, tuning);
         host.onDistrict(district -> {
             network.distrust(district.revokedServers());
             known.learn(district);
@@ -82,8 +77,11 @@ public final class HostCommand implements Callable<Integer> {
         ShutdownDrain drain = new ShutdownDrain(network, known.addresses(), host::agents);
         drain.undoEarlier();
         if (drainTimeout.isPositive()) {
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> drain.drain(drainTimeout), "drain"));
+            drain.onSignal(drainTimeout);
         }
+        var _ = code.firstRunaway()
+                .thenAccept(agent -> drain.restart(
+                        "a handler of " + agent + " ignores its interrupt and keeps a thread", drainTimeout));
         return ProcessOptions.serveForever();
     }
 }

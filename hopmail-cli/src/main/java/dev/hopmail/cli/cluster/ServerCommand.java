@@ -9,6 +9,7 @@ import dev.hopmail.core.node.Tuning;
 import dev.hopmail.gateway.Gateway;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.fault.TraceWriter;
+import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.server.LeaderCores;
 import dev.hopmail.runtime.server.ServerProcess;
@@ -29,8 +30,6 @@ import picocli.CommandLine.Option;
 @Command(name = "server", description = "Run one server, with its share of the depots, homes and roster.")
 public final class ServerCommand implements Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
-    /** EX_TEMPFAIL, which service managers take as a reason to restart. */
-    private static final int RESTART_STATUS = 75;
 
     @Mixin
     private final ProcessOptions process = new ProcessOptions();
@@ -96,7 +95,7 @@ public final class ServerCommand implements Callable<Integer> {
         // There is no orderly shutdown: all that was acknowledged is synced, and one way to stop is one way to test.
         Runnable exit = () -> {
             LOG.info("an operator asked for a restart");
-            Runtime.getRuntime().halt(RESTART_STATUS);
+            Runtime.getRuntime().halt(Halt.RESTART_STATUS);
         };
         ServerProcess.start(
                 network,

@@ -175,6 +175,11 @@ public final class Depot implements Service<DepotRecord> {
     }
 
     @Override
+    public void topologyChanged() {
+        uplinks.topologyChanged();
+    }
+
+    @Override
     public void tick() {
         uplinks.tick();
         if (leader != null) {

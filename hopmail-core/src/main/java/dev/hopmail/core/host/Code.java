@@ -12,4 +12,13 @@ public interface Code {
 
     /** A new instance from the current bundle or the built-in types. Throws if there is no such type. */
     Agent instantiate(String type);
+
+    /** Readies this thread for that instance's handler, until {@link #leave}. */
+    default void enter(Agent instance) {}
+
+    /** Undoes what {@link #instantiate} and {@link #enter} did to this thread. */
+    default void leave() {}
+
+    /** Hears that this agent's handler still runs long after it was interrupted. Only a restart frees its thread. */
+    default void runaway(String agent) {}
 }

@@ -69,7 +69,7 @@ public final class Host implements Node {
         this.env = env;
         this.scheduler =
                 new Scheduler(new Workshop(env, name, code, connectors), handlers, new Front(), window, tuning);
-        this.depotLinks = new DepotLinks(env, seeds, code, this::lost, scheduler::codeReady);
+        this.depotLinks = new DepotLinks(env, seeds, code, this::lost, this::codeReady);
         this.performer = new Performer(env, name, connectors, this::send);
         this.cadence = new Cadence(env::load, PACE_NANOS, env.nanos());
     }
@@ -196,6 +196,11 @@ public final class Host implements Node {
             Invariant.check(guests.put(guest.attachment, guest) == null, "an attachment is loaded at most once");
             scheduler.wake(guest);
         }
+    }
+
+    private void codeReady() {
+        guests.values().forEach(Job::releaseInstance);
+        scheduler.codeReady();
     }
 
     private void drop(Guest guest) {

@@ -18,6 +18,10 @@ final class Job {
     /** After this much it gives way, so that it cannot overrun its host's window by more than a turn. */
     private static final int MOST_WEIGHT = 256 << 10;
 
+    private static final long NO_BUNDLE = -1;
+    // Not null, since an agent that has run here need not wait for the next bundle.
+    private static final Agent RELEASED = (_, _) -> {};
+
     private static final Logger LOG = LoggerFactory.getLogger(Job.class);
 
     /** Hears how a job goes, on the host's thread. */
@@ -82,9 +86,19 @@ final class Job {
                     fail(step, thrown);
                 }
                 return;
+            } finally {
+                workshop.code().leave();
             }
         }
         finish(unsent, List.of(), false);
+    }
+
+    /** An idle agent's instance would keep a replaced bundle in memory. Its next turn makes a new one. */
+    static void releaseInstance(Guest guest) {
+        if (!guest.busy && guest.instance != null) {
+            guest.instance = RELEASED;
+            guest.bundle = NO_BUNDLE;
+        }
     }
 
     private Agent instance() {
@@ -93,6 +107,7 @@ final class Job {
             guest.instance = workshop.code().instantiate(guest.type);
             guest.bundle = bundle;
         }
+        workshop.code().enter(guest.instance);
         return guest.instance;
     }
 
@@ -107,14 +122,26 @@ final class Job {
     }
 
     private void fail(Step step, Throwable thrown) {
+        // An exception's methods are the agent's code too, so they may throw or hang.
+        String error = report(step, thrown);
         running = null;
-        LOG.warn("Agent {} failed on {}", guest.name, step.input().describe(), thrown);
-        String message = thrown.toString();
-        String error = message.substring(0, Math.min(message.length(), ERROR_CHARS)) + StackTraces.of(thrown);
         workshop.env().execute(() -> listener.failed(this, step.input(), error));
     }
 
-    /** Called now and then on the host's thread. Gives the step that has been running for over the limit, if any. */
+    private String report(Step step, Throwable thrown) {
+        try {
+            String message = thrown.toString();
+            LOG.warn("Agent {} failed on {}", guest.name, step.input().describe(), thrown);
+            return message.substring(0, Math.min(message.length(), ERROR_CHARS)) + StackTraces.of(thrown);
+        } catch (Throwable second) {
+            String error = thrown.getClass().getName() + ", which threw "
+                    + second.getClass().getName() + " when asked for its message";
+            LOG.warn("Agent {} failed on {}: {}", guest.name, step.input().describe(), error);
+            return error;
+        }
+    }
+
+    /** Called now and then on the host's thread. Gives the step that has run for over the limit, which ends the job. */
     @Nullable
     @SuppressWarnings("ReferenceEquality") // The very same step, not an equal one.
     Step hung(long now, long limitNanos) {
@@ -123,6 +150,15 @@ final class Job {
             lastSeen = step;
             seenAt = now;
         }
-        return now - seenAt > limitNanos ? step : null;
+        if (step == null || now - seenAt <= limitNanos) {
+            return null;
+        }
+        // By then the agent has had its other two attempts, so one restart frees all three threads.
+        workshop.env().schedule(limitNanos * 9 / 4, () -> {
+            if (running != null) {
+                workshop.code().runaway(guest.name);
+            }
+        });
+        return step;
     }
 }

@@ -1,6 +1,7 @@
 package dev.hopmail.runtime.bundle;
 
 import dev.hopmail.api.Agent;
+import dev.hopmail.api.json.Values;
 import dev.hopmail.core.host.Code;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.SupervisorCaller;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +39,7 @@ public final class BundleCode implements Code {
     private Loaded previous = Loaded.NONE;
     private long wanted;
     private boolean fetching;
+    private final CompletableFuture<String> runaway = new CompletableFuture<>();
 
     BundleCode(Code builtIn, Download.Source source) {
         this.builtIn = builtIn;
@@ -84,12 +87,35 @@ public final class BundleCode implements Code {
         if (found == null) {
             return builtIn.instantiate(type);
         }
+        // Its constructor and static fields may look for services too.
+        Thread.currentThread().setContextClassLoader(found.getClassLoader());
         try {
             return found.getConstructor().newInstance();
         } catch (ReflectiveOperationException e) {
             Throwable cause = e instanceof InvocationTargetException ? e.getCause() : e;
             throw new IllegalStateException("cannot make a " + type + ": " + cause, cause);
         }
+    }
+
+    /** Libraries find their providers, resources and classes through the thread's class loader. */
+    @Override
+    public void enter(Agent instance) {
+        Thread.currentThread().setContextClassLoader(instance.getClass().getClassLoader());
+    }
+
+    @Override
+    public void leave() {
+        Thread.currentThread().setContextClassLoader(BundleCode.class.getClassLoader());
+    }
+
+    @Override
+    public void runaway(String agent) {
+        runaway.complete(agent);
+    }
+
+    /** Completes with the name of the first agent whose handler cannot be stopped. */
+    public CompletableFuture<String> firstRunaway() {
+        return runaway;
     }
 
     /** Switches to the wanted bundle if it is at hand, and otherwise sees that it is being fetched. */
@@ -107,6 +133,7 @@ public final class BundleCode implements Code {
             if (next.version() != current.version()) {
                 previous = current;
                 current = next;
+                Values.forgetClasses();
                 LOG.info("running bundle {}: {}", next.version(), next.types().keySet());
             }
             ready = List.copyOf(waiting);

@@ -1,6 +1,7 @@
 package dev.hopmail.runtime.bundle;
 
 import dev.hopmail.api.Agent;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -11,14 +12,19 @@ import java.net.URL;
 import java.net.URLConnection;
 import java.net.URLStreamHandler;
 import java.nio.file.Path;
+import java.security.CodeSigner;
+import java.security.CodeSource;
+import java.security.ProtectionDomain;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /** Loads one bundle's classes. They see the JDK, the agent API and each other, and none of Hopmail's insides. */
@@ -28,10 +34,16 @@ final class BundleLoader extends ClassLoader implements AutoCloseable {
     }
 
     // The host's own copies win, or its JSON mapper would not recognise the bundle's annotations.
-    private static final List<String> SHARED =
-            List.of("dev.hopmail.api.", "tools.jackson.", "com.fasterxml.jackson.annotation.", "org.slf4j.");
+    private static final List<String> SHARED = List.of(
+            "dev.hopmail.api.",
+            "dev.hopmail.client.",
+            "tools.jackson.",
+            "com.fasterxml.jackson.annotation.",
+            "org.slf4j.");
 
     private final JarFile jar;
+    // Libraries ask where they were loaded from, and do not expect null.
+    private final ProtectionDomain domain = new ProtectionDomain(new CodeSource(url(""), (CodeSigner[]) null), null);
 
     BundleLoader(Path file) throws IOException {
         super("bundle", getPlatformClassLoader());
@@ -93,28 +105,48 @@ final class BundleLoader extends ClassLoader implements AutoCloseable {
 
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {
-        if (SHARED.stream().anyMatch(name::startsWith)) {
+        // The host has only part of Jackson and of SLF4J. Their other modules come from the jar.
+        String file = name.replace('.', '/') + ".class";
+        if (SHARED.stream().anyMatch(name::startsWith) && Agent.class.getResource("/" + file) != null) {
             return Class.forName(name, false, Agent.class.getClassLoader());
         }
-        JarEntry entry = jar.getJarEntry(name.replace('.', '/') + ".class");
+        JarEntry entry = jar.getJarEntry(file);
         if (entry == null) {
             throw new ClassNotFoundException(name);
         }
         try (InputStream in = jar.getInputStream(entry)) {
             byte[] bytes = in.readAllBytes();
-            return defineClass(name, bytes, 0, bytes.length);
+            definePackageOf(name);
+            return defineClass(name, bytes, 0, bytes.length, domain);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private synchronized void definePackageOf(String className) throws IOException {
+        String name = className.substring(0, Math.max(0, className.lastIndexOf('.')));
+        Manifest manifest = jar.getManifest();
+        if (manifest != null && getDefinedPackage(name) == null) {
+            Attributes main = manifest.getMainAttributes();
+            definePackage(
+                    name,
+                    main.getValue(Attributes.Name.SPECIFICATION_TITLE),
+                    main.getValue(Attributes.Name.SPECIFICATION_VERSION),
+                    main.getValue(Attributes.Name.SPECIFICATION_VENDOR),
+                    main.getValue(Attributes.Name.IMPLEMENTATION_TITLE),
+                    main.getValue(Attributes.Name.IMPLEMENTATION_VERSION),
+                    main.getValue(Attributes.Name.IMPLEMENTATION_VENDOR),
+                    null);
         }
     }
 
     // A jar: URL would open the file again by its name, and a host's copy has none.
     @Override
     protected @Nullable URL findResource(String name) {
-        JarEntry entry = jar.getJarEntry(name);
-        if (entry == null) {
-            return null;
-        }
+        return jar.getJarEntry(name) == null ? null : url(name);
+    }
+
+    private URL url(String name) {
         try {
             return URL.of(new URI("bundle", null, "/" + name, null), new URLStreamHandler() {
                 @Override
@@ -125,6 +157,12 @@ final class BundleLoader extends ClassLoader implements AutoCloseable {
 
                         @Override
                         public InputStream getInputStream() throws IOException {
+                            // From the URL, which may have been made relative to this one, as a schema's import is.
+                            JarEntry entry = jar.getJarEntry(
+                                    URI.create(url.getFile()).getPath().substring(1));
+                            if (entry == null) {
+                                throw new FileNotFoundException(url.toString());
+                            }
                             return jar.getInputStream(entry);
                         }
                     };

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +23,13 @@ public final class HandlerPool implements Executor, AutoCloseable {
     private static final long NO_JOB = Long.MIN_VALUE;
 
     private final NodeLoop loop;
+    private final LongSupplier bundle;
     private final Reputation reputation = new Reputation();
     // Touched on the loop's thread only.
     private final ArrayDeque<Runnable> staged = new ArrayDeque<>();
     private boolean inJob;
     private boolean watching;
+    private long loopBundle;
 
     // Guarded by this pool. Each worker is draining, idle, or else stuck in one job.
     private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
@@ -36,9 +39,10 @@ public final class HandlerPool implements Executor, AutoCloseable {
     private int workers;
     private boolean closed;
 
-    /** Make it before the loop starts. */
-    public HandlerPool(NodeLoop loop) {
+    /** Make it before the loop starts. {@code bundle} gives the version of the code that handlers run. */
+    public HandlerPool(NodeLoop loop, LongSupplier bundle) {
         this.loop = loop;
+        this.bundle = bundle;
         loop.afterFlush(this::release);
     }
 
@@ -57,6 +61,9 @@ public final class HandlerPool implements Executor, AutoCloseable {
             reputation.blocked(System.nanoTime());
             inJob = false;
         }
+        if (loopBundle != bundle.getAsLong()) {
+            renewThreads();
+        }
         if (!staged.isEmpty()) {
             runHere();
         }
@@ -66,6 +73,18 @@ public final class HandlerPool implements Executor, AutoCloseable {
             }
             staged.clear();
             staff();
+        }
+    }
+
+    /** What a handler put in a {@code ThreadLocal} keeps its whole bundle in memory while that thread lives. */
+    private void renewThreads() {
+        boolean replaced = loopBundle != 0;
+        loopBundle = bundle.getAsLong();
+        if (replaced) {
+            synchronized (this) {
+                idle.forEach(worker -> LockSupport.unpark(worker.thread));
+            }
+            loop.renewThread();
         }
     }
 
@@ -189,6 +208,7 @@ public final class HandlerPool implements Executor, AutoCloseable {
 
     private final class Worker {
         final Thread thread = Thread.ofPlatform().daemon().name("handler").unstarted(this::work);
+        final long firstBundle = bundle.getAsLong();
         long jobStart = NO_JOB;
         boolean stuck;
         volatile boolean wanted = true;
@@ -218,7 +238,7 @@ public final class HandlerPool implements Executor, AutoCloseable {
         private boolean awaitWork() {
             long deadline = System.nanoTime() + IDLE_NANOS;
             for (long left = IDLE_NANOS; !wanted; left = deadline - System.nanoTime()) {
-                if (left <= 0 || isClosed()) {
+                if (left <= 0 || isClosed() || firstBundle != bundle.getAsLong()) {
                     return !dismiss(this);
                 }
                 LockSupport.parkNanos(left);

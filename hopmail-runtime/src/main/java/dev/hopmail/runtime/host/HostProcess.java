@@ -36,7 +36,7 @@ public final class HostProcess implements AutoCloseable {
         }
         Addresses.checkSeeds(seeds);
         loop = network.loop(identity.name());
-        handlers = new HandlerPool(loop);
+        handlers = new HandlerPool(loop, code::bundle);
         host = new Host(loop, identity.name(), seeds, code, connectors, handlers, tuning);
         health = healthAddress == null ? null : new HealthEndpoint(healthAddress, host::inSession);
         var _ = host.ready().thenRun(network.faults()::ready);

@@ -7,6 +7,9 @@ public final class Halt {
     /** EX_SOFTWARE. */
     public static final int STATUS = 70;
 
+    /** EX_TEMPFAIL, which service managers take as a reason to restart. */
+    public static final int RESTART_STATUS = 75;
+
     private Halt() {}
 
     public static void because(Throwable bug) {

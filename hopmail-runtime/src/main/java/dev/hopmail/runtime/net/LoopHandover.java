@@ -85,6 +85,12 @@ final class LoopHandover {
         }
     }
 
+    /** Moves the loop to a new thread. This call never returns, so the caller must leave everything in order. */
+    void renew() {
+        handTo(new FastThreadLocalThread(this::steer, name));
+        throw new Relieved();
+    }
+
     private void watch() {
         for (long seen = NO_TASK; ended.getCount() > 0; seen = risked.get()) {
             LockSupport.parkNanos(LOOK_NANOS);

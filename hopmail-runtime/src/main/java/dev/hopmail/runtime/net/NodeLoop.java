@@ -103,6 +103,11 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         helm.risk(task);
     }
 
+    /** As {@link LoopHandover#renew}. Only from the task that follows each flush. */
+    public void renewThread() {
+        helm.renew();
+    }
+
     @Override
     public long nanos() {
         return clocks.nanos();

@@ -4,6 +4,7 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.roster.SupervisorCaller;
 import dev.hopmail.core.roster.SupervisorRequest;
+import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
 import java.time.Duration;
@@ -63,5 +64,36 @@ public final class ShutdownDrain {
         SupervisorCaller caller = new SupervisorCaller(loop, seeds);
         loop.start(caller);
         return caller.call(new SupervisorRequest.Stopping(stopping), timeout).whenComplete((_, _) -> loop.close());
+    }
+
+    /** Drains when a signal stops the process. */
+    public void onSignal(Duration timeout) {
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(
+                        () -> {
+                            // A drain would hand a handler that calls System.exit to the next host, and so on through
+                            // the fleet. Its
+                            // depot counts a sudden end against it.
+                            if (signalled()) {
+                                drain(timeout);
+                            } else {
+                                Halt.because(new IllegalStateException("code on this host called System.exit"));
+                            }
+                        },
+                        "drain"));
+    }
+
+    private static boolean signalled() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .anyMatch(thread -> thread.getName().matches("SIG(TERM|INT|HUP) handler"));
+    }
+
+    /** Drains, and ends the process for its service manager to start again. */
+    public void restart(String why, Duration timeout) {
+        Thread.ofPlatform().name("restart").start(() -> {
+            LOG.error("restarting, because {}", why);
+            drain(timeout);
+            Runtime.getRuntime().halt(Halt.RESTART_STATUS);
+        });
     }
 }

@@ -11,11 +11,15 @@ import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.runtime.host.BuiltInCode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.classfile.ClassFile;
+import java.lang.constant.ClassDesc;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.jar.JarFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -117,5 +121,31 @@ class BundleCodeTest {
         CompletableFuture<Void> ready = new CompletableFuture<>();
         code.require(version, () -> ready.complete(null));
         return ready;
+    }
+
+    @Test
+    void aBundleHasTheModulesOfJacksonThatTheHostLacksAndResourcesRelativeToEachOther(@TempDir Path folder)
+            throws Exception {
+        String name = "tools.jackson.dataformat.csv.CsvMapper";
+        Path file = folder.resolve(name.replace('.', '/') + ".class");
+        Files.createDirectories(file.getParent());
+        Files.write(file, ClassFile.of().build(ClassDesc.of(name), _ -> {}));
+        Files.writeString(folder.resolve("main schema"), "main");
+        Files.writeString(folder.resolve("imported"), "imported");
+        Files.createDirectories(folder.resolve("META-INF"));
+        Files.writeString(folder.resolve(JarFile.MANIFEST_NAME), "Implementation-Version: 7\n");
+        Files.write(jar, Jars.ofClassPath(folder));
+
+        try (BundleLoader loader = new BundleLoader(jar)) {
+            Class<?> library = loader.loadClass(name);
+            assertThat(library.getPackage().getImplementationVersion()).isEqualTo("7");
+            assertThat(library.getProtectionDomain().getCodeSource().getLocation())
+                    .isNotNull();
+            URL main = loader.getResource("main schema");
+            assertThat(main.openStream()).hasContent("main");
+            @SuppressWarnings("deprecation") // As libraries do.
+            URL imported = new URL(main, "imported");
+            assertThat(imported.openStream()).hasContent("imported");
+        }
     }
 }

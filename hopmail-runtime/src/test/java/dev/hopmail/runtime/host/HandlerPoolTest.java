@@ -32,7 +32,7 @@ final class HandlerPoolTest {
     void start() {
         networks = new Networks(folder);
         loop = networks.open(Identity.Role.HOST, "host-0").loop("host");
-        pool = new HandlerPool(loop);
+        pool = new HandlerPool(loop, () -> 0);
         new Probe(loop, false);
     }
 

@@ -38,6 +38,18 @@ class MisbehavingAgentsTest {
     }
 
     @Test
+    void anExceptionThatCannotGiveItsMessage() {
+        expectPauseThenSkip((_, _) -> {
+            throw new IllegalStateException() {
+                @Override
+                public String getMessage() {
+                    throw new AssertionError();
+                }
+            };
+        });
+    }
+
+    @Test
     void s06AHandlerThatHangsOnItsWayOut() {
         rig.allowBlocking();
         expectPauseThenSkip((turn, _) -> {

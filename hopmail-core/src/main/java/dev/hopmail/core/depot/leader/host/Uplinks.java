@@ -45,6 +45,7 @@ public final class Uplinks {
     private final GroupContext<DepotRecord> context;
     private final Map<String, Uplink> byHost = new LinkedHashMap<>();
     private long ticks;
+    private long bundle;
 
     public Uplinks(GroupContext<DepotRecord> context) {
         this.context = context;
@@ -70,14 +71,26 @@ public final class Uplinks {
         if (frame instanceof HostFrame.Beat beat) {
             uplink.longestSilence = Math.max(0, uplink.longestSilence - 1);
             uplink.clockOffsetMicros = beat.micros() - context.env().micros();
-            District district = beat.version() < context.topology().map().version()
-                    ? context.topology().districtOf(name)
-                    : null;
-            if (district != null) {
-                link.send(new DepotFrame.Redistricted(district));
+            if (beat.version() < context.topology().map().version()) {
+                sendDistrict(uplink);
             }
         }
         return uplink.open ? uplink : null;
+    }
+
+    /** A host must hear of a deploy before it is sent an agent of a new type, so that cannot wait for its next beat. */
+    public void topologyChanged() {
+        if (bundle != context.topology().map().bundle()) {
+            bundle = context.topology().map().bundle();
+            byHost.values().stream().filter(uplink -> uplink.open).forEach(this::sendDistrict);
+        }
+    }
+
+    private void sendDistrict(Uplink uplink) {
+        District district = context.topology().districtOf(uplink.host);
+        if (district != null) {
+            uplink.link.send(new DepotFrame.Redistricted(district));
+        }
     }
 
     public void close(Uplink uplink) {
