@@ -75,13 +75,16 @@ final class Backstop {
     void probe(Transmission transmission) {
         ReceiverQueue queue = transmission.queue;
         int first = queue.indexAfter(transmission.acknowledgedSeq);
-        if (first < queue.size()) {
+        Channel channel = transmission.channel;
+        boolean parked = transmission.waitlist != null;
+        if (first < queue.size()
+                && (channel == null || parked || channel.connected() || channel.shouldLookUp(queue.receiver()))) {
             context.count(Counter.MAIL_PROBES);
+
             Resident sender = transmission.sender;
             long seq = Math.max(transmission.sentSeq, queue.seq(first));
             Body probe = new Body.Probe(sender.name, seq, transmission.round, router.placeOf(sender));
-            Channel channel = transmission.channel;
-            if (channel == null || transmission.waitlist != null) {
+            if (channel == null || parked) {
                 router.send(queue.receiver(), probe, false);
             } else if (channel.connected()) {
                 router.send(channel.group, queue.receiver(), transmission.place, probe);

@@ -2,6 +2,8 @@ package dev.hopmail.core.depot.leader.mail;
 
 import dev.hopmail.core.flow.DelayWindow;
 import dev.hopmail.core.group.GroupContext;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * This depot's mail to one other group: what is unanswered, and what waits for credit. Each answer returns its letter's
@@ -11,6 +13,7 @@ final class Channel {
     // Well above what admission allows a commit, so that the receiver holds back its own timers before our mail.
     private static final long TARGET_NANOS = 200_000_000;
     private static final int LEAST_BYTES = 16 << 10;
+    private static final long MOST_LOOKUP_GAP_NANOS = 15_000_000_000L;
 
     final int group;
     /** Large letters have a window of their own, or one of them would shut out all small mail. */
@@ -24,6 +27,9 @@ final class Channel {
     private boolean connected;
     private long disconnectedAt;
     private long idleAt;
+    // While it is disconnected: the receivers that their homes were lately asked about.
+    private final Set<String> lookedUp = new HashSet<>();
+    private long lookedUpSince;
 
     Channel(int group, boolean bulk, GroupContext<?> context) {
         this.group = group;
@@ -45,6 +51,11 @@ final class Channel {
         if (waiting.size() == 0) {
             idleAt = now;
         }
+        // Homes soon know all that they will, so questions get rarer as an outage goes on.
+        if (now - lookedUpSince > Math.min(disconnectedNanos(now) / 2, MOST_LOOKUP_GAP_NANOS)) {
+            lookedUp.clear();
+            lookedUpSince = now;
+        }
     }
 
     boolean connected() {
@@ -58,6 +69,11 @@ final class Channel {
     /** For how long mail has been waiting without a break. */
     long busyNanos(long now) {
         return now - idleAt;
+    }
+
+    /** Whether to ask where that receiver is. The answer leaves a hint that serves all its senders. */
+    boolean shouldLookUp(String receiver) {
+        return lookedUp.add(receiver);
     }
 
     boolean hasCredit() {
