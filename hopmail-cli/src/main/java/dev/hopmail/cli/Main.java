@@ -54,6 +54,7 @@ public final class Main {
             Orders.Skip.class,
             Orders.Retire.class,
             Orders.Resolve.class,
+            Orders.Withdraw.class,
             AuditCommand.class,
             StatusCommand.class,
             ConsoleCommand.class,

@@ -52,7 +52,7 @@ final class SampleRun {
     }
 
     Evidence evidence() {
-        return new Evidence(sends, sightings, operations, guards, histories, endings, List.of());
+        return new Evidence(sends, sightings, operations, guards, histories, endings, Map.of(), List.of());
     }
 
     Errand send(Via via, String agent, Status status, Task... tasks) {
@@ -98,7 +98,7 @@ final class SampleRun {
         String token = act(verb, "breaker");
         String id = histories.get("a").getLast().acts().getFirst().effect();
         for (Reaction reaction : reactions) {
-            operations.add(new Operation(verb == Verb.OPERATE, id, "a", incarnation, "breaker", token, reaction));
+            operations.add(new Operation(verb == Verb.OPERATE, host, id, "a", incarnation, "breaker", token, reaction));
         }
         for (String outcome : outcomes) {
             take("a", Cause.OUTCOME, id, outcome);

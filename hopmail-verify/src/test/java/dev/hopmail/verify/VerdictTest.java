@@ -70,7 +70,8 @@ class VerdictTest {
 
     @Test
     void anEmptyRecordChecksNothing() {
-        Evidence empty = new Evidence(List.of(), List.of(), List.of(), List.of(), Map.of(), Map.of(), List.of());
+        Evidence empty =
+                new Evidence(List.of(), List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of(), List.of());
         assertThat(with(Result.UNCHECKED, empty)).containsExactly(Promise.values());
     }
 
@@ -135,7 +136,8 @@ class VerdictTest {
                 breaks(
                         ONE_INCARNATION,
                         "a fenced copy's command",
-                        run -> run.operations.add(new Operation(true, "a#9", "a", 1, "breaker", "a 2 777 0", ACTED))),
+                        run -> run.operations.add(
+                                new Operation(true, "host-1", "a#9", "a", 1, "breaker", "a 2 777 0", ACTED))),
                 breaks(ONE_INCARNATION, "a fenced copy's state", run -> run.see(Via.JAVA, Look.PEEK, "", 2, 2, 777)),
                 breaks(ONE_INCARNATION, "an old incarnation commits", run -> {
                     run.incarnation = 2;
@@ -182,6 +184,12 @@ class VerdictTest {
                         EFFECTS_ONCE,
                         "confirmed without acting",
                         run -> run.effect(Verb.OPERATE, List.of(), "CONFIRMED")),
+                breaks(EFFECTS_ONCE, "at the host that a crash picked", run -> {
+                    run.incarnation = 2;
+                    run.host = "host-2";
+                    run.take("a", Cause.ARRIVAL, "host-1", "RECOVERED");
+                    run.effect(Verb.OPERATE, List.of(ACTED), "CONFIRMED");
+                }),
                 breaks(EFFECTS_ONCE, "no outcome", run -> run.effect(Verb.OPERATE, List.of(ACTED))),
                 breaks(EFFECTS_ONCE, "given up", run -> run.effect(Verb.OPERATE, List.of(), "UNKNOWN", "REFUSED")),
                 breaks(

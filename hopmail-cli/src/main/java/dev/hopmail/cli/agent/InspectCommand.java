@@ -6,6 +6,7 @@ import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.client.ClientNode;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
@@ -64,10 +65,18 @@ public final class InspectCommand extends AgentCommand {
                         entry -> mail.row(Words.time(entry.sentMicros()), entry.sender(), entry.kind(), entry.bytes()));
         section(mail, info.waiting().size());
 
-        Table effects = new Table("EFFECT", "CONNECTOR", "DEVICE", "OUTCOME");
+        Table effects =
+                new Table("EFFECT", "CONNECTOR", "DEVICE", "HOST", "DEADLINE", "ATTEMPTS", "OUTCOME", "LAST ERROR");
         info.effects()
                 .forEach(effect -> effects.row(
-                        effect.id(), effect.connector(), effect.device(), effect.unknown() ? "unknown" : "pending"));
+                        effect.id(),
+                        effect.connector(),
+                        effect.device(),
+                        effect.host().isEmpty() ? "any" : effect.host(),
+                        Objects.toString(effect.deadline(), "none"),
+                        effect.attempts(),
+                        effect.unknown() ? "unknown" : "pending",
+                        Words.shortened(effect.lastError().replaceAll("\\p{Cntrl}", " "), 100)));
         section(effects, info.effects().size());
     }
 
@@ -90,6 +99,13 @@ public final class InspectCommand extends AgentCommand {
             output.line("To let it run: hopmail resume " + name);
             output.line("If a message makes it fail, to drop that message: hopmail skip " + name);
         }
+        info.effects().stream()
+                .filter(effect -> !effect.unknown() && !effect.lastError().isEmpty())
+                .forEach(effect -> {
+                    output.line("");
+                    output.line("To stop trying " + effect.device() + ": hopmail withdraw " + name + " "
+                            + Words.quoted(effect.id()));
+                });
         info.effects().stream().filter(AgentInfo.PendingEffect::unknown).forEach(effect -> {
             output.line("");
             output.line("Find out whether " + effect.device() + " acted, then add --acted or --not-acted to:");

@@ -109,6 +109,23 @@ public final class Orders {
         }
     }
 
+    /** {@code hopmail withdraw}. */
+    @Command(name = "withdraw", description = "Stop all further attempts at an effect.")
+    public static final class Withdraw extends AgentCommand {
+        @Parameters(index = "1", paramLabel = "EFFECT", description = "The effect's id, as hopmail inspect shows it.")
+        private String effect = "";
+
+        @Override
+        protected void run(ClientNode client) {
+            client.withdraw(agent, effect).join();
+            done(
+                    "withdrawn",
+                    "No further attempt at " + effect
+                            + " will be made. If one has acted or is under way, that is not undone: hopmail inspect "
+                            + Words.quoted(agent) + " shows an unknown outcome, and the agent hears any other.");
+        }
+    }
+
     /** {@code hopmail resolve}. */
     @Command(name = "resolve", description = "Say whether an effect with an unknown outcome acted.")
     public static final class Resolve extends AgentCommand {

@@ -119,6 +119,12 @@ class AgentCommandsTest {
         cli.ok("send", "keeper", "Operate", say("breaker"), "--wait");
         Cli.until(() -> cli.ok("inspect", "keeper").contains("hopmail resolve keeper"));
         assertThat(POSTS).hasValue(1);
+        cli.ok("send", "keeper", "Operate", say("breaker"), "--wait");
+        cli.ok(
+                "withdraw",
+                "keeper",
+                cli.json("inspect", "keeper").at("/agent/effects/2/id").asString());
+        assertThat(cli.ok("audit", "keeper")).containsPattern("admin +withdraw +keeper");
 
         cli.ok(
                 "resolve",

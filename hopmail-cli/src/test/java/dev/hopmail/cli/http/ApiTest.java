@@ -164,6 +164,7 @@ class ApiTest {
                         () -> ada.get(agent),
                         seen -> seen.at("/effects/0/unknown").equals("true"))
                 .at("/effects/0/id");
+        ada.post(agent + "/withdraw", "{'effect':'" + effect + "'}").expect(409, "conflict");
         ada.post(agent + "/resolve", "{'effect':'" + effect + "','acted':true}").expect(204);
         ada.post(agent + "/pause", "").expect(204);
         ada.post(agent + "/resume", "").expect(204);

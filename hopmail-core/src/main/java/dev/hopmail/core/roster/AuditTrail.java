@@ -17,29 +17,28 @@ final class AuditTrail {
     private final ArrayDeque<AuditEntry> operators = new ArrayDeque<>();
     private final Map<String, ArrayDeque<AuditEntry>> hosts = new TreeMap<>();
 
-    void add(RosterRecord.Audited audited) {
-        ArrayDeque<AuditEntry> entries = audited.byHost()
-                ? hosts.computeIfAbsent(audited.entry().subject(), _ -> new ArrayDeque<>(ENTRIES_OF_A_HOST))
-                : operators;
-        entries.add(audited.entry());
-        if (entries.size() > (audited.byHost() ? ENTRIES_OF_A_HOST : ENTRIES)) {
+    void add(AuditEntry entry, boolean byHost) {
+        ArrayDeque<AuditEntry> entries =
+                byHost ? hosts.computeIfAbsent(entry.subject(), _ -> new ArrayDeque<>(ENTRIES_OF_A_HOST)) : operators;
+        entries.add(entry);
+        if (entries.size() > (byHost ? ENTRIES_OF_A_HOST : ENTRIES)) {
             entries.remove();
         }
     }
 
     /** Oldest first. */
     List<AuditEntry> entries() {
-        return asRecords()
-                .map(RosterRecord.Audited::entry)
+        return Stream.concat(operators.stream(), byHosts())
                 .sorted(Comparator.comparingLong(AuditEntry::micros))
                 .toList();
     }
 
-    Stream<RosterRecord.Audited> asRecords() {
+    private Stream<AuditEntry> byHosts() {
+        return hosts.values().stream().flatMap(ArrayDeque::stream);
+    }
+
+    Stream<RosterRecord> asRecords() {
         return Stream.concat(
-                operators.stream().map(entry -> new RosterRecord.Audited(entry, false)),
-                hosts.values().stream()
-                        .flatMap(ArrayDeque::stream)
-                        .map(entry -> new RosterRecord.Audited(entry, true)));
+                operators.stream().map(RosterRecord.Audited::new), byHosts().map(RosterRecord.HostAudited::new));
     }
 }

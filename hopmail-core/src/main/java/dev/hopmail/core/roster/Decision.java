@@ -36,6 +36,7 @@ final class Decision {
     }
 
     void audit(String action, String subject, String detail, boolean byHost) {
-        records.add(new RosterRecord.Audited(new AuditEntry(micros, caller, action, subject, detail), byHost));
+        AuditEntry entry = new AuditEntry(micros, caller, action, subject, detail);
+        records.add(byHost ? new RosterRecord.HostAudited(entry) : new RosterRecord.Audited(entry));
     }
 }

@@ -2,7 +2,6 @@ package dev.hopmail.core.roster;
 
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import java.util.List;
 
@@ -62,9 +61,8 @@ public sealed interface RosterRecord {
     @Tag(7)
     record Activated(long version) implements RosterRecord {}
 
-    /** {@code byHost} is for what a host did to itself. */
     @Tag(8)
-    record Audited(AuditEntry entry, @Since(3) boolean byHost) implements RosterRecord {}
+    record Audited(AuditEntry entry) implements RosterRecord {}
 
     /** Only in snapshots, where it comes last: the map, and what the records above do not restore. */
     @Tag(9)
@@ -73,4 +71,8 @@ public sealed interface RosterRecord {
     /** Whether that server is still to be given its share of the members. */
     @Tag(10)
     record Owed(String server, boolean owed) implements RosterRecord {}
+
+    /** What a host did to itself. A tag of its own, since the roster's snapshots name no format. */
+    @Tag(11)
+    record HostAudited(AuditEntry entry) implements RosterRecord {}
 }

@@ -68,7 +68,8 @@ final class RosterState {
             case RosterRecord.Uploaded piece -> shelf.put(piece);
             case RosterRecord.Stored stored -> shelf.store(stored.bundle());
             case RosterRecord.Activated activated -> activate(activated.version());
-            case RosterRecord.Audited audited -> audit.add(audited);
+            case RosterRecord.Audited audited -> audit.add(audited.entry(), false);
+            case RosterRecord.HostAudited audited -> audit.add(audited.entry(), true);
             case RosterRecord.Restored last -> {
                 map = last.map();
                 builtInTypes = last.builtInTypes();

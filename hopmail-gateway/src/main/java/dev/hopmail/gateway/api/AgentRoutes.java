@@ -25,6 +25,10 @@ final class AgentRoutes {
             Route.get("/v1/agents/{agent}/state", AgentRoutes::state, "wait", "base64"),
             Route.post("/v1/agents/{agent}/move", AgentRoutes::move),
             Route.post("/v1/agents/{agent}/resolve", AgentRoutes::resolve),
+            Route.post(
+                    "/v1/agents/{agent}/withdraw",
+                    call -> call.finish(call.client()
+                            .withdraw(call.agent(), call.body("effect").text("effect")))),
             action("pause", Client::pause),
             action("resume", Client::resume),
             Route.post(

@@ -40,7 +40,7 @@ public record Step(
      * A task that was done.
      *
      * @param effect the id that an effect was given, or else empty
-     * @param due when a timer that this sets falls due by its host's clock, in milliseconds since 1970, or else 0
+     * @param due when its timer falls due, or its effect's deadline, by its host's clock, in milliseconds since 1970, or else 0
      * @param setAt when that timer was set, by the machine's clock, which no fault moves and Hopmail does not supply
      */
     public record Act(Errand.Verb verb, String target, String effect, long due, long setAt) {}

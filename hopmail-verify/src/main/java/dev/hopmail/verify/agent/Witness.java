@@ -182,8 +182,12 @@ public final class Witness implements Agent {
             case OPERATE, OPERATE_PLAIN -> {
                 String connector = task.verb() == Errand.Verb.OPERATE ? CONNECTOR : PLAIN_CONNECTOR;
                 Effect effect = Effect.of(connector, task.target(), new Command(token));
-                effectId = turn.effect(
-                        task.millis() == 0 ? effect : effect.before(turn.now().plusMillis(task.millis())));
+                if (task.millis() != 0) {
+                    Instant deadline = turn.now().plusMillis(task.millis());
+                    effect = effect.before(deadline);
+                    due = deadline.toEpochMilli();
+                }
+                effectId = turn.effect(effect);
             }
         }
         return new Act(task.verb(), task.target(), effectId, due, due == 0 ? 0 : System.currentTimeMillis());

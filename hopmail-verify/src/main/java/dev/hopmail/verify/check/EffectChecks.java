@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Compares the effects that agents recorded, and the outcomes that they heard, with what a device did. */
 final class EffectChecks {
@@ -22,13 +23,25 @@ final class EffectChecks {
         Map<String, List<Operation>> byToken = new HashMap<>();
         operations.forEach(operation -> byToken.computeIfAbsent(operation.token(), _ -> new ArrayList<>())
                 .add(operation));
+        Map<String, Places.Place> places = Places.of(ledger);
         for (Output effect : ledger.outputs.values()) {
             if (effect.act().verb() == (storesIds ? Verb.OPERATE : Verb.OPERATE_PLAIN)) {
                 List<Operation> got = byToken.getOrDefault(effect.token(), List.of());
                 List<Status> heard = outcomes(ledger, effect);
                 verdict.saw(heard.isEmpty() ? "no outcome" : heard.getFirst());
+                Places.Place place = Objects.requireNonNull(places.get(effect.token()));
                 verdict.require(
-                        got.stream().allMatch(operation -> isFor(effect, operation)) && agree(heard, got, storesIds),
+                        got.stream()
+                                .allMatch(operation -> place.allows(operation.host())
+                                        && operation
+                                                .host()
+                                                .equals(got.getFirst().host())),
+                        () -> effect + " is for " + place.hosts() + ", and went to " + got);
+                boolean mayGiveUp =
+                        !storesIds || effect.act().due() != 0 || place.displaced() || movedMeanwhile(ledger, effect);
+                verdict.require(
+                        got.stream().allMatch(operation -> isFor(effect, operation))
+                                && agree(heard, got, storesIds, mayGiveUp),
                         () -> effect + " ended as " + heard + ", and the device got " + got);
             }
         }
@@ -41,6 +54,11 @@ final class EffectChecks {
                 .toList();
     }
 
+    private static boolean movedMeanwhile(Ledger ledger, Output effect) {
+        return ledger.steps(Cause.OUTCOME, effect.act().effect()).stream()
+                .anyMatch(taken -> taken.step().incarnation() != effect.step().incarnation());
+    }
+
     private static boolean isFor(Output effect, Operation operation) {
         return operation.id().equals(effect.act().effect())
                 && operation.agent().equals(effect.agent())
@@ -48,18 +66,19 @@ final class EffectChecks {
                 && operation.incarnation() >= effect.step().incarnation();
     }
 
-    private static boolean agree(List<Status> heard, List<Operation> got, boolean storesIds) {
+    private static boolean agree(List<Status> heard, List<Operation> got, boolean storesIds, boolean mayGiveUp) {
         if (heard.isEmpty() || (!storesIds && got.size() > 1)) {
             return false;
         }
         long acted = count(got, Reaction.ACTED);
         return switch (heard.getFirst()) {
             case CONFIRMED -> heard.size() == 1 && acted == 1;
-            // Without ids, a command that found no connection is refused too. With them, only the device refuses.
-            case REFUSED -> heard.size() == 1 && acted == 0 && (!storesIds || count(got, Reaction.REFUSED) == 1);
+            // Without ids, a command that found no connection is refused too. With them, it is tried until the
+            // device answers, its deadline passes or its agent is away from its host.
+            case REFUSED -> heard.size() == 1 && acted == 0 && (mayGiveUp || count(got, Reaction.REFUSED) == 1);
             case EXPIRED -> heard.size() == 1 && got.isEmpty();
             // The second outcome is the operator's word.
-            case UNKNOWN -> !storesIds && heard.size() == 2 && heard.getLast() != Status.UNKNOWN;
+            case UNKNOWN -> mayGiveUp && heard.size() == 2 && heard.getLast() != Status.UNKNOWN;
         };
     }
 
@@ -77,7 +96,7 @@ final class EffectChecks {
             if (effect != null
                     && operation.reaction() == Reaction.ACTED
                     && !outcomes(ledger, effect).contains(Status.UNKNOWN)) {
-                Output before = last.put(List.of(operation.agent(), operation.device()), effect);
+                Output before = last.put(List.of(operation.agent(), operation.host(), operation.device()), effect);
                 verdict.require(
                         before == null || before.order() <= effect.order(), () -> operation + " acted after " + before);
             }

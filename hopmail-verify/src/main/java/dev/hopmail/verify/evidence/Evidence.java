@@ -6,6 +6,7 @@ import dev.hopmail.verify.agent.Step;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -13,6 +14,7 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param histories the steps in each lasting agent's state, read after the faults had ended
  * @param endings for each agent, empty if it came to rest, or else what it was still waiting for
+ * @param moves for each agent, every host that an operator asked to move it to
  * @param faults what was done to the cluster, for people to read
  */
 public record Evidence(
@@ -22,6 +24,7 @@ public record Evidence(
         List<Guard> guards,
         Map<String, List<Step>> histories,
         Map<String, String> endings,
+        Map<String, Set<String>> moves,
         List<String> faults) {
     public enum Via {
         /** The Java client's {@code Sender}. */
@@ -92,9 +95,10 @@ public record Evidence(
         FENCED
     }
 
-    /** One command that reached a device. They are listed in order of arrival. */
+    /** One command that reached a host's device. They are listed in order of arrival. */
     public record Operation(
             boolean storesIds,
+            String host,
             String id,
             String agent,
             long incarnation,

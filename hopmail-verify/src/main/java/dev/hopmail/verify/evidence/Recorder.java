@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -33,6 +34,7 @@ public final class Recorder {
     private final Queue<Guard> guards = new ConcurrentLinkedQueue<>();
     private final Queue<String> faults = new ConcurrentLinkedQueue<>();
     private final Map<String, String> stuck = new ConcurrentHashMap<>();
+    private final Map<String, Set<String>> moves = new ConcurrentHashMap<>();
     private final Consumer<String> progress;
 
     public Recorder(Consumer<String> progress) {
@@ -72,6 +74,11 @@ public final class Recorder {
         operations.add(operation);
     }
 
+    /** Call it just before an operator's move. */
+    public void moving(String agent, String host) {
+        moves.computeIfAbsent(agent, _ -> ConcurrentHashMap.newKeySet()).add(host);
+    }
+
     public void tried(Via via, Trial trial, String subject, String answer) {
         guards.add(new Guard(via, trial, subject, answer));
     }
@@ -105,6 +112,7 @@ public final class Recorder {
                 List.copyOf(guards),
                 histories,
                 allEndings,
+                new TreeMap<>(moves),
                 List.copyOf(faults));
     }
 }

@@ -8,8 +8,11 @@ import dev.hopmail.verify.evidence.Evidence.Reaction;
 import dev.hopmail.verify.evidence.Recorder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -19,7 +22,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Two webhook endpoints that write down each command: {@code /ids} follows the rules for a device that stores ids, and
+ * Two webhook endpoints that write down each command, and stand for a pair of devices at each host:
+ * {@code /ids} follows the rules for a device that stores ids, and
  * {@code /plain} acts on whatever it is sent. Both refuse a few commands, and hang up instead of giving a few answers.
  */
 public final class Devices implements AutoCloseable {
@@ -31,8 +35,8 @@ public final class Devices implements AutoCloseable {
     private final Random random;
     private final HttpServer server;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private final Map<String, Integer> firstAnswers = new HashMap<>();
-    private final Map<String, Long> incarnations = new HashMap<>();
+    private final Map<List<String>, Integer> firstAnswers = new HashMap<>();
+    private final Map<List<String>, Long> incarnations = new HashMap<>();
     private final Set<String> acted = new HashSet<>();
 
     public Devices(InetSocketAddress address, Recorder recorder, long seed) throws IOException {
@@ -68,35 +72,37 @@ public final class Devices implements AutoCloseable {
             JsonNode body =
                     JsonMapper.shared().readTree(exchange.getRequestBody().readAllBytes());
             long incarnation = Long.parseLong(exchange.getRequestHeaders().getFirst("Hopmail-Incarnation"));
-            int status = react(storesIds, body, incarnation);
+            String host =
+                    URLDecoder.decode(exchange.getRequestHeaders().getFirst("Hopmail-Host"), StandardCharsets.UTF_8);
+            int status = react(storesIds, host, body, incarnation);
             if (status != NO_ANSWER) {
                 exchange.sendResponseHeaders(status, -1);
             }
         }
     }
 
-    private synchronized int react(boolean storesIds, JsonNode body, long incarnation) {
+    private synchronized int react(boolean storesIds, String host, JsonNode body, long incarnation) {
         String id = body.path("id").asString();
         String agent = body.path("agent").asString();
         Reaction reaction;
         int status;
-        if (storesIds && firstAnswers.containsKey(id)) {
+        if (storesIds && firstAnswers.containsKey(List.of(host, id))) {
             reaction = Reaction.REPEATED;
-            status = firstAnswers.get(id);
-        } else if (storesIds && incarnation < incarnations.merge(agent, incarnation, Math::max)) {
+            status = firstAnswers.get(List.of(host, id));
+        } else if (storesIds && incarnation < incarnations.merge(List.of(host, agent), incarnation, Math::max)) {
             reaction = Reaction.FENCED;
             status = 412;
         } else {
             reaction = random.nextDouble() < REFUSED_SHARE ? Reaction.REFUSED : Reaction.ACTED;
             status = reaction == Reaction.ACTED ? 204 : 422;
-            firstAnswers.put(id, status);
+            firstAnswers.put(List.of(host, id), status);
         }
         if (reaction == Reaction.ACTED) {
             acted.add(id);
         }
         String token = body.path("command").path("token").asString();
         recorder.operated(new Operation(
-                storesIds, id, agent, incarnation, body.path("device").asString(), token, reaction));
+                storesIds, host, id, agent, incarnation, body.path("device").asString(), token, reaction));
         return random.nextDouble() < UNANSWERED_SHARE ? NO_ANSWER : status;
     }
 

@@ -124,7 +124,12 @@ public final class Load implements AutoCloseable {
             crew.repeat(millis(30), () -> watcher.locate(door, script.any(script.hot)));
         }
         crew.repeat(millis(20), () -> ending.attend(script.any(script.agents)));
-        crew.repeat(millis(300), () -> JavaDoor.await(hasty.move(script.any(script.agents), script.host())));
+        crew.repeat(millis(300), () -> {
+            String agent = script.any(script.agents);
+            String host = script.host();
+            recorder.moving(agent, host);
+            JavaDoor.await(hasty.move(agent, host));
+        });
         crew.repeat(millis(500), () -> guards.roles(admin, sender, reader));
         crew.repeat(millis(500), () -> guards.roles(httpAdmin, httpSender, httpReader));
         crew.repeat(millis(500), () -> guards.rivals(hasty, patient));

@@ -1,0 +1,60 @@
+package dev.hopmail.verify.check;
+
+import dev.hopmail.api.Arrival;
+import dev.hopmail.verify.agent.Errand.Verb;
+import dev.hopmail.verify.agent.Step;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Where each effect may act: on the host that its agent last chose. That is the host of its turn, unless a fault or a
+ * drain put the agent there. Then it is one of those asked for, since the agent may have passed one without a turn.
+ */
+final class Places {
+    /** {@code hosts} is empty if any may be the one, and {@code displaced} says that the agent did not choose its own. */
+    record Place(Set<String> hosts, boolean displaced) {
+        boolean allows(String host) {
+            return hosts.isEmpty() || hosts.contains(host);
+        }
+    }
+
+    private Places() {}
+
+    /** By the token of each effect. */
+    static Map<String, Place> of(Ledger ledger) {
+        Map<String, Place> places = new HashMap<>();
+        ledger.histories.forEach(
+                (agent, steps) -> follow(agent, steps, ledger.evidence.moves().getOrDefault(agent, Set.of()), places));
+        return places;
+    }
+
+    private static void follow(String agent, List<Step> steps, Set<String> moves, Map<String, Place> places) {
+        Place place = new Place(Set.of(), true);
+        Set<String> asked = new HashSet<>();
+        Set<String> wanted = Set.of();
+        for (Step step : steps) {
+            if (step.cause() == Step.Cause.ARRIVAL) {
+                if (step.incarnation() == 1 || step.detail().equals(Arrival.Cause.HOPPED.name())) {
+                    place = new Place(Set.of(step.host()), false);
+                    asked = new HashSet<>(wanted);
+                } else if (!place.hosts().isEmpty()) {
+                    asked.addAll(place.hosts());
+                    asked.addAll(moves);
+                    place = new Place(Set.copyOf(asked), true);
+                }
+            }
+            for (int i = 0; i < step.acts().size(); i++) {
+                Step.Act act = step.acts().get(i);
+                if (act.verb() == Verb.HOP || act.verb() == Verb.ROAM) {
+                    wanted = Set.copyOf(List.of(act.target().split(",")));
+                    asked.addAll(wanted);
+                } else if (!act.effect().isEmpty()) {
+                    places.put(step.token(agent, i), place);
+                }
+            }
+        }
+    }
+}
