@@ -11,9 +11,9 @@ public sealed interface GroupFrame extends Frame {
     @Tag(40)
     record Leading(long term, List<String> hostsDown, Grant grant) implements GroupFrame, Control {}
 
-    /** From a follower to the other members. */
+    /** From a follower to the other members. {@code well} is false while its lines make it unfit to lead. */
     @Tag(41)
-    record Hearing(int hosts) implements GroupFrame, Control {}
+    record Hearing(int hosts, boolean well) implements GroupFrame, Control {}
 
     /** From a group's heir to other groups, whose leaders answer with {@link Leading}. */
     @Tag(39)

@@ -95,6 +95,12 @@ public final class Member<R> implements Node, GroupContext<R> {
         service.topologyChanged();
     }
 
+    public void linesMeasured(LineQuality lines) {
+        boolean slow = lines.slowFor(topology.members(group));
+        succession.setSlow(slow);
+        log.linesMeasured(slow, lines.congested());
+    }
+
     private @Nullable String addressOf(String name) {
         ClusterMap.Server other = topology.server(name);
         return other == null ? null : other.address();
@@ -124,6 +130,14 @@ public final class Member<R> implements Node, GroupContext<R> {
     private void reviewLeadership() {
         String leader = log.leader();
         if (leading) {
+            if (log.stepDownFor(succession.relief(topology.members(group), service.hostsHeard(), env.nanos()))) {
+                succession.leftForSlowness(env.nanos());
+                event(
+                        "slow-server",
+                        label(),
+                        server + " gives up the lead, since its lines to the other members are slow");
+                return;
+            }
             String successor = succession.successor(topology.members(group), service.hostsHeard(), env.nanos());
             if (successor != null) {
                 log.transferTo(successor);
@@ -138,7 +152,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         List<String> followers = topology.members(group).stream()
                 .filter(member -> !member.equals(leader))
                 .toList();
-        GroupFrame.Hearing hearing = new GroupFrame.Hearing(service.hostsHeard());
+        GroupFrame.Hearing hearing = new GroupFrame.Hearing(service.hostsHeard(), succession.well(env.nanos()));
         Stream.concat(Stream.of(leader), followers.stream())
                 .filter(member -> !member.equals(server))
                 .forEach(member -> peers.send(peers.peer(member, group), hearing));
@@ -166,7 +180,7 @@ public final class Member<R> implements Node, GroupContext<R> {
                     log.receive(peer.server, logFrame);
                 }
             }
-            case GroupFrame.Hearing hearing -> succession.heard(peer.server, hearing.hosts(), env.nanos());
+            case GroupFrame.Hearing hearing -> succession.heard(peer.server, hearing, env.nanos());
             case GroupFrame.Scouting _ -> {
                 if (leading) {
                     link.send(leaders.announcement());

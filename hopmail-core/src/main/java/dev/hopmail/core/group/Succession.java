@@ -5,37 +5,85 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses when a leader hands over: to a member that hears clearly more hosts, or else back to the preferred one. */
+/**
+ * Chooses when a leader hands over: away from a slow server, to a member that hears clearly more hosts, or else back to
+ * the preferred one once that is well.
+ */
 final class Succession {
     static final long INTERVAL_NANOS = 200_000_000;
     // In intervals. A restarted member needs a while to warm up, but a deaf leader is about to evict healthy hosts.
     private static final int DEAF_PATIENCE = 2;
     private static final int RETURN_PATIENCE = 50;
 
-    private record Report(int hosts, long at) {}
+    private static final long FIRST_REST_NANOS = 20_000_000_000L;
+    private static final long LONGEST_REST_NANOS = 600_000_000_000L;
+
+    private record Report(int hosts, boolean well, long at) {}
 
     private final Map<String, Report> reports = new TreeMap<>();
     private @Nullable String candidate;
     private int streak;
+    private boolean slow;
+    private boolean hasLeft;
+    private long leftAt;
+    private long restNanos;
 
-    void heard(String member, int hosts, long now) {
-        reports.put(member, new Report(hosts, now));
+    void heard(String member, GroupFrame.Hearing hearing, long now) {
+        reports.put(member, new Report(hearing.hosts(), hearing.well(), now));
+    }
+
+    void setSlow(boolean slow) {
+        this.slow = slow;
+    }
+
+    boolean well(long now) {
+        return !slow && (!hasLeft || now - leftAt >= restNanos);
+    }
+
+    /** While this member is slow: those that are well, and hear about as many hosts. */
+    List<String> relief(List<String> members, int ownHosts, long now) {
+        forgetOldReports(now);
+        return members.stream()
+                .filter(member -> {
+                    Report report = reports.get(member);
+                    return slow && report != null && report.well() && ownHosts <= withMargin(report.hosts());
+                })
+                .toList();
+    }
+
+    /** A line may bear a follower's load and not a leader's, so each relapse doubles the time until the next try. */
+    void leftForSlowness(long now) {
+        boolean relapse = hasLeft && now - leftAt < restNanos + LONGEST_REST_NANOS;
+        restNanos = relapse ? Math.clamp(2 * restNanos, FIRST_REST_NANOS, LONGEST_REST_NANOS) : 0;
+        hasLeft = true;
+        leftAt = now;
+    }
+
+    private static int withMargin(int hosts) {
+        return hosts + hosts / 4;
+    }
+
+    private void forgetOldReports(long now) {
+        reports.values().removeIf(report -> now - report.at() > 3 * INTERVAL_NANOS);
     }
 
     /** Called once an interval while leading. Gives the member to hand over to, or null. */
     @Nullable
     String successor(List<String> members, int ownHosts, long now) {
-        reports.values().removeIf(report -> now - report.at() > 3 * INTERVAL_NANOS);
+        forgetOldReports(now);
         String best = null;
         int patience = RETURN_PATIENCE;
-        int most = ownHosts + ownHosts / 4;
+        int most = withMargin(ownHosts);
         for (String member : members) {
             Report report = reports.get(member);
             if (report != null && report.hosts() > most) {
                 best = member;
                 most = report.hosts();
                 patience = DEAF_PATIENCE;
-            } else if (report != null && report.hosts() >= ownHosts && member.equals(members.getFirst())) {
+            } else if (report != null
+                    && report.well()
+                    && report.hosts() >= ownHosts
+                    && member.equals(members.getFirst())) {
                 best = member;
             }
         }

@@ -27,6 +27,7 @@ final class Candidate implements Role {
     private final Replica replica;
     private final Map<String, Heard> answers = new HashMap<>();
     private final Map<String, Vote> votes = new HashMap<>();
+    private final long since;
     private Phase phase = Phase.WAITING;
     private long nextPollAt;
     private long pollingSince = LONG_AGO;
@@ -37,6 +38,7 @@ final class Candidate implements Role {
 
     private Candidate(Replica replica, long waitMillis) {
         this.replica = replica;
+        this.since = replica.now();
         this.nextPollAt = replica.now() + waitMillis;
     }
 
@@ -115,7 +117,9 @@ final class Candidate implements Role {
     private void poll() {
         long now = replica.now();
         LogTuning tuning = replica.tuning;
-        if (!obstacle().isEmpty()) {
+        // A leader that left a slow server has the longest log, and would only win again.
+        boolean standsBack = replica.slow && now - since < 2L * tuning.silenceMillis();
+        if (standsBack || !obstacle().isEmpty()) {
             phase = Phase.WAITING;
             nextPollAt = now;
             return;

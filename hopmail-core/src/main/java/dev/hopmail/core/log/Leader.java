@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -168,12 +169,31 @@ final class Leader implements Role {
         successor = member;
     }
 
+    boolean stepDownFor(List<String> members) {
+        Optional<Peer> heir = members.stream()
+                .filter(this::couldBeElected)
+                .map(this::peer)
+                .max(Comparator.comparingLong(Peer::match));
+        heir.ifPresent(peer -> {
+            replica.network.send(peer.name, new TakeOver(replica.term(), true));
+            replica.become(Candidate.afterSilence(replica));
+        });
+        return heir.isPresent();
+    }
+
     @Override
     public void flush() {
         if (!confirmations.isEmpty()) {
             round = confirmations.getLast().round();
         }
+        boolean spareCongested = !replica.congested.isEmpty()
+                && Quorum.reached(
+                        log.roll().voters(),
+                        voter -> !replica.congested.contains(voter) && responsive(voter) ? Word.VERIFIED : Word.NONE);
         for (Peer peer : peers.values()) {
+            if (spareCongested && replica.congested.contains(peer.name)) {
+                peer.narrowWindow();
+            }
             peer.replicate(round);
         }
         String wanted = successor;
@@ -196,7 +216,7 @@ final class Leader implements Role {
 
     /** All that was proposed is on its way ahead of this, so the successor wins and commits it. */
     private void handOver(String member) {
-        replica.network.send(member, new TakeOver(replica.term()));
+        replica.network.send(member, new TakeOver(replica.term(), false));
         replica.become(Candidate.after(replica, replica.tuning.loyaltyMillis()));
     }
 
@@ -206,11 +226,14 @@ final class Leader implements Role {
     }
 
     private boolean canWin(String member) {
+        return couldBeElected(member) && peer(member).sentThrough() == log.lastIndex();
+    }
+
+    private boolean couldBeElected(String member) {
         return peers.containsKey(member)
                 && log.roll().voters().contains(member)
                 && log.commit() >= log.rollIndex()
                 && responsive(member)
-                && peer(member).sentThrough() == log.lastIndex()
                 && Quorum.reached(log.roll().voters(), voter -> responsive(voter) ? Word.VERIFIED : Word.NONE);
     }
 
@@ -283,7 +306,7 @@ final class Leader implements Role {
         if (heirs.size() > log.roll().voters().size() / 2) {
             heirs.stream()
                     .max(Comparator.comparingLong(Peer::sentThrough))
-                    .ifPresent(heir -> replica.network.send(heir.name, new TakeOver(replica.term())));
+                    .ifPresent(heir -> replica.network.send(heir.name, new TakeOver(replica.term(), false)));
         }
         replica.become(Candidate.after(replica, replica.tuning.heartbeatMillis()));
     }

@@ -9,9 +9,14 @@ public sealed interface LogFrame extends Frame {
     /** The sender's term. */
     long term();
 
-    /** Asks a member to stand for election at once. */
+    /** Asks a member to stand for election at once. An {@code urgent} one passes the entries that are queued for it. */
     @Tag(1)
-    record TakeOver(long term) implements LogFrame {}
+    record TakeOver(long term, boolean urgent) implements LogFrame {
+        @Override
+        public Priority priority() {
+            return urgent ? Priority.CONTROL : Priority.ORDINARY;
+        }
+    }
 
     /** Raft's pre-vote: asks whether a member would vote for the sender, and changes nothing. */
     @Tag(2)

@@ -18,6 +18,7 @@ final class Peer {
 
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
     private static final int WIDEST_WINDOW = 8;
+    private static final int NARROW_WINDOW_BYTES = 2 << 10;
 
     final String name;
     private final Replica replica;
@@ -125,6 +126,7 @@ final class Peer {
             }
         } else if (frame instanceof PiecesWritten written && written.attempt() == attempt && transfer != null) {
             transfer.written(written.count());
+            windowBytes = Math.min(windowBytes + SnapshotTransfer.PIECE_BYTES, replica.tuning.windowBytes());
         } else if (frame instanceof LogFrame.PiecesLost lost && lost.attempt() == attempt && transfer != null) {
             transfer.lost(lost);
         }
@@ -155,6 +157,15 @@ final class Peer {
                 windowBytes = Math.min(windowBytes + bytes, (long) WIDEST_WINDOW * replica.tuning.windowBytes());
             }
         }
+    }
+
+    /** A window of megabytes would hold up all else on a thin line. It widens again as it is found full. */
+    void narrowWindow() {
+        windowBytes = Math.min(windowBytes, NARROW_WINDOW_BYTES);
+    }
+
+    private int frameBytes() {
+        return (int) Math.min(replica.tuning.frameBytes(), windowBytes);
     }
 
     private void rewind(long agreed) {
@@ -230,7 +241,7 @@ final class Peer {
             if (next <= log.base()) {
                 sendSnapshot();
             } else if (log.cached(next)) {
-                sendEntries(log.cachedEntries(next, tuning.frameBytes()));
+                sendEntries(log.cachedEntries(next, frameBytes()));
             } else {
                 read();
             }
@@ -240,7 +251,7 @@ final class Peer {
     private void read() {
         reading = true;
         int asked = attempt;
-        log.read(next, replica.tuning.frameBytes(), entries -> {
+        log.read(next, frameBytes(), entries -> {
             if (asked != attempt) {
                 return;
             }

@@ -4,6 +4,7 @@ import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Invariant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +112,17 @@ public final class Raft implements ReplicatedLog {
         if (replica().role() instanceof Leader leader) {
             leader.transferTo(member);
         }
+    }
+
+    @Override
+    public boolean stepDownFor(List<String> members) {
+        return replica().role() instanceof Leader leader && leader.stepDownFor(members);
+    }
+
+    @Override
+    public void linesMeasured(boolean slow, Set<String> congested) {
+        replica().slow = slow;
+        replica().congested = congested;
     }
 
     @Override

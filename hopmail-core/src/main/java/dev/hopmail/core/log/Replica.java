@@ -9,6 +9,7 @@ import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Invariant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** One boot of a member: what its roles share, and the rules for terms that apply to them all. */
@@ -27,6 +28,8 @@ final class Replica {
     final Snapshots snapshots;
 
     MembershipGoal aim;
+    boolean slow;
+    Set<String> congested = Set.of();
 
     // False until it is certain that this disk lacks nothing that an earlier boot promised.
     boolean verified;

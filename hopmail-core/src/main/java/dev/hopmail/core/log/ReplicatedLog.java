@@ -1,6 +1,8 @@
 package dev.hopmail.core.log;
 
 import dev.hopmail.core.node.Env;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One member's view of its group's log. Members are named by their servers. */
@@ -43,6 +45,22 @@ public interface ReplicatedLog {
 
     /** Hands leadership to that member, if it is verified and caught up. */
     void transferTo(String member);
+
+    /**
+     * Stops leading at once, and has whichever of those members holds most of the log stand. Unlike a transfer it does
+     * not wait for a line that may never drain, so what has not crossed it is lost.
+     *
+     * @return false if none of them could win
+     */
+    boolean stepDownFor(List<String> members);
+
+    /**
+     * Takes the latest measurement of the network.
+     *
+     * @param slow whether this member should let the others stand first
+     * @param congested the members that should be sent little, as long as a quorum does without them
+     */
+    void linesMeasured(boolean slow, Set<String> congested);
 
     /**
      * Tells every member who should be in the group. The leader moves there by safe steps, unless the group has already

@@ -16,7 +16,7 @@ final class SnapshotTransfer {
     /** Where a piece starts: at an offset in one of the chunks that storage gives for a position. */
     private record Start(long position, int chunk, int offset) {}
 
-    private static final int PIECE_BYTES = 32 << 10;
+    static final int PIECE_BYTES = 32 << 10;
 
     private final Replica replica;
     private final String member;

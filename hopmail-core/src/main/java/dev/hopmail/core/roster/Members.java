@@ -2,6 +2,7 @@ package dev.hopmail.core.roster;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.group.LineQuality;
 import dev.hopmail.core.log.LogStatus;
 import java.util.function.Consumer;
 
@@ -12,6 +13,9 @@ public interface Members {
 
     /** Gives every running member a newer map. */
     void update(Topology topology);
+
+    /** Passes a measurement to every running member. */
+    void linesMeasured(LineQuality lines);
 
     /** Stops a member that its group has removed, and deletes its data. */
     void stop(int group);

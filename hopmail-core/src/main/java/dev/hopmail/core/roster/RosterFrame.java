@@ -35,4 +35,11 @@ public sealed interface RosterFrame extends Frame {
     /** A request that a steward passes to the roster's leader. Answered with {@code CallFrame.Return}. */
     @Tag(112)
     record Relay(long id, Identity caller, SupervisorRequest request) implements RosterFrame {}
+
+    /** Measures the line between two servers. {@code sentAt} is on the sender's clock, and comes back in the answer. */
+    @Tag(115)
+    record Ping(long sentAt) implements RosterFrame, Control {}
+
+    @Tag(116)
+    record Pong(long sentAt) implements RosterFrame, Control {}
 }

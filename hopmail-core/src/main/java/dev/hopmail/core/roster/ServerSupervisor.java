@@ -38,6 +38,7 @@ public final class ServerSupervisor implements Node {
     private final RosterLink roster;
     private final Settling settling;
     private final Relays relays;
+    private final LineMonitor lines;
     private final long boot;
     private Topology topology;
     private Set<String> revoked;
@@ -62,6 +63,7 @@ public final class ServerSupervisor implements Node {
         roster = new RosterLink(env, server);
         settling = new Settling(env, server, members);
         relays = new Relays(env, roster);
+        lines = new LineMonitor(env, server, members);
         boot = env.random().nextLong();
     }
 
@@ -101,6 +103,7 @@ public final class ServerSupervisor implements Node {
     private void beat() {
         roster.beat(topology, settling.poll(topology));
         relays.expire();
+        lines.beat(running);
     }
 
     private void adopt(Topology next) {
@@ -115,6 +118,7 @@ public final class ServerSupervisor implements Node {
             }
         }
         members.update(next);
+        lines.update(next);
         for (ClusterMap.Group group : next.map().groups()) {
             if (group.runsOn(server) && running.add(group.id())) {
                 members.start(group, next);
@@ -148,6 +152,10 @@ public final class ServerSupervisor implements Node {
                 tidied = true;
                 members.deleteStrays();
             }
+        } else if (frame instanceof RosterFrame.Ping ping) {
+            link.send(new RosterFrame.Pong(ping.sentAt()));
+        } else if (frame instanceof RosterFrame.Pong pong) {
+            lines.answered(link, pong);
         } else if (frame instanceof CallFrame.Return answer) {
             relays.answered(answer);
         }
@@ -220,5 +228,6 @@ public final class ServerSupervisor implements Node {
     @Override
     public void closed(Link link) {
         roster.closed(link);
+        lines.closed(link);
     }
 }

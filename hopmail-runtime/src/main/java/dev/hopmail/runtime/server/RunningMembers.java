@@ -3,6 +3,7 @@ package dev.hopmail.runtime.server;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.depot.Depot;
+import dev.hopmail.core.group.LineQuality;
 import dev.hopmail.core.group.Member;
 import dev.hopmail.core.home.Home;
 import dev.hopmail.core.log.LogStatus;
@@ -69,6 +70,11 @@ final class RunningMembers implements Members {
     public void update(Topology topology) {
         network.revoke(topology.map().revokedIdentities());
         running.values().forEach(each -> each.loop().execute(() -> each.member().update(topology)));
+    }
+
+    @Override
+    public void linesMeasured(LineQuality lines) {
+        running.values().forEach(each -> each.loop().execute(() -> each.member().linesMeasured(lines)));
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.group.LineQuality;
 import dev.hopmail.core.group.Member;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.home.Home;
@@ -142,6 +143,11 @@ public final class SimServer {
         @Override
         public void update(Topology topology) {
             running.values().forEach(each -> each.thread.execute(() -> each.member.update(topology)));
+        }
+
+        @Override
+        public void linesMeasured(LineQuality lines) {
+            running.values().forEach(each -> each.thread.execute(() -> each.member.linesMeasured(lines)));
         }
 
         @Override

@@ -44,6 +44,7 @@ public final class Network {
     private final Map<String, SimMachine> listeners = new HashMap<>();
     private final List<Cut> cuts = new ArrayList<>();
     private final Set<SimLink> stalled = new LinkedHashSet<>();
+    private final Map<SimMachine, Long> detours = new HashMap<>();
     private final List<Tap> taps = new ArrayList<>();
     private final Map<String, SimMachine> servers = new HashMap<>();
     private final Map<SimMachine, AccessLine> lines = new HashMap<>();
@@ -78,6 +79,13 @@ public final class Network {
         List<AccessLine> narrowed = machines.stream().map(this::line).toList();
         narrowed.forEach(line -> line.limits.add(bitsPerSecond));
         return () -> narrowed.forEach(line -> line.limits.remove(bitsPerSecond));
+    }
+
+    /** Adds a delay, each way, to all that a machine exchanges with others, until the returned action is run. */
+    public Runnable lengthen(SimMachine machine, long nanos) {
+        world.trace(() -> machine.name() + " is " + nanos / World.MILLI + " ms further away");
+        detours.merge(machine, nanos, Long::sum);
+        return () -> detours.merge(machine, -nanos, Long::sum);
     }
 
     public void tap(Tap tap) {
@@ -154,7 +162,8 @@ public final class Network {
         Dice dice = world.dice();
         long base = from.region().equals(to.region()) ? nearNanos : farNanos;
         long late = dice.chance(weather.lateness) ? dice.anyScale(World.MILLI, weather.lateByNanos) : 0;
-        return base + dice.between(0, base / 2) + late;
+        long detour = from.equals(to) ? 0 : detours.getOrDefault(from, 0L) + detours.getOrDefault(to, 0L);
+        return base + dice.between(0, base / 2) + late + detour;
     }
 
     int fragmentBytes() {

@@ -1,0 +1,60 @@
+package dev.hopmail.core.roster;
+
+import java.util.ArrayDeque;
+
+/** The times of one server's pings to another, and what they say about the line. */
+final class RoundTrips {
+    private record Sample(long at, long nanos) {}
+
+    // Above a busy machine's scheduling delays, which seldom hit every ping of a spell.
+    private static final long MARGIN_NANOS = 20_000_000;
+    private static final long SPELL_NANOS = 1_600_000_000;
+    private static final long QUEUE_NANOS = 100_000_000;
+    private static final long MEMORY_NANOS = 10_000_000_000L;
+
+    private final ArrayDeque<Sample> recent = new ArrayDeque<>();
+    private long usualNanos = Long.MAX_VALUE / 4;
+    private boolean delayed;
+    private long delayedSince;
+    private boolean waiting;
+    private long waitingSince;
+
+    void sent(long now) {
+        if (!waiting) {
+            waiting = true;
+            waitingSince = now;
+        }
+        while (!recent.isEmpty() && now - recent.element().at > MEMORY_NANOS) {
+            recent.remove();
+        }
+        // Silence is for elections to judge.
+        delayed &= !recent.isEmpty();
+    }
+
+    void answered(long sentAt, long now) {
+        long nanos = now - sentAt;
+        recent.add(new Sample(now, nanos));
+        waiting = false;
+        usualNanos = Math.min(usualNanos, nanos);
+        delayedSince = delayed ? delayedSince : now;
+        delayed = nanos > 2 * usualNanos + MARGIN_NANOS;
+    }
+
+    boolean delayed() {
+        return delayed;
+    }
+
+    /** Answers that a pause held up come all at once, and make no spell. */
+    boolean slow() {
+        return delayed && recent.getLast().at - delayedSince >= SPELL_NANOS;
+    }
+
+    /** Measured against the last few seconds, since a line that has grown longer holds no queue. */
+    boolean congested(long now) {
+        if (recent.isEmpty()) {
+            return false;
+        }
+        long least = recent.stream().mapToLong(Sample::nanos).min().orElseThrow();
+        return Math.max(recent.getLast().nanos, waiting ? now - waitingSince : 0) > least + QUEUE_NANOS;
+    }
+}
