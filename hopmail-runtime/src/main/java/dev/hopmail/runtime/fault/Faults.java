@@ -3,6 +3,8 @@ package dev.hopmail.runtime.fault;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.runtime.disk.DiskFaults;
+import dev.hopmail.runtime.net.Conduit;
+import dev.hopmail.runtime.net.LinkHook;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
@@ -14,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
 
 /** The faults in force in one process. Those from {@link #none} stay off, and cost nothing on a message's path. */
 public final class Faults implements Impairable {
@@ -100,36 +101,40 @@ public final class Faults implements Impairable {
         return CompletableFuture.completedFuture(null);
     }
 
-    /** Whether not even a refused connection may be heard from that peer. */
-    public boolean isCutOffFrom(String peer) {
-        return rules.values().stream()
-                .anyMatch(rule -> rule.impairment().cut() != Impairment.Cut.NONE
-                        && rule.peers().contains(peer));
+    public LinkHook linkHook() {
+        return testing ? new ImpairedLinks() : LinkHook.NONE;
     }
 
-    /** What a link must pass its bytes through, or null outside tests. */
-    public @Nullable Impairer impairer(Channel channel, String peer, Impairer.Receiver receiver) {
-        return testing ? new Impairer(this, channel, peer, receiver) : null;
-    }
+    private final class ImpairedLinks implements LinkHook {
+        /** Counts its bytes. */
+        @Override
+        public void opened(Channel channel) {
+            channel.pipeline().addLast(new ChannelDuplexHandler() {
+                @Override
+                public void channelRead(ChannelHandlerContext context, Object message) {
+                    read.add(((ByteBuf) message).readableBytes());
+                    context.fireChannelRead(message);
+                }
 
-    /** Counts a channel's bytes, if testing. Call it before adding TLS. */
-    public void meter(Channel channel) {
-        if (!testing) {
-            return;
+                @Override
+                public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+                    written.add(((ByteBuf) message).readableBytes());
+                    var _ = context.write(message, promise);
+                }
+            });
         }
-        channel.pipeline().addLast(new ChannelDuplexHandler() {
-            @Override
-            public void channelRead(ChannelHandlerContext context, Object message) {
-                read.add(((ByteBuf) message).readableBytes());
-                context.fireChannelRead(message);
-            }
 
-            @Override
-            public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-                written.add(((ByteBuf) message).readableBytes());
-                var _ = context.write(message, promise);
-            }
-        });
+        @Override
+        public boolean silences(String peer) {
+            return rules.values().stream()
+                    .anyMatch(rule -> rule.impairment().cut() != Impairment.Cut.NONE
+                            && rule.peers().contains(peer));
+        }
+
+        @Override
+        public Conduit connected(Channel channel, String peer, Conduit.Receiver link) {
+            return new Impairer(Faults.this, channel, peer, link);
+        }
     }
 
     public SocketBytes socketBytes() {

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.fault;
 
+import dev.hopmail.runtime.net.Conduit;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * slow, but whole and in order. Runs on the link's thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports a failed write through the pipeline.
-public final class Impairer {
+final class Impairer implements Conduit {
     private static final long MILLI = 1_000_000;
     private static final long MIN_RETRANSMIT_NANOS = 200 * MILLI;
     private static final long CUT_POLL_NANOS = 10 * MILLI;
@@ -32,13 +33,6 @@ public final class Impairer {
     private static final int CAPPED_WINDOW_BYTES = 32 << 10;
     // The stand-in for a narrow line's own queue. Loopback stalls on less, since its packets are so large.
     private static final int CAPPED_SOCKET_BYTES = 128 << 10;
-
-    /** The link. */
-    public interface Receiver {
-        void received(ByteBuf bytes);
-
-        void ended(String cause);
-    }
 
     /** Bytes on their way, or with none, the stream's end. */
     private static final class Chunk {
@@ -102,7 +96,7 @@ public final class Impairer {
         return rules;
     }
 
-    /** As with a socket, the result comes when it can take more. */
+    @Override
     public ChannelFuture write(ByteBuf bytes) {
         if (!outbound.holdsBack()) {
             return channel.writeAndFlush(bytes);
@@ -122,12 +116,13 @@ public final class Impairer {
         }
     }
 
-    /** Says whether the link wants no bytes for now. */
+    @Override
     public void pause(boolean wanted) {
         paused = wanted;
         adjustWindow();
     }
 
+    @Override
     public void received(ByteBuf bytes) {
         boolean first = !heard;
         heard = true;
@@ -145,6 +140,7 @@ public final class Impairer {
         }
     }
 
+    @Override
     public void ended(String cause) {
         if (endCause == null) {
             endCause = cause;
@@ -231,6 +227,7 @@ public final class Impairer {
     }
 
     /** Drops whatever is still on its way. */
+    @Override
     public void close() {
         endCause = "closed";
         for (Chunk chunk = inFlight.poll(); chunk != null; chunk = inFlight.poll()) {

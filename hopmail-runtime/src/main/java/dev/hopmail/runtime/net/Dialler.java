@@ -17,7 +17,7 @@ final class Dialler {
         Channel channel = Sockets.open();
         SocketLink link = SocketLink.dialled(loop, channel, server, address, group);
         channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
-        Sockets.prepare(channel, loop.network().dialling(), loop.network().faults());
+        Sockets.prepare(channel, loop.network().dialling(), loop.network().hook());
         channel.pipeline().addLast(link.handler());
         loop.execute(() -> {
             if (channel.isOpen()) {

@@ -29,7 +29,7 @@ final class Listener {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel accepted) {
-                        Sockets.prepare(accepted, tls, network.faults());
+                        Sockets.prepare(accepted, tls, network.hook());
                         accepted.pipeline().addLast(new Reception(network));
                     }
                 })

@@ -1,12 +1,9 @@
 package dev.hopmail.runtime.net;
 
-import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
-import java.lang.reflect.Field;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 
 /** Which thread runs a loop. It stays the same, unless it is caught in a task that blocks, and another takes over. */
@@ -22,7 +19,7 @@ final class LoopHandover {
     }
 
     private final String name;
-    private final ManualIoEventLoop io;
+    private final SteppedEventLoop io;
     private final Runnable loop;
     private final AtomicBoolean started = new AtomicBoolean();
     private final CountDownLatch ended = new CountDownLatch(1);
@@ -31,7 +28,7 @@ final class LoopHandover {
     private long risks;
 
     /** Each thread that takes over calls {@code loop} afresh. */
-    LoopHandover(String name, ManualIoEventLoop io, Runnable loop) {
+    LoopHandover(String name, SteppedEventLoop io, Runnable loop) {
         this.name = name;
         this.io = io;
         this.loop = loop;
@@ -40,20 +37,21 @@ final class LoopHandover {
     /** Does nothing the second time. */
     void start() {
         if (started.compareAndSet(false, true)) {
-            handTo(new FastThreadLocalThread(this::steer, name));
+            handTo(new FastThreadLocalThread(
+                    () -> {
+                        io.begin();
+                        steer();
+                    },
+                    name));
         }
     }
 
-    @SuppressWarnings("unchecked")
     private void handTo(Thread thread) {
         try {
-            // Netty's own setter works only once.
-            Field owner = ManualIoEventLoop.class.getDeclaredField("owningThread");
-            owner.setAccessible(true);
-            ((AtomicReference<Thread>) owner.get(io)).set(thread);
+            io.moveTo(thread);
             thread.setDaemon(true);
             thread.start();
-        } catch (ReflectiveOperationException | OutOfMemoryError e) {
+        } catch (OutOfMemoryError e) {
             Halt.because(e);
         }
     }

@@ -33,6 +33,7 @@ public final class Network implements AutoCloseable {
     private final Credentials credentials;
     private final String cluster;
     private final Faults faults;
+    private final LinkHook hook;
     private final RevokedServers revokedServers;
     private final SslContext dialling;
     private final Set<NodeLoop> loops = ConcurrentHashMap.newKeySet();
@@ -52,6 +53,7 @@ public final class Network implements AutoCloseable {
         this.credentials = credentials;
         this.cluster = credentials.cluster();
         this.faults = faults;
+        this.hook = faults.linkHook();
         this.exchange = new Exchange(credentials.identity().name());
         this.revokedServers = new RevokedServers(credentials);
         // A link checks the server's name in the cluster instead of its address, which may change.
@@ -135,6 +137,10 @@ public final class Network implements AutoCloseable {
     public void close() {
         listeners.forEach(Listener::close);
         loops.forEach(NodeLoop::close);
+    }
+
+    LinkHook hook() {
+        return hook;
     }
 
     String cluster() {

@@ -9,7 +9,6 @@ import dev.hopmail.runtime.fault.Clocks;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelPromise;
-import io.netty.channel.ManualIoEventLoop;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,7 +17,6 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,8 +43,8 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     private final boolean accepts;
     private final Clocks clocks;
     private final Pacer pacer = new Pacer();
-    private final ManualIoEventLoop io;
-    private final LoopHandover helm;
+    private final SteppedEventLoop io;
+    private final LoopHandover handover;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final PriorityQueue<Timer> timers = new PriorityQueue<>();
     private final Set<SocketLink> links = new HashSet<>();
@@ -68,13 +66,8 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         this.accepts = accepts;
         this.circuits = new Circuits(this, network.exchange(), group);
         this.clocks = network.faults().clocks();
-        io = new ManualIoEventLoop(null, Sockets.poller()) {
-            @Override
-            protected boolean canBlock() {
-                return !hasTasks && !closing;
-            }
-        };
-        helm = new LoopHandover(name, io, this::run);
+        io = new SteppedEventLoop(Sockets.poller(), () -> !hasTasks && !closing);
+        handover = new LoopHandover(name, io, this::run);
     }
 
     /** Starts the thread, which calls {@link Node#start} first. */
@@ -83,7 +76,7 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         schedule(0, started::start);
         circuits.start();
         every(SECOND, () -> List.copyOf(links).forEach(SocketLink::everySecond));
-        helm.start();
+        handover.start();
         if (accepts) {
             network.route(group, this);
         }
@@ -100,12 +93,12 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
 
     /** As {@link LoopHandover#risk}. Only from the task that follows each flush. */
     public void risk(Runnable task) {
-        helm.risk(task);
+        handover.risk(task);
     }
 
     /** As {@link LoopHandover#renew}. Only from the task that follows each flush. */
     public void renewThread() {
-        helm.renew();
+        handover.renew();
     }
 
     @Override
@@ -156,7 +149,7 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         if (isOwnThread()) {
             hasOwnTasks = true;
         } else if (first) {
-            io.wakeup();
+            io.wakeUp();
         }
     }
 
@@ -174,18 +167,14 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         if (node != null) {
             for (burst(); !closing; burst()) {
                 pacer.rest(node.paceNanos(), hasOwnTasks);
-                long wait = untilNextTimer();
-                io.run(wait > 0 ? wait : -1);
+                io.step(untilNextTimer());
             }
             runTasks();
             circuits.flush();
             circuits.close();
         }
         List.copyOf(links).forEach(SocketLink::close);
-        var _ = io.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-        while (!io.isTerminated()) {
-            io.runNow();
-        }
+        io.stop();
     }
 
     private void burst() {
@@ -276,7 +265,7 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         return network;
     }
 
-    ManualIoEventLoop io() {
+    SteppedEventLoop io() {
         return io;
     }
 
@@ -290,10 +279,10 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         network.forget(this);
         closing = true;
         // Even if it never served, since only its own thread can free the poller.
-        helm.start();
+        handover.start();
         if (!isOwnThread()) {
-            io.wakeup();
-            helm.awaitEnd();
+            io.wakeUp();
+            handover.awaitEnd();
         }
     }
 }

@@ -4,7 +4,6 @@ import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.link.StreamLink;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
-import dev.hopmail.runtime.fault.Impairer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -13,13 +12,12 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A link on one TLS connection. Everything here runs on its node's thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports a failed write or close through the pipeline.
-final class SocketLink extends StreamLink implements Impairer.Receiver {
+final class SocketLink extends StreamLink implements Conduit.Receiver {
     private static final Logger LOG = LoggerFactory.getLogger(SocketLink.class);
     private static final int HEARTBEAT_SECONDS = 3;
     // The protocol notices a silent peer far sooner. This only frees what a vanished one leaves behind.
@@ -46,7 +44,7 @@ final class SocketLink extends StreamLink implements Impairer.Receiver {
     private final boolean dialled;
     private Identity peer;
     private Phase phase;
-    private @Nullable Impairer impairer;
+    private Conduit conduit;
     private boolean closedByNode;
     private boolean dirty;
     // Counted in ticks, not by a clock, so that a process waking from a pause does not blame its peers.
@@ -62,6 +60,7 @@ final class SocketLink extends StreamLink implements Impairer.Receiver {
         this.peer = peer;
         this.peerGroup = peerGroup;
         this.phase = phase;
+        this.conduit = new Conduit.Direct(channel, this);
         this.dialled = phase == Phase.DIALLING;
         this.writer = new SocketWriter(queue, this::transmit, this::writable);
     }
@@ -77,8 +76,8 @@ final class SocketLink extends StreamLink implements Impairer.Receiver {
 
     /** Starts an accepted link. A heartbeat stands in for its hello, so that a fault can hold the welcome back. */
     void greet() {
-        impairer = network.faults().impairer(channel, peer.name(), this);
-        take(Unpooled.wrappedBuffer(new byte[Short.BYTES]));
+        conduit = network.hook().connected(channel, peer.name(), this);
+        conduit.received(Unpooled.wrappedBuffer(new byte[Short.BYTES]));
     }
 
     @Override
@@ -121,7 +120,7 @@ final class SocketLink extends StreamLink implements Impairer.Receiver {
 
     private ChannelFuture transmit(ByteBuf bytes) {
         secondsSinceWrite = 0;
-        return impairer == null ? channel.writeAndFlush(bytes) : impairer.write(bytes);
+        return conduit.write(bytes);
     }
 
     private void writable() {
@@ -139,11 +138,7 @@ final class SocketLink extends StreamLink implements Impairer.Receiver {
 
     @Override
     protected void pauseChanged() {
-        if (impairer == null) {
-            channel.config().setAutoRead(!paused());
-        } else {
-            impairer.pause(paused());
-        }
+        conduit.pause(paused());
     }
 
     @Override
@@ -158,9 +153,7 @@ final class SocketLink extends StreamLink implements Impairer.Receiver {
         if (phase != Phase.ENDED) {
             phase = Phase.ENDED;
             loop.forget(this);
-            if (impairer != null) {
-                impairer.close();
-            }
+            conduit.close();
             if (channel.isRegistered()) {
                 channel.close();
             } else {
@@ -196,12 +189,10 @@ final class SocketLink extends StreamLink implements Impairer.Receiver {
 
     /** The connection itself has ended, which a fault may hide for a while. */
     void lost(String cause) {
-        if (impairer != null) {
-            impairer.ended(cause);
-        } else if (phase == Phase.ENDED || !network.faults().isCutOffFrom(peer.name())) {
-            ended(cause);
-        } else {
+        if (phase == Phase.DIALLING && network.hook().silences(peer.name())) {
             loop.schedule(REDIAL_NANOS, () -> lost(cause));
+        } else {
+            conduit.ended(cause);
         }
     }
 
@@ -224,17 +215,9 @@ final class SocketLink extends StreamLink implements Impairer.Receiver {
             refuse("the identity " + proved.name() + " has been revoked");
         } else {
             peer = proved;
-            impairer = network.faults().impairer(channel, peer.name(), this);
+            conduit = network.hook().connected(channel, peer.name(), this);
             Greeting.Hello hello = new Greeting.Hello(Frame.VERSION, network.cluster(), peerGroup, loop.group());
             transmit(Greeting.encode(Greeting.HELLO, hello));
-        }
-    }
-
-    private void take(ByteBuf bytes) {
-        if (impairer == null) {
-            received(bytes);
-        } else {
-            impairer.received(bytes);
         }
     }
 
@@ -294,7 +277,7 @@ final class SocketLink extends StreamLink implements Impairer.Receiver {
 
             @Override
             public void channelRead(ChannelHandlerContext context, Object message) {
-                take((ByteBuf) message);
+                conduit.received((ByteBuf) message);
             }
 
             @Override

@@ -3,7 +3,6 @@ package dev.hopmail.runtime.net;
 import dev.hopmail.core.link.FrameReader;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
-import dev.hopmail.runtime.fault.Faults;
 import dev.hopmail.runtime.tls.Credentials;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -47,7 +46,7 @@ final class Sockets {
         return EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
     }
 
-    static void prepare(Channel channel, SslContext tls, Faults faults) {
+    static void prepare(Channel channel, SslContext tls, LinkHook hook) {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         // What the kernel holds unsent, no control frame can pass. Only epoll's channels know this option.
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) Frame.FRAGMENT_BYTES);
@@ -55,7 +54,7 @@ final class Sockets {
         channel.config()
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(2 << 10, 4 << 10, 128 << 10).maxMessagesPerRead(2));
-        faults.meter(channel);
+        hook.opened(channel);
         SslHandler handler = tls.newHandler(channel.alloc());
         // The set-up as a whole has a deadline.
         handler.setHandshakeTimeoutMillis(0);

@@ -7,6 +7,8 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.link.FrameReader;
+import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Identity.Role;
@@ -298,16 +300,42 @@ final class NetworkTest {
             public void closed(Link link) {}
         });
         try (Raw raw = greet(hostKeys(), Frame.VERSION)) {
-            byte[] call = Codec.of(Frame.class).encode(new CallFrame.Call(1, new ServerRequest.FindDistrict(), null));
             for (int i = 0; i < calls; i++) {
-                raw.socket().getOutputStream().write(new byte[] {0, (byte) call.length});
-                raw.socket().getOutputStream().write(call);
+                write(raw, new CallFrame.Call(i, new ServerRequest.FindDistrict(), null));
             }
             served.acquire(8);
             assertThat(served.tryAcquire(calls / 2, 1, TimeUnit.SECONDS)).isFalse();
             raw.socket().getInputStream().skipNBytes((long) calls * text.length());
             served.acquire(calls - 8);
         }
+    }
+
+    @Test
+    void theKernelHoldsLittleOfALargeFrameAheadOfAControlFrame() throws Exception {
+        try (Raw raw = greet(hostKeys(), Frame.VERSION)) {
+            raw.socket().setReceiveBufferSize(128 << 10);
+            write(raw, new CallFrame.NotLeader(1, "", 0));
+            Link accepted = member.next().link();
+            member.send(accepted, 2, "x".repeat(20 << 20));
+            member.expectSilence();
+            member.onLoop(() -> {
+                accepted.send(new LogFrame.LaterTerm(3));
+                return accepted;
+            });
+            FrameReader reader = new FrameReader();
+            List<Frame> frames = new ArrayList<>();
+            reader.append(raw.socket().getInputStream().readNBytes(1 << 20));
+            for (Frame next = reader.next(Frame.MAX_BYTES); next != null; next = reader.next(Frame.MAX_BYTES)) {
+                frames.add(next);
+            }
+            assertThat(frames).endsWith(new LogFrame.LaterTerm(3));
+        }
+    }
+
+    private static void write(Raw raw, Frame small) throws IOException {
+        byte[] bytes = Codec.of(Frame.class).encode(small);
+        raw.socket().getOutputStream().write(new byte[] {0, (byte) bytes.length});
+        raw.socket().getOutputStream().write(bytes);
     }
 
     @Test
