@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A link over anything that carries bytes. A subclass empties {@link #queue} and fills {@link #reader}. */
 public abstract class StreamLink implements Link {
-    /** Past this backlog of answers, a caller's further calls wait unread. */
-    public static final long MOST_UNREAD_ANSWER_BYTES = 8 << 20;
-
     private static final long RECEIPT_NANOS = 250_000_000;
 
     private record Waiter(long bytes, Runnable task) {}

@@ -9,6 +9,9 @@ public interface Link {
     /** Stands in for a group's number: a server's steward, or a node that is no group's member. */
     int SUPERVISOR = -1;
 
+    /** Past this backlog of answers, a caller's further calls wait unread. */
+    long MOST_UNREAD_ANSWER_BYTES = 8 << 20;
+
     /** Who is at the other end. */
     Identity peer();
 

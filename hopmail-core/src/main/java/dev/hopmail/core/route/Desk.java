@@ -2,6 +2,7 @@ package dev.hopmail.core.route;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
@@ -73,7 +74,7 @@ public final class Desk {
                 ticket.session(), new CallFrame.Return(ticket.call(), answer, place.depot(), place.incarnation()));
         if (ticket.group() == context.group()) {
             relay(relay);
-        } else {
+        } else if (!mustWaitForRoom(answer) || context.hasRoom(ticket.group())) {
             context.send(ticket.group(), relay);
         }
     }
@@ -84,9 +85,16 @@ public final class Desk {
 
     public void relay(RouteFrame.Relay relay) {
         Link link = links.get(relay.session());
-        if (link != null) {
+        if (link != null
+                && (!mustWaitForRoom(relay.answer().answer())
+                        || link.backlogBytes() <= Link.MOST_UNREAD_ANSWER_BYTES)) {
             link.send(relay.answer());
         }
+    }
+
+    /** Many reads may be let in before the first is answered, each for a whole state. Their callers ask again. */
+    private static boolean mustWaitForRoom(Answer answer) {
+        return answer instanceof AgentAnswer.State;
     }
 
     public void closed(Link link) {

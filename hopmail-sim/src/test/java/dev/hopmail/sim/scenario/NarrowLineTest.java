@@ -3,6 +3,7 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.StateKey;
+import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.log.LogFrame;
@@ -14,6 +15,7 @@ import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Large things on lines that take seconds to carry them. */
@@ -96,6 +98,23 @@ final class NarrowLineTest {
         rig.until(() -> handled.size() == 2);
         assertThat(handled).containsExactly("small", "large");
         assertThat(trouble).isEmpty();
+    }
+
+    @Test
+    void aSlowClientThatAsksForManyLargeStatesFillsNoServerAndGetsThemAll() {
+        rig.on("grow", (turn, _) -> turn.set(StateKey.of("ballast", byte[].class), new byte[2 << 20]));
+        rig.create("a", "host-1");
+        rig.send("a", "grow");
+        rig.runSeconds(1);
+        Runnable widen = rig.network.bandwidth(rig.cluster.clientMachines(), MBIT);
+        List<CompletableFuture<AgentState>> reads =
+                Stream.generate(() -> rig.client.peek("a")).limit(40).toList();
+        rig.runSeconds(3);
+        assertThat(rig.cluster.servers())
+                .allSatisfy(server ->
+                        assertThat(server.machine().process().queuedBytes()).isLessThan(12 << 20));
+        widen.run();
+        reads.forEach(read -> assertThat(rig.await(read).get(Rig.COUNT)).contains(1));
     }
 
     @Test
