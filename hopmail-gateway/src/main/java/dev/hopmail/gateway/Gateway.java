@@ -40,7 +40,10 @@ public final class Gateway implements AutoCloseable {
         String server = network.credentials().identity().name();
         door = new CertificateDoor(network::isRevoked, caller -> Hopmail.client(network, seeds, CALL_TIMEOUT, caller));
         watcher = Hopmail.client(network, seeds, WATCH_TIMEOUT, null);
-        members = new Fresh<>(MEMBERS_LIFE, System::nanoTime, () -> OwnMembers.ask(watcher, server));
+        members = new Fresh<>(
+                MEMBERS_LIFE,
+                System::nanoTime,
+                () -> OwnMembers.ask(watcher, server, network.credentials().expiry()));
         metrics = new Metrics(members);
         Api api = new Api(door, StatusFeed.of(watcher), metrics::served);
         site = Site.start(Addresses.parse(address), network.credentials().sslContext(), config -> {

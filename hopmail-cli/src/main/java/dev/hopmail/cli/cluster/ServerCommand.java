@@ -9,6 +9,7 @@ import dev.hopmail.core.node.Tuning;
 import dev.hopmail.gateway.Gateway;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.fault.TraceWriter;
+import dev.hopmail.runtime.net.Addresses;
 import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.server.LeaderCores;
@@ -89,6 +90,9 @@ public final class ServerCommand implements Callable<Integer> {
                             seed.servers().stream().map(ClusterMap.Server::name).toList()));
         }
         String address = listen == null ? self.address() : Names.checkAddress(listen);
+        if (listen == null && !seed.trial()) {
+            Addresses.checkReachable(address);
+        }
         Tuning tuning = process.tuning();
         Network network = process.network(Identity.Role.SERVER);
         Observer observer = network.faults().observer(trace == null ? Observer.NONE : new TraceWriter(trace));

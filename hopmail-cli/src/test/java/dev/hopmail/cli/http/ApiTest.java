@@ -9,13 +9,19 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.gateway.metrics.OwnMembers;
 import dev.hopmail.runtime.cluster.Ports;
+import dev.hopmail.runtime.tls.Authority;
 import dev.hopmail.runtime.tls.Credentials;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -303,5 +309,37 @@ class ApiTest {
                 .filter(line -> line.matches(series + "[{} ].*"))
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
                 .sum();
+    }
+
+    @Test
+    void certificatesNearTheirEndRaiseAnAlertUntilTheyAreRenewed() {
+        List<Identity> expiring =
+                List.of(new Identity(Identity.Role.SERVER, "server-0"), new Identity(Identity.Role.HOST, "host-1"));
+        for (Identity identity : expiring) {
+            KeyPair keys = Credentials.newKeyPair();
+            Authority authority = grid.folder.authority();
+            X509Certificate brief =
+                    authority.sign(identity, keys.getPublic(), List.of("127.0.0.1"), Duration.ofDays(20));
+            Credentials.save(
+                    grid.folder.credentials(identity.name()), authority.certificate(), brief, keys.getPrivate());
+        }
+        double end =
+                Credentials.load(grid.folder.credentials("server-0")).expiry().getEpochSecond();
+
+        Grid.await(
+                () -> admin.get("/v1/status").at("/alerts"),
+                alerts -> alerts.matches(".*host-1[^}]*certificate ends at.*"));
+        Grid.await(
+                () -> admin.get("/metrics").text(),
+                text -> text.contains("hopmail_certificate_expiry_timestamp_seconds " + end));
+
+        expiring.forEach(identity -> grid.folder
+                .authority()
+                .issue(identity, List.of("127.0.0.1"), grid.folder.credentials(identity.name())));
+        Grid.await(() -> admin.get("/v1/status").at("/alerts"), alerts -> !alerts.contains("certificate"));
+        assertThat(new OwnMembers(grid.folder.map(), List.of(), Instant.EPOCH).obstacles())
+                .singleElement()
+                .asString()
+                .contains("certificate expired");
     }
 }

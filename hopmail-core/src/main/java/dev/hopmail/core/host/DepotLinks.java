@@ -165,7 +165,7 @@ final class DepotLinks {
         if (line.link == null && district != null && lines.contains(line)) {
             line.silentBeats = 0;
             line.link = env.connect(line.server.name(), line.server.address(), district.depot());
-            line.link.send(new HostFrame.Beat(env.micros(), district.version()));
+            line.link.send(new HostFrame.Beat(env.micros(), district.version(), env.certificateExpiry()));
         }
     }
 
@@ -200,7 +200,7 @@ final class DepotLinks {
             if (line.link != null && ++line.silentBeats > SILENT_BEATS) {
                 redial(line);
             } else if (line.link != null && district != null) {
-                line.link.send(new HostFrame.Beat(env.micros(), district.version()));
+                line.link.send(new HostFrame.Beat(env.micros(), district.version(), env.certificateExpiry()));
             }
         }
         // The depot may have moved to other servers while this host was cut off.

@@ -24,6 +24,11 @@ public interface Env extends Executor {
         return load() > 0.7;
     }
 
+    /** When this process's certificate runs out, in seconds since 1970. */
+    default long certificateExpiry() {
+        return Long.MAX_VALUE;
+    }
+
     /** Writes a line in the process's log. The caller bounds the rate. */
     default void log(String line) {}
 

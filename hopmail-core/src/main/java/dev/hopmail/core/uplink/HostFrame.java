@@ -8,9 +8,9 @@ import java.util.Map;
 
 /** From a host to a member of its depot. */
 public sealed interface HostFrame extends Frame {
-    /** A sign of life, to every member, with the host's clock and the version of its map. */
+    /** A sign of life, to every member, with the host's clock, the version of its map and its certificate's end. */
     @Tag(70)
-    record Beat(long micros, long version) implements HostFrame, Control {
+    record Beat(long micros, long version, long certificateExpiry) implements HostFrame, Control {
         public static final long INTERVAL_NANOS = 400_000_000;
     }
 

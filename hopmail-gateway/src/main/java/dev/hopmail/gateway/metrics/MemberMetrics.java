@@ -66,6 +66,11 @@ final class MemberMetrics {
                 "Whether /readyz succeeds",
                 Map.of(Labels.EMPTY, own),
                 o -> o.obstacles().isEmpty());
+        all.gauge(
+                "certificate_expiry_timestamp_seconds",
+                "When this server's certificate runs out",
+                Map.of(Labels.EMPTY, own),
+                o -> (double) o.certificateExpiry().getEpochSecond());
         all.addMembers();
         all.addCounters();
         all.addDepots();

@@ -5,6 +5,7 @@ import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.LogStatus;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,16 +17,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param map null while the server has none
  */
-public record OwnMembers(@Nullable ClusterMap map, List<Member> members) {
+public record OwnMembers(@Nullable ClusterMap map, List<Member> members, Instant certificateExpiry) {
     /** Its status is null if it did not answer. */
     public record Member(ClusterMap.Group group, @Nullable MemberStatus status) {}
 
-    public static OwnMembers ask(ClientNode client, String server) {
+    public static OwnMembers ask(ClientNode client, String server, Instant certificateExpiry) {
         ClusterMap map;
         try {
             map = client.topology().join().map();
         } catch (CompletionException unanswered) {
-            return new OwnMembers(null, List.of());
+            return new OwnMembers(null, List.of(), certificateExpiry);
         }
         List<CompletableFuture<Member>> members = map.groups().stream()
                 .filter(group -> group.runsOn(server))
@@ -33,11 +34,14 @@ public record OwnMembers(@Nullable ClusterMap map, List<Member> members) {
                         .handle((answer, _) ->
                                 new Member(group, answer instanceof MemberStatus status ? status : null)))
                 .toList();
-        return new OwnMembers(map, members.stream().map(CompletableFuture::join).toList());
+        return new OwnMembers(map, members.stream().map(CompletableFuture::join).toList(), certificateExpiry);
     }
 
     /** Why the server cannot yet be counted on; empty once every member can help its group to commit. */
     public List<String> obstacles() {
+        if (certificateExpiry.isBefore(Instant.now())) {
+            return List.of("its certificate expired at " + certificateExpiry + ", so it can make no new link");
+        }
         if (map == null) {
             return List.of("this server has no cluster map");
         }

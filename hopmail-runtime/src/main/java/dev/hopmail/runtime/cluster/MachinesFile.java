@@ -5,6 +5,7 @@ import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Machine;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Planner;
+import dev.hopmail.runtime.net.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -34,6 +35,9 @@ public final class MachinesFile {
                         "machine");
         String cluster = root.has("cluster") ? root.text("cluster", name -> Names.check("cluster", name)) : "hopmail";
         int port = root.number("port", 65_534, DEFAULT_PORT);
+        if (port == 0) {
+            throw root.problem("port", "port must be from 1 to 65534, since other machines have to know it");
+        }
         int districtSize = root.number("district_size", MOST, 0);
         int groupSize = root.number("group_size", MOST, 3);
         if (groupSize != 3 && groupSize != 5) {
@@ -61,10 +65,16 @@ public final class MachinesFile {
                 throw table.problem("name", "the machine " + name + " is listed twice");
             }
         }
+        if (machines.isEmpty()) {
+            throw root.problem("machine", "it lists no machine; give each a table headed [[machine]]");
+        }
         return List.copyOf(machines.values());
     }
 
     private static String checkHost(String host) {
+        if (host.equals("0.0.0.0") || host.equals("::") || (host.matches("[0-9.]+") && !Addresses.isLiteral(host))) {
+            throw new IllegalArgumentException(host + " is not an address at which other machines can reach this one");
+        }
         try {
             if (host.chars().filter(letter -> letter == ':').count() == 1) {
                 throw new IllegalArgumentException(host + " has a port");

@@ -48,8 +48,9 @@ final class TomlTable {
             return new TomlTable(
                     file, text.lines().toList(), TomlMapper.shared().readTree(text), 0);
         } catch (JacksonException e) {
-            String line = e.getLocation() == null ? "" : ":" + e.getLocation().getLineNr();
-            throw new IllegalArgumentException(file + line + ": " + e.getOriginalMessage(), e);
+            int number = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
+            throw new IllegalArgumentException(
+                    file + ":" + TomlSyntax.explain(text, number, e.getOriginalMessage()), e);
         }
     }
 
@@ -57,7 +58,12 @@ final class TomlTable {
     TomlTable only(String... known) {
         for (String key : node.propertyNames()) {
             if (!Arrays.asList(known).contains(key)) {
-                throw problem(key, "unknown key " + key + "; the keys here are " + String.join(", ", known));
+                throw problem(
+                        key,
+                        "unknown key " + key + "; the keys here are " + String.join(", ", known)
+                                + (start == 0
+                                        ? ""
+                                        : ". A setting of the whole cluster goes above the first [heading]"));
             }
         }
         return this;
@@ -90,6 +96,9 @@ final class TomlTable {
 
     int number(String key, int most) {
         JsonNode value = required(key);
+        if (value.isString()) {
+            throw problem(key, key + " must be a whole number, without quotes");
+        }
         if (!value.isIntegralNumber() || !value.canConvertToInt() || value.asInt() < 0 || value.asInt() > most) {
             throw problem(key, key + " must be a whole number from 0 to " + most);
         }
@@ -135,7 +144,7 @@ final class TomlTable {
             } else if (value.isValueNode()) {
                 settings.put(name + "." + setting, value.asString().strip());
             } else {
-                throw problem(key, shape);
+                throw problem(setting, name + "." + setting + " must be a single value, not a list");
             }
         });
     }

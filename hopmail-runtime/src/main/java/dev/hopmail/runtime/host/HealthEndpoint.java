@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
 final class HealthEndpoint implements AutoCloseable {
     private final HttpServer server;
 
-    HealthEndpoint(String address, BooleanSupplier ready) {
+    HealthEndpoint(String address, BooleanSupplier ready, BooleanSupplier expired) {
         try {
             server = HttpServer.create(Addresses.resolve(address), 16);
         } catch (IOException e) {
@@ -20,6 +20,9 @@ final class HealthEndpoint implements AutoCloseable {
         server.createContext("/", exchange -> {
             switch (exchange.getRequestURI().getPath()) {
                 case "/healthz" -> answer(exchange, 200, "ok");
+                case String path
+                when path.equals("/readyz") && expired.getAsBoolean() ->
+                    answer(exchange, 503, "its certificate has expired");
                 case "/readyz" -> {
                     boolean joined = ready.getAsBoolean();
                     answer(exchange, joined ? 200 : 503, joined ? "ready" : "waiting for the depot");

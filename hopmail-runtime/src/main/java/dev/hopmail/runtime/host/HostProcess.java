@@ -38,7 +38,9 @@ public final class HostProcess implements AutoCloseable {
         loop = network.loop(identity.name());
         handlers = new HandlerPool(loop, code::bundle);
         host = new Host(loop, identity.name(), seeds, code, connectors, handlers, tuning);
-        health = healthAddress == null ? null : new HealthEndpoint(healthAddress, host::inSession);
+        health = healthAddress == null
+                ? null
+                : new HealthEndpoint(healthAddress, host::inSession, network.credentials()::hasExpired);
         var _ = host.ready().thenRun(network.faults()::ready);
         loop.start(host);
     }

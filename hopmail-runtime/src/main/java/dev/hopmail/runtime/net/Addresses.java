@@ -44,4 +44,22 @@ public final class Addresses {
     public static boolean isLiteral(String host) {
         return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
     }
+
+    /**
+     * Refuses a server's address if its name means loopback on this machine, as Debian's {@code /etc/hosts} has it. The
+     * server would listen where no other machine can reach it.
+     */
+    public static void checkReachable(String address) {
+        checkReachable(resolve(address));
+    }
+
+    static void checkReachable(InetSocketAddress own) {
+        String name = own.getHostString();
+        if (own.getAddress().isLoopbackAddress() && !isLiteral(name) && !name.matches("(?i)(.*\\.)?localhost\\.?")) {
+            throw new IllegalArgumentException("on this machine " + name + " resolves to "
+                    + own.getAddress().getHostAddress() + ", which no other machine can reach; correct that line of"
+                    + " /etc/hosts, or give the server --listen=0.0.0.0:" + own.getPort()
+                    + " (with hopmail start: --server-arg=--listen=0.0.0.0:" + own.getPort() + ")");
+        }
+    }
 }

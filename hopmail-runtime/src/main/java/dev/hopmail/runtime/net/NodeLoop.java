@@ -102,6 +102,11 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     }
 
     @Override
+    public long certificateExpiry() {
+        return network.credentials().expiry().getEpochSecond();
+    }
+
+    @Override
     public long nanos() {
         return clocks.nanos();
     }

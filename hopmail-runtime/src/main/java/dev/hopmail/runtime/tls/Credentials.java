@@ -37,6 +37,7 @@ public final class Credentials {
 
     private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
     private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
+    private static final Duration RECHECK = Duration.ofSeconds(2);
 
     /** A certificate and its key, as their files held them at those times of change. */
     record Proof(X509Certificate certificate, PrivateKey key, List<Long> written) {}
@@ -45,6 +46,7 @@ public final class Credentials {
     private final X509Certificate authority;
     private final Identity identity;
     private Proof proof;
+    private long checkedNanos = System.nanoTime();
 
     private Credentials(Path folder) {
         this.folder = folder;
@@ -192,6 +194,20 @@ public final class Credentials {
 
     public X509Certificate certificate() {
         return proof().certificate();
+    }
+
+    /** When the certificate runs out. Cheap enough for each heartbeat, and a renewal shows within seconds. */
+    public synchronized Instant expiry() {
+        if (System.nanoTime() - checkedNanos > RECHECK.toNanos()) {
+            checkedNanos = System.nanoTime();
+            proof();
+        }
+        return proof.certificate().getNotAfter().toInstant();
+    }
+
+    /** Links that are open outlive the certificate, but no new one can be made. */
+    public boolean hasExpired() {
+        return expiry().isBefore(Instant.now());
     }
 
     public KeyManager keyManager() {

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterFileTest {
     private static final String MACHINES = """
@@ -77,6 +79,25 @@ class ClusterFileTest {
         assertThatThrownBy(() -> plan(MACHINES.replace("\"5m\"", "\"soon\"")))
                 .hasMessageContaining(":2: \"soon\" is not a time");
         assertThatThrownBy(() -> plan(MACHINES.replace("\"east\"", "east"))).hasMessageContaining("machines.toml:16:");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+            "east"     | east        | :16: a value other than a whole number, true or false needs quotes
+            "east"     | \u201ceast\u201d | :16: replace the character U+201C (LEFT DOUBLE QUOTATION MARK)
+            "east"     | "east       | :16: the closing quote is missing
+            "east"     | "C:\\Users"  | :16: text with backslashes needs single quotes
+            hosts = 5  | hosts\u00a0= 5 | :25: replace the character U+00A0 (NO-BREAK SPACE)
+            hosts = 5  | hosts: 5    | :25: write = between
+            hosts = 5  | hosts =     | :25: the value is missing
+            hosts = 5  | hosts = "5" | :25: hosts must be a whole number, without quotes
+            hosts = 5  | spares = 1  | A setting of the whole cluster goes above
+            [[machine]] | [machine]  | takes double brackets
+            10.0.0.1   | 10.0.0.311  | :10: 10.0.0.311 is not an address
+            10.0.0.1   | 0.0.0.0     | :10: 0.0.0.0 is not an address
+            """)
+    void aSlipOfTheHandIsNamed(String right, String wrong, String cause) {
+        assertThatThrownBy(() -> plan(MACHINES.replace(right, wrong))).hasMessageContaining(cause);
     }
 
     @Test

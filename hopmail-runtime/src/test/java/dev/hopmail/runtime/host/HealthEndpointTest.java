@@ -14,12 +14,15 @@ final class HealthEndpointTest {
     @Test
     void aHostIsHealthyAtOnceAndReadyOnceItHasJoined() throws Exception {
         AtomicBoolean joined = new AtomicBoolean();
-        try (HealthEndpoint endpoint = new HealthEndpoint("127.0.0.1:0", joined::get)) {
+        AtomicBoolean expired = new AtomicBoolean();
+        try (HealthEndpoint endpoint = new HealthEndpoint("127.0.0.1:0", joined::get, expired::get)) {
             assertThat(status(endpoint, "/healthz")).isEqualTo(200);
             assertThat(status(endpoint, "/readyz")).isEqualTo(503);
             joined.set(true);
             assertThat(status(endpoint, "/readyz")).isEqualTo(200);
-            assertThatThrownBy(() -> new HealthEndpoint("127.0.0.1:" + endpoint.port(), joined::get))
+            expired.set(true);
+            assertThat(status(endpoint, "/readyz")).isEqualTo(503);
+            assertThatThrownBy(() -> new HealthEndpoint("127.0.0.1:" + endpoint.port(), joined::get, expired::get))
                     .hasMessageContaining("in use");
         }
     }

@@ -30,6 +30,7 @@ public final class Uplinks {
         public int longestSilence;
 
         public long clockOffsetMicros;
+        public long certificateExpiry = Long.MAX_VALUE;
 
         private Uplink(String host, Link link) {
             this.host = host;
@@ -70,6 +71,7 @@ public final class Uplinks {
         uplink.heard();
         if (frame instanceof HostFrame.Beat beat) {
             uplink.longestSilence = Math.max(0, uplink.longestSilence - 1);
+            uplink.certificateExpiry = beat.certificateExpiry();
             uplink.clockOffsetMicros = beat.micros() - context.env().micros();
             if (beat.version() < context.topology().map().version()) {
                 sendDistrict(uplink);

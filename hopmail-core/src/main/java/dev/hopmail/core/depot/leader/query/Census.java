@@ -200,6 +200,7 @@ public final class Census {
                         "clock-skew", host.name(), "its clock is " + offset / 1_000_000 + " s from its depot's"));
             }
         }
+        alerts.addAll(ExpiryAlerts.of(context, hosts));
         totals.alerts.values().forEach(alerts::addAll);
         return new DepotStatus(
                 described,
