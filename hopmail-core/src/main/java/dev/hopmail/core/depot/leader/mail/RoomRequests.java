@@ -17,6 +17,9 @@ import java.util.Map;
  * their own business: see {@link Waitlists}.
  */
 public final class RoomRequests {
+    /** What is called for leaves in one burst, and other mail would wait behind a large one. */
+    private static final int MOST_MESSAGES = 128;
+
     private record Asker(int group, String sender) {}
 
     private final GroupContext<DepotRecord> context;
@@ -41,7 +44,7 @@ public final class RoomRequests {
             return;
         }
         int parts = Math.max(waiting.size(), context.topology().depots().size());
-        int messages = Math.max(1, (Limits.MAILBOX_MESSAGES - agent.mailbox.size()) / parts);
+        int messages = Math.clamp((Limits.MAILBOX_MESSAGES - agent.mailbox.size()) / parts, 1, MOST_MESSAGES);
         long bytes = Math.max(1, (Limits.QUEUE_BYTES - agent.mailbox.bytes()) / parts);
         for (Asker asker : List.copyOf(waiting.keySet())) {
             if (hasRoom(agent, asker.sender())) {

@@ -21,6 +21,7 @@ public final class Sweeper {
     private final ArrayDeque<Resident> round = new ArrayDeque<>();
     private final ArrayDeque<Question> questions = new ArrayDeque<>();
     private int visitsPerTick;
+    private long nanosPerVisit;
     private long nextRound;
 
     /** {@code onSweptClean} hears, once a round, of each ended agent that has no lanes left. */
@@ -44,9 +45,10 @@ public final class Sweeper {
             nextRound = now + roundNanos;
             round.addAll(state.agents());
             visitsPerTick = (int) (round.size() * GroupContext.TICK_NANOS / roundNanos) + 1;
+            nanosPerVisit = roundNanos / Math.max(1, round.size());
         }
         for (int visits = 0;
-                visits < visitsPerTick && !round.isEmpty() && questions.size() < QUESTIONS_PER_TICK;
+                visits < visitsPerTick && visitIsDue(now) && questions.size() < QUESTIONS_PER_TICK;
                 visits++) {
             visit(round.remove());
         }
@@ -57,6 +59,11 @@ public final class Sweeper {
                 router.send(question.sender(), new Body.AskMark(agent.name, router.placeOf(agent)), agent.ended);
             }
         }
+    }
+
+    /** Spreads even a few agents over the whole round, or their questions would take all of a leader's time. */
+    private boolean visitIsDue(long now) {
+        return !round.isEmpty() && (round.size() + visitsPerTick) * nanosPerVisit >= nextRound - now;
     }
 
     /** An agent that never stays for a round would otherwise never be swept. One with many lanes cannot wait long. */
