@@ -35,6 +35,11 @@ public final class DelayWindow {
         return shrankAt != null && now - shrankAt < nanos;
     }
 
+    /** Begins again from that size at most, since what it has learnt may no longer hold. */
+    public void restartFrom(long most) {
+        size = Math.min(size, most);
+    }
+
     public void sample(long delayNanos) {
         leastNanos = Math.min(leastNanos, delayNanos);
     }

@@ -13,6 +13,9 @@ final class Channel {
     // Well above what admission allows a commit, so that the receiver holds back its own timers before our mail.
     private static final long TARGET_NANOS = 200_000_000;
     private static final int LEAST_BYTES = 16 << 10;
+    // After an outage every other depot has a full window waiting, which would swamp the leader that has just come
+    // back.
+    private static final int RESTART_BYTES = 256 << 10;
     private static final long MOST_LOOKUP_GAP_NANOS = 15_000_000_000L;
 
     final int group;
@@ -47,6 +50,8 @@ final class Channel {
         connected = context.connected(group);
         if (connected) {
             window.review(now, LEAST_BYTES, context.grantFrom(group).mailBytes());
+        } else {
+            window.restartFrom(RESTART_BYTES);
         }
         if (waiting.size() == 0) {
             idleAt = now;
