@@ -16,8 +16,8 @@ public record Grant(int mailBytes, int parcels) {
         return new Grant(Math.clamp(MAIL_BYTES_IN_ALL / groups, 1 << 20, 8 << 20), PARCELS);
     }
 
-    /** Slows arrivals to a trickle. With none at all, busy depots would each wait for the others to take an agent. */
-    public Grant withFewParcels() {
-        return new Grant(mailBytes, 1);
+    /** Slows arrivals, to a trickle at most. With none at all, busy depots would each wait for the others to take an agent. */
+    public Grant withParcels(int most) {
+        return new Grant(mailBytes, Math.clamp(most, 1, parcels));
     }
 }

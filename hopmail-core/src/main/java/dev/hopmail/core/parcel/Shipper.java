@@ -68,10 +68,22 @@ public final class Shipper {
         return weight > 4L * context.tuning().pieceBytes();
     }
 
+    /**
+     * Takes credit for the parcel whose record has just been proposed, until that commits. Otherwise every agent that
+     * waits would leave on the same free credit.
+     */
+    public void reserve(int target, long weight) {
+        charge(target, weight, 1);
+        context.afterCommit(() -> charge(target, weight, -1));
+    }
+
     private void charge(Parcel parcel, int parcels) {
-        Debt debt = debts.computeIfAbsent(parcel.id().group(), _ -> new Debt());
+        charge(parcel.id().group(), parcel.cargo().weight(), parcels);
+    }
+
+    private void charge(int target, long weight, int parcels) {
+        Debt debt = debts.computeIfAbsent(target, _ -> new Debt());
         debt.parcels += parcels;
-        long weight = parcel.cargo().weight();
         if (bulky(weight)) {
             debt.bulky += parcels;
         } else {

@@ -271,7 +271,7 @@ public final class DepotLeader implements DepotEvents {
     }
 
     public Grant grant(Grant usual) {
-        return admission.swelling() ? usual.withFewParcels() : usual;
+        return admission.grant(usual);
     }
 
     public void leaderChanged(int group) {

@@ -143,6 +143,9 @@ public final class Departures {
         }
         int chain = stay.homeKnows ? 1 : agent.chain + 1;
         context.propose(new DepotRecord.Depart(agent.name, agent.incarnation, host.depot(), host.name(), cause, chain));
+        if (host.depot() != context.group()) {
+            shipper.reserve(host.depot(), agent.weight());
+        }
     }
 
     public void tick() {

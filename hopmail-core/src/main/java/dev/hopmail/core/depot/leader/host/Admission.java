@@ -4,6 +4,7 @@ import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.flow.DelayWindow;
+import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.uplink.DepotFrame;
 import java.util.List;
@@ -19,12 +20,15 @@ public final class Admission {
     private static final int LEAST_TIMER_BYTES_IN_ALL = 256 << 10;
     private static final int MOST_PULSE_BYTES = 64 << 10;
     private static final long BEHIND_NANOS = 1_000_000_000;
+    // The window of an overloaded depot grows for seconds between cuts, and agents would flow in during each lull.
+    private static final long CALM_NANOS = 5_000_000_000L;
 
     private final GroupContext<DepotRecord> context;
     private final DepotState state;
     private final DelayWindow timers;
     private int turnBytes;
     private long keptUpAt;
+    private long heldBackAt;
     private int agentsThen;
 
     public Admission(GroupContext<DepotRecord> context, DepotState state) {
@@ -39,8 +43,11 @@ public final class Admission {
         int hosts = Math.max(1, context.topology().district(context.group()).size());
         turnBytes = Math.clamp(TURN_BYTES_IN_ALL / hosts, 512 << 10, 8 << 20);
         timers.review(now, Math.max(8 << 10, LEAST_TIMER_BYTES_IN_ALL / hosts), turnBytes / 2);
-        if (!timers.shrankWithin(BEHIND_NANOS / 2, now)) {
+        if (timers.shrankWithin(GroupContext.TICK_NANOS, now)) {
+            heldBackAt = now;
+        } else if (!timers.shrankWithin(CALM_NANOS, now)) {
             keptUpAt = now;
+            heldBackAt = now;
             agentsThen = state.agents().size();
         }
     }
@@ -73,12 +80,18 @@ public final class Admission {
 
     /** Whether it has been holding timers back for a while. */
     public boolean behind() {
-        return context.env().nanos() - keptUpAt > BEHIND_NANOS;
+        return heldBackAt - keptUpAt > BEHIND_NANOS;
     }
 
     /** A depot that is behind lets its agents leave late, so it would fill up if they arrived at the full rate. */
-    public boolean swelling() {
+    private boolean swelling() {
         return behind() && state.agents().size() > agentsThen + agentsThen / 8;
+    }
+
+    /** Even before it swells, since the hops that have gathered meanwhile would all arrive at once. */
+    public Grant grant(Grant usual) {
+        int share = agentsThen / 8 / context.topology().depots().size();
+        return behind() ? usual.withParcels(swelling() ? 1 : share) : usual;
     }
 
     public void addAlerts(List<DepotStatus.Alert> alerts) {
