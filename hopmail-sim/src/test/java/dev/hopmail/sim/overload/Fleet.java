@@ -1,0 +1,87 @@
+package dev.hopmail.sim.overload;
+
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.log.LogTuning;
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.sim.cluster.Shape;
+import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.cluster.Software;
+import dev.hopmail.sim.world.Capacity;
+import dev.hopmail.sim.world.World;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Three districts of two hosts, with finite processors and open-loop load. Times are seconds from the load's start. */
+final class Fleet {
+    static final Capacity CAPACITY = new Capacity(50 * World.MICRO, 200);
+
+    /** Long enough to create the agents and to tell their homes. */
+    private static final long SETUP_NANOS = 5 * World.SECOND;
+
+    final World world = new World(1);
+    final Traffic traffic = new Traffic(this);
+    final SimCluster cluster;
+    final List<String> hosts = Shape.numberedHosts(6);
+
+    private final Map<String, Team> teams = new LinkedHashMap<>();
+    private long zero;
+
+    Fleet(int servers) {
+        world.limit(CAPACITY);
+        Shape shape = new Shape(servers, 3, 1, hosts, 2, World.MILLI, 16 << 20, Tuning.DEFAULT, LogTuning.DEFAULT);
+        cluster = new SimCluster(world, shape, new Software(Map.of(Talker.TYPE, _ -> new Talker(this)), _ -> Map.of()));
+        cluster.observe(traffic);
+        cluster.start();
+    }
+
+    Team team(String name, int size, List<String> where) {
+        return teams.computeIfAbsent(name, _ -> new Team(name, size, where));
+    }
+
+    Team teamOf(String agent) {
+        return Objects.requireNonNull(teams.get(agent.substring(0, agent.indexOf('-'))));
+    }
+
+    /** Creates the teams, and runs until their load begins. */
+    void start() {
+        zero = world.now() + SETUP_NANOS;
+        ClientNode client = cluster.connect(cluster.addClientMachine(), Duration.ofMinutes(1));
+        teams.values().stream()
+                .flatMap(team -> IntStream.range(0, team.size)
+                        .mapToObj(i ->
+                                client.create(team.agent(i), Talker.TYPE, team.hosts.get(i % team.hosts.size()), null)))
+                .toList()
+                .forEach(created -> world.await(created, SETUP_NANOS));
+        runTo(0);
+    }
+
+    long now() {
+        return world.now() - zero;
+    }
+
+    void runTo(int second) {
+        world.runFor(second * World.SECOND - now());
+    }
+
+    int agents() {
+        return teams.values().stream().mapToInt(team -> team.size).sum();
+    }
+
+    int depotOf(String host) {
+        return cluster.founding().host(host).depot();
+    }
+
+    Stream<SimServer.Running> members() {
+        return cluster.servers().stream().flatMap(server -> server.members().values().stream());
+    }
+
+    Stream<SimServer.Running> members(int group) {
+        return members().filter(running -> running.member().group() == group);
+    }
+}

@@ -1,0 +1,92 @@
+package dev.hopmail.sim.overload;
+
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.node.Observer;
+import dev.hopmail.sim.check.Violation;
+import dev.hopmail.sim.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Follows the committed turns of {@link Talker}s, and checks that no message is repeated or overtaken. */
+final class Traffic implements Observer {
+    /**
+     * What a turn did.
+     *
+     * @param finished nothing more falls due to this agent
+     * @param sender of the message that it applied, or empty
+     */
+    public record Note(int sent, boolean finished, String sender, int number, long due) {
+        byte[] encode() {
+            return Codec.of(Note.class).encode(this);
+        }
+    }
+
+    private record Applied(Team from, long due, long at) {}
+
+    private final Fleet fleet;
+    private final Map<String, Long> lastTurns = new HashMap<>();
+    private final Map<List<String>, Integer> lastNumbers = new HashMap<>();
+    private final Set<String> finished = new HashSet<>();
+    private final List<Applied> applied = new ArrayList<>();
+    private long sent;
+
+    Traffic(Fleet fleet) {
+        this.fleet = fleet;
+    }
+
+    @Override
+    public void turnCommitted(String agent, long incarnation, long turn, String host, byte[] bytes) {
+        if (bytes.length == 0 || turn <= lastTurns.getOrDefault(agent, 0L)) {
+            return;
+        }
+        lastTurns.put(agent, turn);
+        Note note = Codec.of(Note.class).decode(bytes);
+        sent += note.sent;
+        if (note.finished) {
+            finished.add(agent);
+        }
+        if (!note.sender.isEmpty()) {
+            applied.add(new Applied(fleet.teamOf(note.sender), note.due, fleet.now()));
+            Integer last = lastNumbers.put(List.of(note.sender, agent), note.number);
+            if (last != null && last >= note.number) {
+                fleet.world.fail(new Violation("SenderOrder", agent + " applied " + note + " after number " + last));
+            }
+        }
+    }
+
+    /** Messages that are committed at their senders and not yet applied. */
+    long underWay() {
+        return sent - applied.size();
+    }
+
+    long applied() {
+        return applied.size();
+    }
+
+    boolean drained(int agents) {
+        return finished.size() == agents && underWay() == 0;
+    }
+
+    /** Messages applied each second, between two seconds. */
+    double goodput(int from, int to) {
+        return applied.stream().filter(each -> within(each.at, from, to)).count() / (double) (to - from);
+    }
+
+    /** The 99th percentile of latency in milliseconds, for a team's messages that fell due between two seconds. */
+    double p99(Team team, int from, int to) {
+        long[] latencies = applied.stream()
+                .filter(each -> each.from == team && within(each.due, from, to))
+                .mapToLong(each -> each.at - each.due)
+                .sorted()
+                .toArray();
+        return latencies.length == 0 ? Double.NaN : latencies[latencies.length * 99 / 100] / 1e6;
+    }
+
+    private static boolean within(long time, int from, int to) {
+        return time >= from * World.SECOND && time < to * World.SECOND;
+    }
+}
