@@ -10,11 +10,18 @@ groups:
           summary: "{{ $labels.instance }} does not answer. Bring it back before restarting any other server."
 
       - alert: HopmailGroupStalled
-        expr: max by (kind, group) (hopmail_member_leading) == 0
+        expr: max by (kind, group) (hopmail_group_served) == 0
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.kind }} {{ $labels.group }} has no leader. 'hopmail status' names whom it waits for."
+          summary: "{{ $labels.kind }} {{ $labels.group }} cannot commit. 'hopmail status' names whom it waits for."
+
+      - alert: HopmailClusterSilent
+        expr: absent(hopmail_group_served)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No server reports on any group. Check the servers, and the way from Prometheus to them."
 
       - alert: HopmailServerNotReady
         expr: hopmail_ready == 0

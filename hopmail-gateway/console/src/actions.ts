@@ -1,7 +1,6 @@
-import { call, describe } from "./api";
+import { describe, inDoubt } from "./api";
 import { type Child, el } from "./dom";
-import { counted } from "./format";
-import type { Caller, Host } from "./model";
+import type { Caller } from "./model";
 
 export interface Action {
   label: string;
@@ -9,15 +8,27 @@ export interface Action {
   question: string;
   fields?: Child[];
   danger?: boolean;
-  /** Resolves to the words that report success. */
-  perform: () => Promise<string>;
+  /** Resolves to the words that report success, or to something that the dialog stays open to show. */
+  perform: () => Promise<string | HTMLElement>;
 }
 
-/** A button for an operator's action. The cluster checks the role again. */
-export function actionButton(caller: Caller, label: string, action: () => Omit<Action, "label">): HTMLElement {
+/**
+ * A button for an operator's action. The cluster checks the role again.
+ * `value` names what it acts on: `fill` keeps a button that looks the same, and with it the old action.
+ */
+export function actionButton(
+  caller: Caller,
+  label: string,
+  action: () => Omit<Action, "label">,
+  value = "",
+): HTMLElement {
   const denied = caller.role !== "admin";
   const title = denied ? "Needs the admin role" : "";
-  return el("button", { type: "button", disabled: denied, title, onclick: () => ask({ label, ...action() }) }, label);
+  return el(
+    "button",
+    { type: "button", disabled: denied, title, value, onclick: () => ask({ label, ...action() }) },
+    label,
+  );
 }
 
 /** Confirms an action in a dialog, which stays open to show a refusal. */
@@ -25,15 +36,30 @@ export function ask(action: Action): void {
   const problem = el("p", { className: "problem", role: "alert" });
   const confirm = el("button", { className: action.danger ? "danger" : "primary" }, action.label);
   const cancel: HTMLElement = el("button", { type: "button", onclick: () => dialog.close() }, "Cancel");
+  const result = el("div", { role: "status" });
   const onsubmit = async (event: Event) => {
     event.preventDefault();
     confirm.disabled = true;
+    // A request cannot be called back, so from here nothing may look as if it could.
+    cancel.textContent = "Close";
+    problem.textContent = "";
+    result.textContent = "Sent. Closing this does not stop it.";
     try {
-      toast(await action.perform());
-      dialog.close();
+      const outcome = await action.perform();
+      if (typeof outcome === "string" || !dialog.open) {
+        toast(typeof outcome === "string" ? outcome : (outcome.textContent ?? ""));
+        dialog.close();
+      } else {
+        result.replaceChildren(outcome);
+        confirm.remove();
+      }
     } catch (error) {
-      problem.textContent = describe(error);
+      result.textContent = "";
+      problem.textContent = describe(error) + (inDoubt(error) ? " It may or may not have taken effect." : "");
       confirm.disabled = false;
+      if (!dialog.open) {
+        toast(`${action.label}: ${problem.textContent}`);
+      }
     }
   };
   const form = el(
@@ -43,6 +69,7 @@ export function ask(action: Action): void {
     el("p", "", action.question),
     ...(action.fields ?? []),
     problem,
+    result,
     el("div", "buttons", cancel, confirm),
   );
   const dialog: HTMLDialogElement = el("dialog", { onclose: () => dialog.remove() }, form);
@@ -59,19 +86,4 @@ function toast(text: string): void {
 
 export function field(label: string, input: HTMLElement): HTMLElement {
   return el("label", "field", label, input);
-}
-
-/** Drains these hosts or, if all are draining, puts them back in service. */
-export function drainButton(caller: Caller, what: string, hosts: Host[]): HTMLElement {
-  const draining = !hosts.every((host) => host.draining);
-  return actionButton(caller, draining ? "Drain" : "Undo drain", () => ({
-    question: draining
-      ? `Move every agent off ${what} (${counted(hosts.length, "host")}) and admit no more?`
-      : `Let agents onto ${what} again?`,
-    danger: draining,
-    perform: async () => {
-      await call("POST", draining ? "/v1/drain" : "/v1/undrain", { hosts: hosts.map((host) => host.name) });
-      return draining ? `Draining ${what}` : `${what} is back in service`;
-    },
-  }));
 }

@@ -11,22 +11,42 @@ export class ApiError extends Error {
   }
 }
 
+/** Longer than the gateway's own wait for the cluster, so that its answer is heard. */
+const PATIENCE_MILLIS = 35_000;
+
 /** Calls the API. A body that is a string is sent as it is. */
-export async function call<T>(method: string, path: string, body?: object | string): Promise<T> {
+export async function call<T>(
+  method: string,
+  path: string,
+  body?: object | string,
+  patienceMillis = PATIENCE_MILLIS,
+): Promise<T> {
   const token = localStorage.getItem(TOKEN);
+  const unanswered = () => {
+    throw new ApiError(0, "The console's server did not answer.");
+  };
   const response = await fetch(path, {
     method,
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     body: typeof body === "object" ? JSON.stringify(body) : body,
-  }).catch(() => {
-    throw new ApiError(0, "The console's server did not answer.");
-  });
-  const text = await response.text();
+    signal: AbortSignal.timeout(patienceMillis),
+  }).catch(unanswered);
+  const text = await response.text().catch(unanswered);
   const answer = text ? JSON.parse(text, keepLongIntegers) : undefined;
   if (!response.ok) {
     throw new ApiError(response.status, answer?.detail ?? response.statusText);
   }
   return answer as T;
+}
+
+/** Reads something that is read again soon, so a hung connection is given up early. */
+export function poll<T>(path: string): Promise<T> {
+  return call<T>("GET", path, undefined, 10_000);
+}
+
+/** Whether the request may have taken effect although it failed. */
+export function inDoubt(error: unknown): boolean {
+  return error instanceof ApiError && (error.status === 0 || error.status >= 500);
 }
 
 /** Where the browser can, keeps the digits of an integer that a double would round, such as a hash in a state. */

@@ -1,7 +1,9 @@
-import { call, describe } from "./api";
+import { describe, poll } from "./api";
 import type { Status } from "./model";
 
 const HISTORY = 120;
+/** A poll can take four seconds while a server is down. */
+const FRESH_MILLIS = 6000;
 
 /** Runs a task now and then at intervals, never two at once, and not while the tab is hidden. */
 export function repeat(task: () => Promise<void>, signal: AbortSignal, intervalMillis = 1000): void {
@@ -24,18 +26,22 @@ export class Feed {
   latest: Status | undefined;
   /** Oldest first. */
   readonly history: Moment[] = [];
+  /** Why `latest` is out of date, or an empty string. */
+  trouble = "";
   private readonly watchers = new Set<(status: Status) => void>();
+  private expiry: ReturnType<typeof setTimeout> | undefined;
 
-  /** `onContact` hears why the last poll failed, or an empty string. */
-  constructor(onContact: (trouble: string) => void) {
-    repeat(async () => {
-      try {
-        this.accept(await call<Status>("GET", "/v1/status"));
-        onContact("");
-      } catch (error) {
-        onContact(describe(error));
-      }
-    }, new AbortController().signal);
+  /** `onTrouble` hears each change of `trouble`. */
+  constructor(private readonly onTrouble: (trouble: string) => void) {
+    this.expectNews();
+    repeat(
+      () =>
+        poll<Status>("/v1/status").then(
+          (status) => this.accept(status),
+          (error) => this.report(describe(error)),
+        ),
+      new AbortController().signal,
+    );
   }
 
   watch(watcher: (status: Status) => void, signal?: AbortSignal): void {
@@ -53,8 +59,26 @@ export class Feed {
     this.latest = status;
     this.history.push({ totals: status.totals, rates: status.rates });
     this.history.splice(0, this.history.length - HISTORY);
+    this.expectNews();
+    this.report("");
+  }
+
+  /** A connection that hangs fails no request for a long time, so silence itself is trouble. */
+  private expectNews(): void {
+    clearTimeout(this.expiry);
+    this.expiry = setTimeout(
+      () => this.report(this.trouble || "No answer has come for several seconds."),
+      FRESH_MILLIS,
+    );
+  }
+
+  private report(trouble: string): void {
+    this.trouble = trouble;
+    this.onTrouble(trouble);
     for (const watcher of this.watchers) {
-      watcher(status);
+      if (this.latest) {
+        watcher(this.latest);
+      }
     }
   }
 }

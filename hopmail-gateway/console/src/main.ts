@@ -1,4 +1,4 @@
-import { call, describe, redeemLink } from "./api";
+import { describe, poll, redeemLink } from "./api";
 import { badge, el, fill } from "./dom";
 import { Feed } from "./feed";
 import { href } from "./links";
@@ -6,8 +6,9 @@ import type { Caller, Status } from "./model";
 import type { Page } from "./page";
 import { agentPage } from "./pages/agent";
 import { agentsPage } from "./pages/agents";
-import { auditPage } from "./pages/audit";
 import { clusterPage } from "./pages/cluster";
+import { auditPage, eventsPage } from "./pages/history";
+import { hostsPage } from "./pages/hosts";
 import { overviewPage } from "./pages/overview";
 
 const PAGES = new Map<string, Page>([
@@ -15,9 +16,11 @@ const PAGES = new Map<string, Page>([
   ["agents", agentsPage],
   ["agent", agentPage],
   ["cluster", clusterPage],
+  ["hosts", hostsPage],
+  ["events", eventsPage],
   ["audit", auditPage],
 ]);
-const TABS = ["overview", "agents", "cluster", "audit"];
+const TABS = ["overview", "agents", "hosts", "cluster", "events", "audit"];
 
 function brand(): HTMLElement {
   return el("a", { className: "brand", href: href("overview") }, el("img", { src: "icon.svg", alt: "" }), "Hopmail");
@@ -33,7 +36,10 @@ function searchBox(): HTMLElement {
   return el("form", { className: "search", onsubmit }, input);
 }
 
-function health(status: Status): HTMLElement {
+function health(status: Status, trouble: string): HTMLElement {
+  if (trouble || status.servers.every((server) => !server.up)) {
+    return badge("stalled", "Out of reach");
+  }
   if (status.groups.some((group) => group.health === "stalled")) {
     return badge("stalled", "A group is stalled");
   }
@@ -49,12 +55,12 @@ function start(caller: Caller): void {
   fill(document.body, el("header", "", brand(), cluster, tabs, searchBox(), who), banner, main);
 
   const feed = new Feed((trouble) => {
-    banner.textContent = trouble && `What you see is out of date. ${trouble}`;
+    banner.textContent = trouble && `The cluster is out of reach, so what you see is out of date. ${trouble}`;
     document.body.classList.toggle("stale", trouble !== "");
   });
   feed.watch((status) => {
     document.title = `${status.cluster} · Hopmail`;
-    fill(cluster, status.cluster, health(status));
+    fill(cluster, status.cluster, health(status, feed.trouble));
   });
 
   let leave = new AbortController();
@@ -80,7 +86,7 @@ function start(caller: Caller): void {
 
 try {
   await redeemLink();
-  start(await call<Caller>("GET", "/v1/whoami"));
+  start(await poll<Caller>("/v1/whoami"));
 } catch (error) {
   fill(document.body, el("div", "locked", brand(), el("p", { role: "alert" }, describe(error))));
   addEventListener("hashchange", () => location.reload());

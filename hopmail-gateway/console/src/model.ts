@@ -81,7 +81,15 @@ export interface Agent {
   stateBytes: number;
   trail: { time: string; host: string; incarnation: number; cause: string }[];
   waiting: { sender: string; kind: string; bytes: number; sent: string }[];
-  effects: { id: string; connector: string; device: string; unknown: boolean }[];
+  effects: {
+    id: string;
+    connector: string;
+    device: string;
+    unknown: boolean;
+    host: string;
+    attempts: number;
+    lastError: string;
+  }[];
 }
 
 export interface AgentPage {
@@ -101,4 +109,36 @@ export interface AuditEntry {
   action: string;
   subject: string;
   detail: string;
+}
+
+export type Message = Value & { kind: string };
+
+export interface Failure {
+  id: string;
+  what: string;
+  bytes: number;
+  content: Message | null;
+  error: string;
+}
+
+export interface Diagnosis {
+  failure: Failure | null;
+  timers: { name: string; due: string }[];
+  receivers: { name: string; messages: number; bytes: number; reason: string }[];
+  commands: { effect: string; bytes: number; content: Message | null }[];
+  skipped: { failure: Failure; time: string; operator: string; resendable: boolean }[];
+}
+
+export interface Retried {
+  agent: string;
+  outcome: "passed" | "failed" | "unknown";
+  detail: string;
+}
+
+export interface ClusterEvent {
+  time: string;
+  server: string;
+  kind: string;
+  subject: string;
+  text: string;
 }

@@ -16,14 +16,49 @@ const card = (title: string) => `section[aria-label="${title}"]`;
 const shoot = (name: string) => page.screenshot({ path: `${screenshots}/${name}.png` });
 const tab = (name: string) => page.locator("nav").getByText(name).click();
 
-async function act(label: string, fields: Record<string, string> = {}): Promise<void> {
-  await page.getByRole("button", { name: label, exact: true }).first().click();
-  const dialog = page.getByRole("dialog");
+const dialog = page.getByRole("dialog");
+const button = (name: string) => page.getByRole("button", { name, exact: true }).first();
+
+async function confirm(label: string, fields: Record<string, string> = {}): Promise<void> {
+  await button(label).click();
   for (const [name, value] of Object.entries(fields)) {
     await dialog.getByLabel(name).fill(value);
   }
   await dialog.getByRole("button", { name: label }).click();
+}
+
+/** `shown` is what the dialog stays open to show. */
+async function act(label: string, fields: Record<string, string> = {}, shown?: string | RegExp): Promise<void> {
+  await confirm(label, fields);
+  if (shown) {
+    await see(shown, "dialog [role]");
+    await dialog.getByRole("button", { name: "Close" }).click();
+  }
   await dialog.waitFor({ state: "detached" });
+}
+
+/** Holds matching requests, as a hung connection would, until the returned function lets them go. */
+async function hang(pattern: string): Promise<() => Promise<void>> {
+  let release = () => {};
+  const released = new Promise<void>((resolve) => {
+    release = resolve;
+  });
+  await page.route(pattern, (route) => released.then(() => route.continue()).catch(() => {}));
+  return async () => {
+    release();
+    await page.unrouteAll({ behavior: "wait" });
+  };
+}
+
+/** Acts behind the page's back, as another operator would. */
+function elsewhere(path: string, body: object = {}): Promise<number> {
+  return page.evaluate(
+    async ([path, body]) => {
+      const headers = { Authorization: `Bearer ${localStorage.getItem("hopmail-token")}` };
+      return (await fetch(path, { method: "POST", headers, body })).status;
+    },
+    [path, JSON.stringify(body)] as const,
+  );
 }
 
 async function signsInOnce(): Promise<void> {
@@ -46,17 +81,23 @@ async function searchesAndPages(): Promise<void> {
   await see("meter-59");
   assert.equal(await page.locator("tbody tr").count(), 10);
   await shoot("agents");
+  assert.equal(await elsewhere("/v1/agents/meter-59/pause"), 204);
+  await see("paused", "tbody");
   await page.getByLabel("Name starts with").fill(hostile.slice(0, 3));
   await page.getByRole("link", { name: hostile }).click();
   await page.getByRole("heading", { name: hostile }).waitFor();
 }
 
 async function operatesAnAgent(): Promise<void> {
-  await act("Send", { Kind: "Note", Value: '{"text": "<i>é</i>", "id": 9007199254740993}' });
+  await act("Send", { Kind: "Note", Value: '{"text": "<i>é</i>", "id": 9007199254740993}' }, /Note.*9007199254740993/s);
   await see(/9007199254740993.*<i>é<\/i>/s, card("State"));
   await act("Move", { Host: "host-5" });
   await see(/host-5.*hopped/, card("Trail"));
-  await act("Send", { Kind: "Poison" });
+  await act("Send", { Kind: "Poison", Value: '"first"' }, "No reply");
+  await act("Send", { Kind: "Poison", Value: '"second"' }, "No reply");
+  await see('Poison "first"', card("Failure"));
+  await see(/at .*Meter\.onMessage/, card("Failure"));
+  await act("Resume", {}, "paused again");
   await see("<b>cannot read this</b>");
   await see("Poison", card("Mailbox"));
   await page.getByRole("button", { name: "Skip" }).waitFor();
@@ -65,12 +106,51 @@ async function operatesAnAgent(): Promise<void> {
   await tab("overview");
   await page.locator(card("Alerts")).getByRole("link", { name: hostile }).click();
   await act("Skip");
+  await see('Poison "second"', card("Failure"));
+  await act("Skip");
   await see("No mail is waiting");
+  await page.locator(card("Skipped")).getByRole("button", { name: "Read" }).last().click();
+  await see('Poison "first"', "dialog");
+  await button("Close").click();
+  await act("Send again");
+  await see('Poison "second"', card("Failure"));
+  await tab("agents");
+  await act("Retry failed", {}, "0 passed, 1 failed again");
+  await tab("events");
+  await see("leader-elected", "table");
+  await see("<b>cannot read this</b>", "table");
+}
+
+async function showsWhatAnAgentWaitsFor(): Promise<void> {
+  await page.goto(`${new URL(link).origin}/#/agent?name=meter-01`);
+  await act("Send", { Kind: "Wait" }, "Handled, with no reply");
+  await see("nobody", card("Outbox"));
+  await see("next-year", card("Timers"));
+}
+
+async function neverOffersToCancelWhatWasSent(): Promise<void> {
+  await page.goto(`${new URL(link).origin}/#/agent?name=meter-02`);
+  await page.getByRole("heading", { name: "meter-02" }).waitFor();
+  const release = await hang("**/retire");
+  await confirm("Retire");
+  await see("Closing this does not stop it", "dialog");
+  assert.equal(await button("Cancel").count(), 0);
+  await button("Close").click();
+  await release();
+  await see("Retiring", ".toast");
 }
 
 async function drainsARegion(): Promise<void> {
+  await tab("hosts");
+  await page.getByLabel("Name, region or state").fill("host-0");
+  await act("Drain");
+  await see("the host is safe to switch off", "table");
+  await tab("overview");
+  await see("1 of 2 hosts drained", card("Drains"));
+  assert.equal(await page.getByText("safe to switch off").count(), 0);
   await tab("cluster");
   await act("Drain");
+  await see("its hosts are safe to switch off", card("Regions"));
   await page.getByRole("button", { name: "Undo drain" }).waitFor();
   await shoot("cluster");
   await tab("overview");
@@ -87,6 +167,11 @@ async function saysWhenItIsOutOfDate(): Promise<void> {
   await page.context().setOffline(true);
   await see("out of date");
   await page.context().setOffline(false);
+  await page.getByText("out of date").waitFor({ state: "hidden" });
+  const release = await hang("**/v1/**");
+  await see("Out of reach", "header");
+  await see("out of date");
+  await release();
   await page.getByText("out of date").waitFor({ state: "hidden" });
 }
 
@@ -105,6 +190,8 @@ try {
     signsInOnce,
     searchesAndPages,
     operatesAnAgent,
+    showsWhatAnAgentWaitsFor,
+    neverOffersToCancelWhatWasSent,
     drainsARegion,
     saysWhenItIsOutOfDate,
     isServedToACertificate,

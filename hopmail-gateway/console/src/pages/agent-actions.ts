@@ -1,50 +1,103 @@
 import { type Action, actionButton, ask, field } from "../actions";
-import { ApiError, agentPath, call } from "../api";
+import { agentPath, call, describe, inDoubt, poll } from "../api";
 import { el } from "../dom";
-import type { Agent, Caller } from "../model";
+import type { Agent, Caller, Failure, Message } from "../model";
 import type { Visit } from "../page";
+import { messageView } from "../values";
 
-export function agentButtons({ caller, feed }: Visit, { name, phase }: Agent): HTMLElement[] {
-  const plain = (label: string, question: string, done: string, danger = false) =>
-    actionButton(caller, label, () => ({
-      question,
-      danger,
-      perform: async () => {
-        await call("POST", `${agentPath(name)}/${label.toLowerCase()}`);
-        return done;
-      },
-    }));
-  const pausing =
+interface Order {
+  label: string;
+  verb: string;
+  question: string;
+  done: string;
+  /** Names what the order is about, so that it can never hit something that has taken its place. */
+  body?: object;
+  danger?: boolean;
+}
+
+function orderButton({ caller }: Visit, agent: string, { label, verb, question, done, body, danger }: Order) {
+  const perform = async () => {
+    await call("POST", `${agentPath(agent)}/${verb}`, body);
+    return done;
+  };
+  return actionButton(caller, label, () => ({ question, danger, perform }), JSON.stringify(body ?? {}));
+}
+
+export function agentButtons(visit: Visit, { name, phase }: Agent, failure: Failure | null): HTMLElement[] {
+  const { caller, feed } = visit;
+  const button = (order: Order) => orderButton(visit, name, order);
+  const pausing = [
     phase === "paused"
-      ? [
-          plain("Resume", `Run ${name} again, starting with whatever it failed on?`, "Resumed"),
-          plain(
-            "Skip",
-            `Drop the message or timer that ${name} failed on? It will never take effect.`,
-            "Skipped",
-            true,
-          ),
-        ]
-      : [plain("Pause", `Stop ${name}'s turns? Its mail is still saved.`, "Paused")];
+      ? // Unlike resume, retry is answered only once the failed turn has passed or has failed again.
+        button({
+          label: "Resume",
+          verb: "retry",
+          question: `Run ${name} again, starting with whatever it failed on?`,
+          done: "Resumed",
+        })
+      : button({
+          label: "Pause",
+          verb: "pause",
+          question: `Stop ${name}'s turns? Its mail is still saved.`,
+          done: "Paused",
+        }),
+  ];
+  if (failure) {
+    const question = `Drop ${failure.what}, which ${name} failed on? It takes no effect unless it is sent again.`;
+    pausing.push(
+      button({ label: "Skip", verb: "skip", question, done: "Skipped", body: { id: failure.id }, danger: true }),
+    );
+  }
   const onclick = () => ask(sending(caller, name));
   return [
     el("button", { type: "button", disabled: caller.role === "read", onclick }, "Send"),
     actionButton(caller, "Move", () => moving(name, feed.latest?.hosts.map((host) => host.name) ?? [])),
     ...pausing,
-    plain("Retire", `Close ${name}'s mailbox for good? Its name can never be used again.`, "Retiring", true),
+    button({
+      label: "Retire",
+      verb: "retire",
+      question: `Close ${name}'s mailbox for good? Its name can never be used again.`,
+      done: "Retiring",
+      danger: true,
+    }),
   ];
 }
 
-export function resolveButtons({ caller }: Visit, agent: string, effect: string): HTMLElement[] {
+export function resendButton(visit: Visit, agent: string, { id, what }: Failure): HTMLElement {
+  const question = `Put ${what} back in the mailbox, behind all that was sent since?`;
+  return orderButton(visit, agent, {
+    label: "Send again",
+    verb: "resend",
+    question,
+    done: "Saved again",
+    body: { id },
+  });
+}
+
+export function effectButtons(visit: Visit, agent: string, { id: effect, unknown }: Agent["effects"][number]) {
+  if (!unknown) {
+    const question = `Start no more attempts at effect ${effect}? One that is under way may still act.`;
+    const done = "No more attempts will start";
+    return [
+      orderButton(visit, agent, {
+        label: "Withdraw",
+        verb: "withdraw",
+        question,
+        done,
+        body: { effect },
+        danger: true,
+      }),
+    ];
+  }
   return [true, false].map((acted) =>
-    actionButton(caller, acted ? "It acted" : "It did not act", () => ({
+    orderButton(visit, agent, {
+      label: acted ? "It acted" : "It did not act",
+      verb: "resolve",
       question: `Check the device first. This settles effect ${effect} and releases the device's later commands.`,
+      done: "Resolved",
+      body: { effect, acted },
       danger: true,
-      perform: async () => {
-        await call("POST", `${agentPath(agent)}/resolve`, { effect, acted });
-        return "Resolved";
-      },
-    })),
+    }),
   );
 }
 
@@ -55,8 +108,8 @@ function moving(agent: string, hosts: string[]): Omit<Action, "label"> {
     question: `Move ${agent}, with its state and mailbox.`,
     fields: [field("Host", host), el("datalist", { id: "hosts" }, ...hosts.map((value) => el("option", { value })))],
     perform: async () => {
-      await call("POST", `${agentPath(agent)}/move`, { host: host.value.trim() });
-      return `Moved to ${host.value}`;
+      const now = await call<{ host: string }>("POST", `${agentPath(agent)}/move`, { host: host.value.trim() });
+      return `Moved to ${now.host}`;
     },
   };
 }
@@ -66,6 +119,7 @@ function sending(caller: Caller, agent: string): Action {
   const kind = el("input", { required: true, placeholder: "The message's class, such as Reading" });
   const value = el("textarea", { required: true, value: "{}", rows: 5, spellcheck: false });
   let lane: { id: string; next: number } | undefined;
+  let doubtful = false;
   return {
     label: "Send",
     question: `Send ${agent} a message from @${caller.name}/console.`,
@@ -78,11 +132,22 @@ function sending(caller: Caller, agent: string): Action {
       });
       // Spliced as text, since parsing would round long integers.
       const body = `{"kind":${JSON.stringify(kind.value.trim())},"value":${value.value}}`;
-      await call("PUT", `/v1/lanes/${lane.id}/messages/${lane.next}`, body).catch((error) => {
-        const unknown = error instanceof ApiError && [0, 500, 504].includes(error.status);
-        throw unknown ? new Error(`${error.message} It may be saved. Press Send again: it cannot double.`) : error;
+      const path = `/v1/lanes/${lane.id}/messages/${lane.next}`;
+      await call("PUT", path, body).catch((error) => {
+        // A refusal covers one request, and says nothing of an earlier one that had no answer.
+        doubtful ||= inDoubt(error);
+        throw doubtful ? new Error(`${describe(error)} It may be saved. Press Send again: it cannot double.`) : error;
       });
-      return `Saved as message ${lane.next}`;
+      return el("div", "stack", el("p", "", `Saved as message ${lane.next}.`), replyTo(path));
     },
   };
+}
+
+function replyTo(path: string): HTMLElement {
+  const place = el("div", "", "Waiting for its reply…");
+  poll<Message | undefined>(`${path}/reply`).then(
+    (reply) => place.replaceChildren(reply ? messageView(reply) : "Handled, with no reply."),
+    (error) => place.replaceChildren(`No reply: ${describe(error)}`),
+  );
+  return place;
 }

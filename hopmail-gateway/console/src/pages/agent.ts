@@ -1,31 +1,43 @@
-import { agentPath, call, describe } from "../api";
+import { agentPath, describe, poll } from "../api";
 import { badge, card, el, empty, fill, table } from "../dom";
 import { repeat } from "../feed";
 import { bytes, clock, count } from "../format";
 import { hostLink } from "../links";
-import type { Agent, AgentState, Value } from "../model";
+import type { Agent, AgentState, Diagnosis } from "../model";
 import type { Page } from "../page";
-import { agentButtons, resolveButtons } from "./agent-actions";
+import { valueView } from "../values";
+import { agentButtons } from "./agent-actions";
+import { effectTable, failureView, outboxTable, skippedTable, timerTable } from "./diagnosis";
 
 /** A larger state is read only on request, since each read copies all of it. */
 const LIVE_STATE_BYTES = 128 << 10;
 const KEYS_SHOWN = 200;
-const CHARS_SHOWN = 4000;
 
 export const agentPage: Page = (visit) => {
   const name = visit.query.get("name") ?? "";
   const title = el("div", "title", el("h1", "", name));
   const problem = el("p", { className: "problem", role: "alert" });
   const [facts, trail, mailbox, effects, state] = [el("dl", "facts"), el("div"), el("div"), el("div"), el("div")];
+  const [failure, outbox, timers, skipped] = [el("div", "stack"), el("div"), el("div"), el("div")];
+  const failureCard = card("Failure", failure);
   const details = el(
     "div",
     { className: "stack", hidden: true },
     facts,
+    failureCard,
     el(
       "div",
       "columns",
-      el("div", "stack", card("State", state), card("Mailbox", mailbox), card("Effects", effects)),
-      card("Trail", trail),
+      el(
+        "div",
+        "stack",
+        card("State", state),
+        card("Mailbox", mailbox),
+        card("Outbox", outbox),
+        card("Effects", effects),
+        card("Skipped", skipped),
+      ),
+      el("div", "stack", card("Trail", trail), card("Timers", timers)),
     ),
   );
 
@@ -33,22 +45,25 @@ export const agentPage: Page = (visit) => {
     problem.textContent = describe(error);
   };
   const readState = async () =>
-    fill(state, ...stateList(await call<AgentState>("GET", `${agentPath(name)}/state?wait=false`)));
-  const show = async (agent: Agent) => {
+    fill(state, ...stateList(await poll<AgentState>(`${agentPath(name)}/state?wait=false`)));
+  const show = async ([agent, diagnosis]: [Agent, Diagnosis]) => {
     details.hidden = false;
     problem.textContent = agent.problem;
-    fill(title, el("h1", "", name), badge(agent.phase), el("div", "buttons", ...agentButtons(visit, agent)));
+    fill(
+      title,
+      el("h1", "", name),
+      badge(agent.phase),
+      el("div", "buttons", ...agentButtons(visit, agent, diagnosis.failure)),
+    );
     fill(facts, ...factList(agent));
     fill(trail, trailList(agent));
     fill(mailbox, ...mailboxTable(agent));
-    const rows = agent.effects.map(({ id, connector, device, unknown }) => [
-      id,
-      `${connector} / ${device}`,
-      unknown
-        ? el("div", "buttons", badge("unknown-effect", "unknown"), ...resolveButtons(visit, name, id))
-        : "pending",
-    ]);
-    fill(effects, table(["Effect", "Device", "Outcome"], rows, "No effect is unfinished."));
+    failureCard.hidden = !diagnosis.failure;
+    fill(failure, ...(diagnosis.failure ? failureView(name, diagnosis.failure) : []));
+    fill(effects, effectTable(visit, agent, diagnosis));
+    fill(outbox, outboxTable(diagnosis));
+    fill(timers, timerTable(diagnosis));
+    fill(skipped, skippedTable(visit, name, diagnosis));
     if (agent.stateBytes <= LIVE_STATE_BYTES) {
       await readState();
     } else if (!state.querySelector("button")) {
@@ -57,7 +72,13 @@ export const agentPage: Page = (visit) => {
       fill(state, read);
     }
   };
-  repeat(() => call<Agent>("GET", agentPath(name)).then(show).catch(complain), visit.signal);
+  const look = () => Promise.all([poll<Agent>(agentPath(name)), poll<Diagnosis>(`${agentPath(name)}/diagnosis`)]);
+  const outOfDate = (error: unknown) => {
+    complain(error);
+    fill(title, el("h1", "", name));
+    details.hidden = true;
+  };
+  repeat(() => look().then((seen) => show(seen).catch(complain), outOfDate), visit.signal);
   return el("div", "stack", title, problem, details);
 };
 
@@ -101,14 +122,9 @@ function mailboxTable({ waiting, mailbox }: Agent) {
 
 function stateList({ values }: AgentState) {
   const entries = Object.entries(values);
-  const rows = entries.slice(0, KEYS_SHOWN).map(([key, value]) => [key, el("pre", "", excerpt(value))]);
+  const rows = entries.slice(0, KEYS_SHOWN).map(([key, value]) => [key, valueView(value)]);
   return [
     table(["Key", "Value"], rows, "The state is empty."),
     entries.length > KEYS_SHOWN && empty(`and ${count(entries.length - KEYS_SHOWN)} more keys`),
   ];
-}
-
-function excerpt(value: Value): string {
-  const text = "base64" in value ? `base64 ${value.base64}` : JSON.stringify(value.value, null, 2);
-  return text.length > CHARS_SHOWN ? `${text.slice(0, CHARS_SHOWN)}…` : text;
 }

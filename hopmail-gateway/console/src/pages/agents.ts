@@ -1,13 +1,17 @@
-import { drainButton } from "../actions";
-import { call, describe } from "../api";
+import { actionButton, field } from "../actions";
+import { call, describe, poll } from "../api";
 import { badge, el, fill, table } from "../dom";
+import { drainButton, drainProgress } from "../drain";
+import { repeat } from "../feed";
 import { bytes, count, counted } from "../format";
 import { agentLink, hostLink, href } from "../links";
-import { type Agent, type AgentPage, PHASES } from "../model";
+import { type Agent, type AgentPage, PHASES, type Retried } from "../model";
 import type { Page, Visit } from "../page";
 
 const HEADINGS = ["Agent", "Type", "Host", "Phase", "#Incarnation", "#Turns", "#Mailbox", "#Outbox", "#State"];
 const TYPING_MILLIS = 120;
+/** Each listing costs every depot a pass over its agents. */
+const REFRESH_MILLIS = 3000;
 
 /** Search, a page at a time. The depots filter, so the browser never holds the fleet. */
 export const agentsPage: Page = (visit) => {
@@ -15,22 +19,24 @@ export const agentsPage: Page = (visit) => {
   const input = (name: string, label: string) =>
     el("input", { name, value: given(name), placeholder: label, ariaLabel: label, autocomplete: "off" });
   const phases = PHASES.map((phase) => el("option", { selected: phase === given("phase") }, phase));
-  const form = el(
+  const form: HTMLFormElement = el(
     "form",
     { className: "filters", onsubmit: (event) => event.preventDefault() },
     input("prefix", "Name starts with"),
     input("type", "Type"),
     input("host", "Host"),
     el("select", { name: "phase", ariaLabel: "Phase" }, el("option", { value: "" }, "any phase"), ...phases),
+    actionButton(visit.caller, "Retry failed", () => retrying(filters())),
   );
   const results = el("div", "card");
   const filters = () => Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value)]));
 
   let latest = 0;
-  const search = async (after: string) => {
+  let after = given("after");
+  const search = async () => {
     const ticket = ++latest;
     const query = new URLSearchParams({ ...filters(), after, limit: "50" });
-    const shown = await call<AgentPage>("GET", `/v1/agents?${query}`).then(
+    const shown = await poll<AgentPage>(`/v1/agents?${query}`).then(
       (page) => [
         table(HEADINGS, page.agents.map(row), "No agent matches."),
         page.next &&
@@ -49,12 +55,42 @@ export const agentsPage: Page = (visit) => {
     history.replaceState(null, "", href("agents", filters()));
     showHost();
     clearTimeout(typing);
-    typing = setTimeout(() => search(""), TYPING_MILLIS);
+    after = "";
+    typing = setTimeout(search, TYPING_MILLIS);
   };
   visit.feed.watch(showHost, visit.signal);
-  void search(given("after"));
+  repeat(search, visit.signal, REFRESH_MILLIS);
   return el("div", "stack", host, form, results);
 };
+
+function retrying({ prefix = "", type = "", host = "" }: Record<string, string>) {
+  const error = el("input", { autocomplete: "off" });
+  const among = [prefix && `whose name starts with ${prefix}`, type && `of the type ${type}`, host && `on ${host}`];
+  return {
+    question: `Retry every agent that a failure has paused${among.map((words) => words && `, ${words}`).join("")}?`,
+    fields: [field("Only if the error contains", error)],
+    perform: async () => {
+      const retried: Retried[] = [];
+      for (let after: string | null = ""; after !== null; ) {
+        const page: { agents: Retried[]; next: string | null } = await call("POST", "/v1/retry", {
+          prefix,
+          type,
+          host,
+          error: error.value,
+          after,
+        });
+        retried.push(...page.agents);
+        after = page.next;
+      }
+      const ended = (outcome: string) => count(retried.filter((each) => each.outcome === outcome).length);
+      return el(
+        "p",
+        "",
+        `${ended("passed")} passed, ${ended("failed")} failed again, ${ended("unknown")} did not answer.`,
+      );
+    },
+  };
+}
 
 function hostHeading({ caller, feed }: Visit, name: string): HTMLElement[] {
   const host = feed.latest?.hosts.find((candidate) => candidate.name === name);
@@ -65,6 +101,7 @@ function hostHeading({ caller, feed }: Visit, name: string): HTMLElement[] {
     el("h1", "", `Agents on ${host.name}`),
     badge(host.draining && host.state === "up" ? "draining" : host.state),
     el("span", "muted", `${host.region} · depot ${host.depot} · ${counted(host.agents, "agent")}`),
+    el("span", "", drainProgress([host], feed.trouble !== "")),
     el("div", "buttons", drainButton(caller, host.name, [host])),
   ];
 }

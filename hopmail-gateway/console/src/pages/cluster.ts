@@ -1,5 +1,5 @@
-import { drainButton } from "../actions";
 import { badge, card, el, fill, table } from "../dom";
+import { drainButton, drainProgress } from "../drain";
 import { count } from "../format";
 import type { Group } from "../model";
 import type { Page } from "../page";
@@ -14,9 +14,13 @@ export const clusterPage: Page = ({ caller, feed, signal }) => {
       name,
       ...[hosts.length, down, hosts.filter((host) => host.draining).length].map(count),
       heard ? count(agents) : "unknown",
+      drainProgress(hosts, feed.trouble !== ""),
       el("div", "buttons", drainButton(caller, name, hosts)),
     ]);
-    fill(regions, table(["Region", "#Hosts", "#Down", "#Draining", "#Agents", ""], regionRows, "There is no host."));
+    fill(
+      regions,
+      table(["Region", "#Hosts", "#Down", "#Draining", "#Agents", "Drain", ""], regionRows, "There is no host."),
+    );
     const serverRows = status.servers.map(({ name, up, retiring, address, region, machine }) => [
       name,
       badge(up ? (retiring ? "retiring" : "up") : "down"),

@@ -1,4 +1,5 @@
 import { badge, card, el, empty, fill } from "../dom";
+import { drainProgress } from "../drain";
 import { count, counted } from "../format";
 import { agentLink, hostLink, href } from "../links";
 import { liveMap } from "../map/map";
@@ -9,7 +10,7 @@ import { tiles } from "./tiles";
 
 const ALERTS_SHOWN = 50;
 const HOST_ALERTS = ["host-down", "clock-skew", "unseated"];
-const CLUSTER_ALERTS = ["group-stalled", "group-degraded", "server-down"];
+const CLUSTER_ALERTS = ["group-stalled", "group-degraded", "server-down", "overloaded", "mail-held", "senders-held"];
 
 export const overviewPage: Page = (visit) => {
   const alerts = el("div", "alerts");
@@ -20,7 +21,7 @@ export const overviewPage: Page = (visit) => {
   visit.feed.watch((status) => {
     fill(alerts, ...alertList(status.alerts));
     fill(groups, ...groupRows(status.groups));
-    fill(drains, ...drainBars(status.hosts, mostToMove));
+    fill(drains, ...drainBars(status.hosts, visit.feed.trouble !== "", mostToMove));
     drainCard.hidden = !drains.hasChildNodes();
   }, visit.signal);
   const side = el("div", "side", card("Groups", groups), drainCard, card("Alerts", alerts));
@@ -57,7 +58,7 @@ function groupRows(groups: Group[]): HTMLElement[] {
 }
 
 /** `mostToMove` remembers, for each region, the most agents that this page has seen on its draining hosts. */
-function drainBars(hosts: Host[], mostToMove: Map<string, number>): HTMLElement[] {
+function drainBars(hosts: Host[], stale: boolean, mostToMove: Map<string, number>): HTMLElement[] {
   const regions = regionsOf(hosts.filter((host) => host.draining));
   if (regions.length === 0) {
     mostToMove.clear();
@@ -66,12 +67,12 @@ function drainBars(hosts: Host[], mostToMove: Map<string, number>): HTMLElement[
     const max = Math.max(mostToMove.get(region.name) ?? 1, region.agents);
     mostToMove.set(region.name, max);
     const { heard } = region;
-    const left = region.agents ? `${counted(region.agents, "agent")} to go` : "safe to switch off";
+    const all = hosts.filter((host) => host.region === region.name);
     return el(
       "div",
       "drain",
       el("span", "", `${region.name} · ${counted(region.hosts.length, "host")}`),
-      el("span", "muted", heard ? left : "waiting for a depot"),
+      el("span", "muted", drainProgress(all, stale)),
       el("progress", heard ? { max, value: max - region.agents } : {}),
     );
   });

@@ -1,5 +1,6 @@
 package dev.hopmail.client;
 
+import dev.hopmail.api.Payload;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,10 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param failure what it is paused on, or null
  * @param timers the 50 that fall due first
  * @param receivers the 50 for whom most of its mail waits
+ * @param commands those of its 50 oldest unfinished effects
  * @param skipped oldest first
  */
 public record Diagnosis(
-        @Nullable Failure failure, List<PendingTimer> timers, List<Receiver> receivers, List<Skipped> skipped) {
+        @Nullable Failure failure,
+        List<PendingTimer> timers,
+        List<Receiver> receivers,
+        List<Command> commands,
+        List<Skipped> skipped) {
     /** Larger content is read with {@link Client#failure}. */
     public static final int CONTENT_BYTES = 8 << 10;
 
@@ -21,6 +27,10 @@ public record Diagnosis(
 
     /** The mail in the outbox for one agent, and why it waits. */
     public record Receiver(String name, int messages, long bytes, String reason) {}
+
+    /** An effect's command. Its {@code content} is null if it is over {@link #CONTENT_BYTES}. */
+    public record Command(
+            String effect, int bytes, @Nullable Payload content) {}
 
     /**
      * What an operator skipped.

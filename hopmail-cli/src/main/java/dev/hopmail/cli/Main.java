@@ -2,8 +2,10 @@ package dev.hopmail.cli;
 
 import dev.hopmail.cli.agent.AgentsCommand;
 import dev.hopmail.cli.agent.AuditCommand;
+import dev.hopmail.cli.agent.EventsCommand;
 import dev.hopmail.cli.agent.InspectCommand;
 import dev.hopmail.cli.agent.Orders;
+import dev.hopmail.cli.agent.RetryCommand;
 import dev.hopmail.cli.agent.SendCommand;
 import dev.hopmail.cli.agent.SpawnCommand;
 import dev.hopmail.cli.bench.BenchCommand;
@@ -50,12 +52,14 @@ public final class Main {
             Orders.Move.class,
             Orders.Pause.class,
             Orders.Resume.class,
-            Orders.Retry.class,
+            RetryCommand.class,
             Orders.Skip.class,
+            Orders.Resend.class,
             Orders.Retire.class,
             Orders.Resolve.class,
             Orders.Withdraw.class,
             AuditCommand.class,
+            EventsCommand.class,
             StatusCommand.class,
             ConsoleCommand.class,
             DrainCommand.class,

@@ -21,6 +21,10 @@ public final class Table {
         return this;
     }
 
+    public boolean isEmpty() {
+        return rows.size() == 1;
+    }
+
     public void print(PrintWriter out) {
         int[] widths = new int[rows.getFirst().size()];
         for (List<String> row : rows) {

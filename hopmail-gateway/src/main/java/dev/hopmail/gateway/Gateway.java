@@ -3,6 +3,7 @@ package dev.hopmail.gateway;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.gateway.access.CertificateDoor;
 import dev.hopmail.gateway.api.Api;
+import dev.hopmail.gateway.http.Handlers;
 import dev.hopmail.gateway.http.HttpProblem;
 import dev.hopmail.gateway.http.Json;
 import dev.hopmail.gateway.http.Site;
@@ -66,9 +67,9 @@ public final class Gateway implements AutoCloseable {
     }
 
     private void mountMonitoring(RoutesConfig routes) {
-        routes.get("/healthz", context -> Json.respond(context, 200, Map.of("status", "alive")));
-        routes.get("/readyz", this::readiness);
-        routes.get("/metrics", context -> {
+        Handlers.get(routes, "/healthz", context -> Json.respond(context, 200, Map.of("status", "alive")));
+        Handlers.get(routes, "/readyz", this::readiness);
+        Handlers.get(routes, "/metrics", context -> {
             door.identify(context);
             context.contentType(Metrics.CONTENT_TYPE).result(metrics.scrape());
         });

@@ -3,13 +3,17 @@ package dev.hopmail.cli.agent;
 import dev.hopmail.cli.Table;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
+import dev.hopmail.client.Diagnosis;
+import dev.hopmail.client.Failure;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.client.ClientNode;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
 /** {@code hopmail inspect}. */
@@ -17,20 +21,37 @@ import tools.jackson.databind.JsonNode;
 public final class InspectCommand extends AgentCommand {
     private static final int KEYS_SHOWN = 50;
 
-    record Inspection(AgentInfo agent, Map<String, JsonNode> state) {}
+    @Option(names = "--failure", paramLabel = "ID", description = "Show only this failure or skipped message, whole.")
+    private @Nullable String failureId;
+
+    record Inspection(AgentInfo agent, DiagnosisText diagnosis, Map<String, JsonNode> state) {}
 
     @Override
     protected void run(ClientNode client) {
+        if (failureId != null) {
+            var failure = DiagnosisText.FailureText.of(
+                    client.failure(agent, failureId).join());
+            output.print(failure, () -> failure.print(output));
+            return;
+        }
         CompletableFuture<AgentState> stored = client.peek(agent);
         AgentInfo info = client.inspect(agent).join();
+        Diagnosis found = client.diagnose(agent).join();
+        DiagnosisText diagnosis = DiagnosisText.of(found);
         Map<String, JsonNode> state = new TreeMap<>();
         stored.join().values().forEach((key, bytes) -> state.put(key, Json.of(bytes)));
-        output.print(new Inspection(info, state), () -> {
+        output.print(new Inspection(info, diagnosis, state), () -> {
             summary(info);
+            if (diagnosis.failure() != null) {
+                diagnosis.failure().print(output);
+            } else {
+                info.problem().lines().forEach(line -> output.line("! " + line));
+            }
             trail(info);
             backlog(info);
+            diagnosis.tables().forEach(this::section);
             state(state);
-            advise(info);
+            advise(info, found.failure());
         });
     }
 
@@ -47,7 +68,6 @@ public final class InspectCommand extends AgentCommand {
                         info.timers(),
                         info.unfinishedEffects(),
                         info.stateBytes()));
-        info.problem().lines().forEach(line -> output.line("! " + line.replace("\t", "  ")));
     }
 
     private void trail(AgentInfo info) {
@@ -55,7 +75,7 @@ public final class InspectCommand extends AgentCommand {
         info.trail()
                 .forEach(hop ->
                         table.row(Words.time(hop.micros()), hop.host(), hop.incarnation(), Words.of(hop.cause())));
-        section(table, info.trail().size());
+        section(table);
     }
 
     private void backlog(AgentInfo info) {
@@ -63,7 +83,7 @@ public final class InspectCommand extends AgentCommand {
         info.waiting()
                 .forEach(
                         entry -> mail.row(Words.time(entry.sentMicros()), entry.sender(), entry.kind(), entry.bytes()));
-        section(mail, info.waiting().size());
+        section(mail);
 
         Table effects =
                 new Table("EFFECT", "CONNECTOR", "DEVICE", "HOST", "DEADLINE", "ATTEMPTS", "OUTCOME", "LAST ERROR");
@@ -77,7 +97,7 @@ public final class InspectCommand extends AgentCommand {
                         effect.attempts(),
                         effect.unknown() ? "unknown" : "pending",
                         Words.shortened(effect.lastError().replaceAll("\\p{Cntrl}", " "), 100)));
-        section(effects, info.effects().size());
+        section(effects);
     }
 
     private void state(Map<String, JsonNode> state) {
@@ -86,18 +106,21 @@ public final class InspectCommand extends AgentCommand {
                 .limit(KEYS_SHOWN)
                 .forEach(entry -> table.row(
                         entry.getKey(), Words.shortened(entry.getValue().toString(), 100)));
-        section(table, state.size());
+        section(table);
         if (state.size() > KEYS_SHOWN) {
             output.line("and " + (state.size() - KEYS_SHOWN) + " more keys; --json gives everything");
         }
     }
 
-    private void advise(AgentInfo info) {
+    private void advise(AgentInfo info, @Nullable Failure failure) {
         String name = Words.quoted(agent);
-        if (info.phase() == AgentInfo.Phase.PAUSED) {
+        if (failure != null) {
+            output.line("");
+            output.line("To run it again: hopmail retry " + name);
+            output.line("To drop what it fails on: " + Orders.Skip.command(agent, failure));
+        } else if (info.phase() == AgentInfo.Phase.PAUSED) {
             output.line("");
             output.line("To let it run: hopmail resume " + name);
-            output.line("If a message makes it fail, to drop that message: hopmail skip " + name);
         }
         info.effects().stream()
                 .filter(effect -> !effect.unknown() && !effect.lastError().isEmpty())
@@ -113,8 +136,8 @@ public final class InspectCommand extends AgentCommand {
         });
     }
 
-    private void section(Table table, int rows) {
-        if (rows > 0) {
+    private void section(Table table) {
+        if (!table.isEmpty()) {
             output.line("");
             table.print(output.out());
         }

@@ -1,13 +1,10 @@
 package dev.hopmail.cli.agent;
 
-import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.Failure;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Location;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -53,49 +50,47 @@ public final class Orders {
         }
     }
 
-    /** {@code hopmail retry}. */
-    @Command(name = "retry", description = "Run a paused agent's failed turn again, and say whether it passed.")
-    public static final class Retry extends AgentCommand {
-        private static final Duration PATIENCE = Duration.ofSeconds(10);
+    /** {@code hopmail skip}. */
+    @Command(
+            name = "skip",
+            description = "Drop the message or timer that a paused agent fails on, and resume it. Safe to repeat.")
+    public static final class Skip extends AgentCommand {
+        @Parameters(
+                index = "1",
+                arity = "0..1",
+                paramLabel = "ID",
+                description = "The failure's id, as hopmail inspect shows it.")
+        private String id = "";
+
+        static String command(String agent, Failure failure) {
+            return "hopmail skip " + Words.quoted(agent) + " " + failure.id();
+        }
 
         @Override
         protected void run(ClientNode client) {
-            AgentInfo before = client.inspect(agent).join();
-            if (before.phase() != AgentInfo.Phase.PAUSED) {
-                throw new HopmailException(Problem.CONFLICT, agent + " is not paused, so there is nothing to retry");
+            if (id.isEmpty()) {
+                Failure failure = client.diagnose(agent).join().failure();
+                throw failure == null
+                        ? new HopmailException(
+                                Problem.CONFLICT, agent + " is not paused on a failure, so there is nothing to skip")
+                        : new IllegalArgumentException("name what to skip. " + agent + " is paused on " + failure.what()
+                                + "; to drop that: " + command(agent, failure));
             }
-            client.resume(agent).join();
-            long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-            do {
-                AgentInfo now = client.inspect(agent).join();
-                if (now.phase() == AgentInfo.Phase.PAUSED) {
-                    throw new HopmailException(
-                            Problem.CONFLICT,
-                            agent + " failed again ("
-                                    + Words.firstLine(now.problem())
-                                    + "); deploy a fix and retry, or drop the message with: hopmail skip "
-                                    + Words.quoted(agent));
-                }
-                if (now.turns() > before.turns()) {
-                    done("passed", "The turn passed, and " + agent + " is running.");
-                    return;
-                }
-                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
-            } while (System.nanoTime() - deadlineNanos < 0);
-            done("resumed", "Resumed " + agent + ", but it has finished no turn yet.");
+            client.skip(agent, id).join();
+            done("skipped", "Skipped. To read it: hopmail inspect " + Words.quoted(agent) + " --failure " + id);
         }
     }
 
-    /** {@code hopmail skip}. */
-    @Command(name = "skip", description = "Drop the message or timer that a paused agent fails on, and resume it.")
-    public static final class Skip extends AgentCommand {
-        @Parameters(index = "1", paramLabel = "ID", description = "The failure's id, as hopmail inspect shows it.")
+    /** {@code hopmail resend}. */
+    @Command(name = "resend", description = "Put a skipped message at the end of its agent's mailbox. Safe to repeat.")
+    public static final class Resend extends AgentCommand {
+        @Parameters(index = "1", paramLabel = "ID", description = "Its id, as hopmail inspect shows it.")
         private String id = "";
 
         @Override
         protected void run(ClientNode client) {
-            client.skip(agent, id).join();
-            done("skipped", "Dropped what " + agent + " failed on, and resumed it. The audit trail records this.");
+            client.resend(agent, id).join();
+            done("resent", "Saved again, behind all that was sent since.");
         }
     }
 

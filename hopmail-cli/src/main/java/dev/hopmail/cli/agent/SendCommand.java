@@ -132,6 +132,9 @@ public final class SendCommand extends AgentCommand {
                     .orElse(null);
         } catch (CompletionException e) {
             output.print(sent, () -> {});
+            if (Failures.unwrap(e) instanceof HopmailException skipped && skipped.problem() == Problem.SKIPPED) {
+                throw skipped;
+            }
             output.progress("To see why it has not been handled: hopmail inspect " + Words.quoted(agent));
             output.progress("To wait again without sending it twice, add: " + numbering.flags());
             throw new HopmailException(

@@ -32,16 +32,15 @@ public final class StatusCommand extends OperatorCommand {
     }
 
     private void summarise(ClusterStatus status) {
-        long stalled = status.groups().stream()
-                .filter(group -> !group.waitingFor().isEmpty())
-                .count();
+        long stalled =
+                status.groups().stream().filter(ClusterStatus.Group::stalled).count();
         long agents =
                 status.hosts().stream().mapToLong(ClusterStatus.Host::agents).sum();
         String health = status.healthy()
                 ? "healthy"
                 : stalled > 0
                         ? "STALLED in " + stalled + " of " + status.groups().size() + " groups"
-                        : "DEGRADED";
+                        : status.whole() && !status.alerts().isEmpty() ? "IN NEED OF ATTENTION" : "DEGRADED";
         output.line("Cluster " + status.cluster() + " is " + health + ": "
                 + status.servers().stream().filter(ClusterStatus.Server::up).count() + " of "
                 + status.servers().size() + " servers and "
@@ -72,7 +71,7 @@ public final class StatusCommand extends OperatorCommand {
     private void groups(ClusterStatus status) {
         list(
                 status.groups(),
-                group -> !group.healthy(),
+                group -> !group.healthy() || group.stalled(),
                 "groups",
                 new Table("GROUP", "LEADER", "MEMBERS", "AGENTS", "STATE"),
                 group -> new Object[] {
@@ -80,7 +79,7 @@ public final class StatusCommand extends OperatorCommand {
                     group.leader().isEmpty() ? "NONE" : group.leader(),
                     String.join(" ", group.members().keySet()),
                     group.id() == ClusterMap.ROSTER || group.leader().isEmpty() ? "" : group.agents(),
-                    group.healthy() ? "ok" : group.trouble()
+                    group.healthy() && !group.stalled() ? "ok" : group.trouble()
                 });
     }
 

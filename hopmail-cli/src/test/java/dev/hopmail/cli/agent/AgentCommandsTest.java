@@ -92,7 +92,7 @@ class AgentCommandsTest {
     }
 
     @Test
-    void aFailingMessageIsShownHarmlesslyRetriedAndSkippedOnTheRecord() {
+    void aFailingMessageIsShownHarmlesslyRetriedAndSkippedOnTheRecord() throws InterruptedException {
         String hostile = "\\u001b[2J\\u009b31m\\u202eboom";
         cli.ok("spawn", "poisoned", "Scribe", "Say", say(hostile));
 
@@ -108,9 +108,21 @@ class AgentCommandsTest {
         assertThat(shown.get(1)).contains("boom", "hopmail skip poisoned");
         assertThat(shown.get(4)).contains("failed again");
 
-        cli.ok("skip", "poisoned");
+        assertThat(shown.get(1)).contains("Fail {", "Scribe.onMessage");
+        assertThat(cli.fails("status")).contains("NEED OF ATTENTION");
+        assertThat(cli.ok("events", "poisoned"))
+                .containsPattern("paused +poisoned")
+                .doesNotContain("\u001b", "\u202e");
+        assertThat(cli.fails("retry", "--prefix", "poisoned")).contains("0 of 1 passed");
+
+        String id = cli.json("inspect", "poisoned").at("/diagnosis/failure/id").asString();
+        cli.ok("skip", "poisoned", id);
+        cli.ok("skip", "poisoned", id);
+        assertThat(cli.ok("inspect", "poisoned", "--failure", id)).contains("boom");
         assertThat(cli.ok("send", "poisoned", "Say", say("!"), "--wait")).contains("boom!");
-        assertThat(cli.ok("audit", "poisoned")).containsPattern("admin +skip +poisoned");
+        assertThat(cli.ok("audit", "poisoned")).containsPattern("admin +skip +poisoned +" + id);
+        cli.ok("resend", "poisoned", id);
+        Cli.until(() -> cli.ok("inspect", "poisoned").contains("hopmail skip poisoned " + id));
     }
 
     @Test

@@ -157,6 +157,16 @@ class ApiTest {
     }
 
     @Test
+    void headIsAnsweredAsGetIs() {
+        for (String path : List.of("/readyz", "/metrics", "/v1/agents/nobody", "/v1/agents?limit=many")) {
+            Caller.Answer head = admin.call("HEAD", path, "");
+            Caller.Answer get = admin.get(path);
+            assertThat(head.status()).as(path).isEqualTo(get.status());
+            assertThat(head.text()).isEmpty();
+        }
+    }
+
+    @Test
     void anOperatorSkipsPoisonAndResolvesAnEffect() throws Exception {
         Caller ada = as(Identity.Role.ADMIN, "ada");
         String lane = ada.meter("troubled");
@@ -165,12 +175,32 @@ class ApiTest {
                 .expect(200);
         await(() -> ada.get(agent), seen -> seen.at("/phase").equals("paused"));
         await(() -> ada.get("/v1/status"), seen -> seen.at("/alerts").contains("troubled"));
-        ada.post(agent + "/skip", "").expect(204);
+        Caller.Answer diagnosis = ada.get(agent + "/diagnosis").expect(200);
+        String id = diagnosis.at("/failure/id");
+        assertThat(diagnosis.at("/failure/content/kind")).isEqualTo("Poison");
+        assertThat(diagnosis.at("/failure/error")).contains("Meter.onMessage");
+        ada.post(agent + "/retry", "").expect(409, "conflict");
+        assertThat(ada.post("/v1/retry", "{'prefix':'troubled','error':'cannot read'}")
+                        .at("/agents/0/outcome"))
+                .isEqualTo("failed");
+        assertThat(ada.post("/v1/retry", "{'prefix':'troubled','error':'another'}")
+                        .at("/agents"))
+                .isEqualTo("[]");
+        assertThat(ada.get("/v1/events?limit=10000").text())
+                .contains("leader-elected", "\"kind\":\"paused\",\"subject\":\"troubled\"");
+        ada.post(agent + "/skip", "").expect(400);
+        ada.post(agent + "/skip", "{'id':'0000000000000000'}").expect(409, "conflict");
+        ada.post(agent + "/skip", "{'id':'" + id + "'}").expect(204);
+        ada.post(agent + "/skip", "{'id':'" + id + "'}").expect(204);
+        ada.get(lane + "/1/reply").expect(410, "skipped");
+        assertThat(ada.get(agent + "/failures/" + id).at("/content/value")).isEqualTo("0");
         String effect = await(
                         () -> ada.get(agent),
                         seen -> seen.at("/effects/0/unknown").equals("true"))
                 .at("/effects/0/id");
         ada.post(agent + "/withdraw", "{'effect':'" + effect + "'}").expect(409, "conflict");
+        assertThat(ada.get(agent + "/diagnosis").at("/commands/0/content/value"))
+                .isEqualTo("open");
         ada.post(agent + "/resolve", "{'effect':'" + effect + "','acted':true}").expect(204);
         ada.post(agent + "/pause", "").expect(204);
         ada.post(agent + "/resume", "").expect(204);

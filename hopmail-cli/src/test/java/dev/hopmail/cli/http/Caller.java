@@ -76,7 +76,9 @@ final class Caller {
                     response.statusCode(),
                     response.headers().firstValue("Content-Type").orElse(""),
                     response.body());
-            Contract.check(method, uri.getRawPath(), body, answer);
+            if (!method.equals("HEAD")) {
+                Contract.check(method, uri.getRawPath(), body, answer);
+            }
             return answer;
         } catch (IOException | InterruptedException e) {
             throw new AssertionError(method + " " + path, e);

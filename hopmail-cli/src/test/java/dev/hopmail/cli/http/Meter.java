@@ -5,6 +5,7 @@ import dev.hopmail.api.Effect;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Turn;
+import java.time.Duration;
 import java.util.Arrays;
 
 /** Writes down each sender's readings as they come, so that a loss, a double or a reordering shows. */
@@ -17,6 +18,10 @@ public final class Meter implements Agent {
             case "Reading" -> record(turn, message.sender(), message.as(Reading.class));
             case "Trace" -> turn.reply(String.valueOf(message.traceparent()));
             case "Trip" -> turn.effect(Effect.of("breakers", "b-1", "open"));
+            case "Wait" -> {
+                turn.send("nobody", "hello");
+                turn.setTimer("next-year", Duration.ofDays(365));
+            }
             case "Poison" -> throw new IllegalStateException("<b>cannot read this</b>");
             default -> {
                 turn.set(StateKey.bytes("last"), message.payload().bytes());

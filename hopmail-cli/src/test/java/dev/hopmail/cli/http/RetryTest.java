@@ -37,6 +37,12 @@ class RetryTest {
             assertThat(stalled.at("/retry")).isEqualTo("true");
             assertThat(grid.admin.get("/readyz").expect(503, "not-ready").at("/detail"))
                     .contains("depot");
+            grid.admin.call("HEAD", "/readyz", "").expect(503);
+            assertThat(grid.admin.get("/metrics").text().lines())
+                    .filteredOn(line -> line.startsWith("hopmail_group_served"))
+                    .hasSameSizeAs(grid.folder.map().groups())
+                    .allMatch(line -> line.endsWith(" 0.0"));
+            assertThat(grid.admin.get("/v1/events").text()).contains("leader-");
             grid.admin.get("/healthz").expect(200);
             assertThat(grid.admin.get("/v1/status").json().findValuesAsString("health"))
                     .containsOnly("stalled");

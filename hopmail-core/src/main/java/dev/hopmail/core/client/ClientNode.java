@@ -17,6 +17,7 @@ import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.call.Event;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
@@ -175,6 +176,17 @@ public final class ClientNode implements Node, Client {
                                 .thenApply(answer -> ((ServerAnswer.Audit) answer).entries()))))
                 .thenApply(all -> all.stream()
                         .sorted(Comparator.comparingLong(AuditEntry::micros))
+                        .toList());
+    }
+
+    /** The events that the members which answer soon remember, oldest first. */
+    public CompletableFuture<List<Event>> events() {
+        return topology()
+                .thenCompose(topology -> submit(() -> RollCall.take(
+                        env, calls, topology.map(), new ServerRequest.GetEvents(), ServerAnswer.Events.class)))
+                .thenApply(answers -> answers.stream()
+                        .flatMap(answer -> answer.events().stream())
+                        .sorted(Comparator.comparingLong(Event::micros))
                         .toList());
     }
 

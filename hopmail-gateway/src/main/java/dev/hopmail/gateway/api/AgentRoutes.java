@@ -31,10 +31,6 @@ final class AgentRoutes {
                             .withdraw(call.agent(), call.body("effect").text("effect")))),
             action("pause", Client::pause),
             action("resume", Client::resume),
-            Route.post(
-                    "/v1/agents/{agent}/skip",
-                    call -> call.finish(
-                            call.client().skip(call.agent(), call.body("id").text("id")))),
             action("retire", Client::retire));
 
     record Page(List<AgentView> agents, @Nullable String next) {}

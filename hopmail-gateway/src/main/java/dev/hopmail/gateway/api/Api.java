@@ -3,6 +3,7 @@ package dev.hopmail.gateway.api;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.gateway.access.Door;
 import dev.hopmail.gateway.http.Allowance;
+import dev.hopmail.gateway.http.Handlers;
 import dev.hopmail.gateway.http.HttpProblem;
 import dev.hopmail.gateway.status.StatusFeed;
 import io.javalin.config.RoutesConfig;
@@ -29,13 +30,14 @@ public final class Api {
     }
 
     public static List<Route> routes(StatusFeed status) {
-        return Stream.of(AgentRoutes.ALL, MailRoutes.ALL, ClusterRoutes.all(status), BundleRoutes.ALL)
+        return Stream.of(
+                        AgentRoutes.ALL, FailureRoutes.ALL, MailRoutes.ALL, ClusterRoutes.all(status), BundleRoutes.ALL)
                 .flatMap(List::stream)
                 .toList();
     }
 
     public void mount(RoutesConfig config) {
-        routes.forEach(route -> config.addHttpHandler(route.method(), route.path(), context -> serve(route, context)));
+        routes.forEach(route -> Handlers.add(config, route.method(), route.path(), context -> serve(route, context)));
     }
 
     private void serve(Route route, Context context) {

@@ -23,6 +23,8 @@ final class ClusterRoutes {
 
     record Action(Instant time, String operator, String action, String subject, String detail) {}
 
+    record EventView(Instant time, String server, String kind, String subject, String text) {}
+
     record Draining(int hosts, int empty, long agents, boolean safe) {}
 
     private ClusterRoutes() {}
@@ -35,6 +37,7 @@ final class ClusterRoutes {
                                 new Who(call.caller().name(), call.caller().role()))),
                 Route.get("/v1/status", call -> status.latest().respond(call.context())),
                 Route.get("/v1/audit", ClusterRoutes::audit, "limit"),
+                Route.get("/v1/events", ClusterRoutes::events, "limit"),
                 Route.post("/v1/drain", call -> drain(call, true)),
                 Route.post("/v1/undrain", call -> drain(call, false)),
                 Route.get("/v1/drain", ClusterRoutes::drainProgress),
@@ -58,6 +61,15 @@ final class ClusterRoutes {
                 .map(e -> new Action(AgentView.time(e.micros()), e.operator(), e.action(), e.subject(), e.detail()))
                 .toList();
         call.answer(Map.of("entries", entries));
+    }
+
+    private static void events(Call call) {
+        int limit = call.queryNumber("limit", 100, 10_000);
+        List<EventView> events = call.client().events().join().reversed().stream()
+                .limit(limit)
+                .map(e -> new EventView(AgentView.time(e.micros()), e.server(), e.kind(), e.subject(), e.text()))
+                .toList();
+        call.answer(Map.of("events", events));
     }
 
     private static void drain(Call call, boolean draining) {

@@ -101,7 +101,7 @@ public final class Site {
     }
 
     private static void serve(JavalinConfig config, String path, String contentType, String resource) {
-        config.routes.get(path, Document.resource(contentType, resource)::respond);
+        Handlers.get(config.routes, path, Document.resource(contentType, resource)::respond);
     }
 
     /** A browser presents its certificate for any page's requests, so those from another origin are refused. */

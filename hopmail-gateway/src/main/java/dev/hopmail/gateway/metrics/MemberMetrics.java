@@ -3,6 +3,7 @@ package dev.hopmail.gateway.metrics;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.gateway.http.Json;
 import dev.hopmail.gateway.status.Sample;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
@@ -43,11 +44,7 @@ final class MemberMetrics {
 
     private MemberMetrics(OwnMembers own) {
         for (OwnMembers.Member member : own.members()) {
-            Labels labels = Labels.of(
-                    "group",
-                    String.valueOf(member.group().id()),
-                    "kind",
-                    Json.word(member.group().kind()));
+            Labels labels = labels(member.group());
             MemberStatus status = member.status();
             answered.put(labels, status != null);
             if (status != null) {
@@ -71,10 +68,30 @@ final class MemberMetrics {
                 "When this server's certificate runs out",
                 Map.of(Labels.EMPTY, own),
                 o -> (double) o.certificateExpiry().getEpochSecond());
+        all.addGroups(own);
         all.addMembers();
         all.addCounters();
         all.addDepots();
         return new MetricSnapshots(all.metrics);
+    }
+
+    private static Labels labels(ClusterMap.Group group) {
+        return Labels.of("group", String.valueOf(group.id()), "kind", Json.word(group.kind()));
+    }
+
+    /** Every server names every group, so that one whose members are all silent still has a series to alert on. */
+    private void addGroups(OwnMembers own) {
+        Map<Labels, Boolean> serving = new LinkedHashMap<>();
+        for (ClusterMap.Group group :
+                own.map() == null ? List.<ClusterMap.Group>of() : own.map().groups()) {
+            MemberStatus member = members.get(labels(group));
+            serving.put(
+                    labels(group),
+                    member != null
+                            && member.leading()
+                            && member.log().waitingFor().isEmpty());
+        }
+        flag("group_served", "Whether this server leads the group, and can commit", serving, served -> served);
     }
 
     private void addMembers() {

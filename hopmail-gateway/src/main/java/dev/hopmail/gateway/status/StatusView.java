@@ -91,7 +91,7 @@ record StatusView(
     }
 
     private static Health health(ClusterStatus.Group group) {
-        if (group.leader().isEmpty() || !group.waitingFor().isEmpty()) {
+        if (group.stalled()) {
             return Health.STALLED;
         }
         return group.healthy() ? Health.HEALTHY : Health.DEGRADED;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version of the map
  * @param trial whether it is all on one machine, and so cannot survive losing that
- * @param healthy whether every group has a leader and all its members, and every host that is not draining is up
+ * @param healthy whether it is {@link #whole}, every server answers, no group is stalled and there is no alert
  */
 public record ClusterStatus(
         String cluster,
@@ -59,6 +59,11 @@ public record ClusterStatus(
             int id, String name, String leader, Map<String, State> members, long agents, String waitingFor) {
         public boolean healthy() {
             return !leader.isEmpty() && members.values().stream().allMatch(State.OK::equals);
+        }
+
+        /** Whether it cannot commit. */
+        public boolean stalled() {
+            return leader.isEmpty() || !waitingFor.isEmpty();
         }
 
         /** Whether all that it lacks is a leader. */
@@ -140,10 +145,22 @@ public record ClusterStatus(
                                 .filter(group -> group.leader().equals(server.name()))
                                 .count()))
                 .toList();
-        boolean healthy = groups.stream().allMatch(Group::healthy)
-                && hosts.stream().allMatch(host -> host.up() || host.draining());
+        boolean healthy = whole(groups, hosts)
+                && groups.stream().noneMatch(Group::stalled)
+                && servers.stream().allMatch(Server::up)
+                && alerts.isEmpty();
         return new ClusterStatus(
                 map.cluster(), map.version(), map.trial(), healthy, map.bundle(), servers, groups, hosts, alerts);
+    }
+
+    /** Whether every group has a leader and all its members, and every host that is not draining is up. */
+    public boolean whole() {
+        return whole(groups, hosts);
+    }
+
+    private static boolean whole(List<Group> groups, List<Host> hosts) {
+        return groups.stream().allMatch(Group::healthy)
+                && hosts.stream().allMatch(host -> host.up() || host.draining());
     }
 
     private static Host host(ClusterMap.Host host, DepotStatus.@Nullable HostStatus seen) {

@@ -63,7 +63,7 @@ public final class Operator {
         ClusterStatus status = status();
         boolean electing = status.groups().stream().anyMatch(ClusterStatus.Group::electing);
         long deadline = System.nanoTime() + ELECTION.toNanos();
-        while (electing && !status.healthy() && System.nanoTime() - deadline < 0) {
+        while (electing && !status.whole() && System.nanoTime() - deadline < 0) {
             LockSupport.parkNanos(POLL.toNanos());
             status = status();
         }

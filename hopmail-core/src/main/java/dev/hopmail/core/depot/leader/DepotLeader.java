@@ -29,6 +29,7 @@ import dev.hopmail.core.depot.leader.mail.RoomRequests;
 import dev.hopmail.core.depot.leader.mail.Router;
 import dev.hopmail.core.depot.leader.mail.Sweeper;
 import dev.hopmail.core.depot.leader.query.AgentScan;
+import dev.hopmail.core.depot.leader.query.AlertEvents;
 import dev.hopmail.core.depot.leader.query.Census;
 import dev.hopmail.core.depot.leader.query.Inquiries;
 import dev.hopmail.core.depot.state.DepotEvents;
@@ -88,6 +89,7 @@ public final class DepotLeader implements DepotEvents {
     private final Sweeper sweeper;
     private final Slab slab = new Slab();
     private final AgentScan rounds;
+    private final AlertEvents alertEvents;
     private long ticks;
 
     public DepotLeader(
@@ -111,6 +113,7 @@ public final class DepotLeader implements DepotEvents {
         releases = new Releases(context, departures::goBack);
         inquiries = new Inquiries(context, router, desk, departures);
         sweeper = new Sweeper(context, state, router, reports::retired);
+        alertEvents = new AlertEvents(context);
         rounds = new AgentScan(context.env(), state);
     }
 
@@ -298,6 +301,9 @@ public final class DepotLeader implements DepotEvents {
         if (++ticks % POINTER_REVIEW_TICKS == 0) {
             reports.reviewPointers(POINTERS_PER_REVIEW);
         }
+        if (ticks % AlertEvents.INTERVAL_TICKS == 0) {
+            status(_ -> {});
+        }
     }
 
     public List<String> hostsDown() {
@@ -319,7 +325,7 @@ public final class DepotLeader implements DepotEvents {
 
     public void status(Consumer<@Nullable DepotStatus> answer) {
         Census.Totals totals = new Census.Totals();
-        rounds.walk(totals::add, () -> answer.accept(status(totals)));
+        rounds.walk(totals::add, () -> answer.accept(alertEvents.review(status(totals))));
     }
 
     @Override

@@ -26,7 +26,7 @@ import java.util.TreeMap;
 public final class Census {
     private static final int SHOWN = 50;
     private static final int MAX_PAGE = 10_000;
-    private static final int MAX_ALERTS = 200;
+    static final int MAX_ALERTS = 200;
     private static final long SKEW_MICROS = 5_000_000;
 
     private Census() {}

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.query;
 
+import dev.hopmail.api.Payload;
 import dev.hopmail.client.Diagnosis;
 import dev.hopmail.client.Failure;
 import dev.hopmail.client.Problem;
@@ -33,11 +34,22 @@ final class Diagnoses {
                 .map(queue -> new Diagnosis.Receiver(
                         queue.receiver(), queue.size(), queue.bytes(), Transmission.reason(queue)))
                 .toList();
+        List<Diagnosis.Command> commands = agent.effects.image().pending().stream()
+                .limit(SHOWN)
+                .map(effect -> command(
+                        effect.act().id(agent.name, effect.number()),
+                        effect.act().command()))
+                .toList();
         List<Diagnosis.Skipped> skipped = agent.skipped.stream()
                 .map(kept -> new Diagnosis.Skipped(
                         brief(kept.failure()), kept.micros(), kept.operator(), kept.entry() != null))
                 .toList();
-        return new Diagnosis(failure == null ? null : brief(failure), timers, receivers, skipped);
+        return new Diagnosis(failure == null ? null : brief(failure), timers, receivers, commands, skipped);
+    }
+
+    private static Diagnosis.Command command(String effect, Payload command) {
+        int bytes = command.bytes().length;
+        return new Diagnosis.Command(effect, bytes, bytes <= Diagnosis.CONTENT_BYTES ? command : null);
     }
 
     private static Failure brief(Failure failure) {

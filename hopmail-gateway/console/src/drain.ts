@@ -1,0 +1,45 @@
+import { actionButton } from "./actions";
+import { call } from "./api";
+import { counted } from "./format";
+import type { Caller, Host } from "./model";
+
+/** Drains these hosts or, if all are draining, lets them take agents again. */
+export function drainButton(caller: Caller, what: string, hosts: Host[]): HTMLElement {
+  const draining = !hosts.every((host) => host.draining);
+  const names = hosts.map((host) => host.name);
+  return actionButton(
+    caller,
+    draining ? "Drain" : "Undo drain",
+    () => ({
+      question: draining
+        ? `Move every agent off ${what} (${counted(hosts.length, "host")}) and admit no more?`
+        : `Let agents onto ${what} again?`,
+      danger: draining,
+      perform: async () => {
+        await call("POST", draining ? "/v1/drain" : "/v1/undrain", { hosts: names });
+        // A host that is down stays out of service, so this claims no more than the order did.
+        return draining ? `Draining ${what}` : `The drain of ${what} is undone. Hosts that are up take agents again.`;
+      },
+    }),
+    names.join(),
+  );
+}
+
+/** How far the drain has come among `hosts`, or an empty string. Nothing is called safe on old or missing news. */
+export function drainProgress(hosts: Host[], stale: boolean): string {
+  const draining = hosts.filter((host) => host.draining);
+  const agents = draining.reduce((sum, host) => sum + host.agents, 0);
+  if (draining.length === 0) {
+    return "";
+  }
+  if (stale || draining.some((host) => host.state === "unknown")) {
+    return stale ? "progress unknown" : "waiting for a depot";
+  }
+  if (agents > 0) {
+    return `${counted(agents, "agent")} to go`;
+  }
+  if (draining.length < hosts.length) {
+    return `${draining.length} of ${counted(hosts.length, "host")} drained; the rest are in use`;
+  }
+  return hosts.length === 1 ? "the host is safe to switch off" : "its hosts are safe to switch off";
+}

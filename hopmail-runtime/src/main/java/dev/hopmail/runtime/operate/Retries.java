@@ -1,0 +1,67 @@
+package dev.hopmail.runtime.operate;
+
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.depot.state.Health;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Retries the agents that failures have paused, a page at a time. Those that an operator paused stay paused. */
+public final class Retries {
+    private static final int PAGE = 1_000;
+
+    /** Each part may be empty, and then matches anything. {@code error} is text that the failure's message contains. */
+    public record Filter(String prefix, String type, String host, String error) {}
+
+    /** How one retry ended. */
+    public enum Outcome {
+        PASSED,
+        FAILED,
+        /** No answer came in time, as when the agent has no live host. */
+        UNKNOWN
+    }
+
+    /** One agent's retry. */
+    public record Retried(String agent, Outcome outcome, String detail) {}
+
+    /** {@code next} is the {@code after} of the next page, or null on the last. */
+    public record Page(List<Retried> agents, @Nullable String next) {}
+
+    private Retries() {}
+
+    /** Blocks until each retry of the page has ended. */
+    public static Page run(ClientNode client, Filter filter, String after) {
+        if (!filter.host().isEmpty() && Operator.await(client.topology()).host(filter.host()) == null) {
+            throw new HopmailException(Problem.UNKNOWN_HOST, "no host is named " + filter.host());
+        }
+        List<AgentInfo> paused = Operator.await(client.agents(new ServerRequest.ListAgents(
+                after, PAGE, filter.prefix(), filter.type(), filter.host(), AgentInfo.Phase.PAUSED)));
+        List<CompletableFuture<Retried>> retries = paused.stream()
+                .filter(agent ->
+                        !Health.isOrder(agent.problem()) && agent.problem().contains(filter.error()))
+                .map(agent -> client.retry(agent.name()).handle((_, thrown) -> retried(agent.name(), thrown)))
+                .toList();
+        return new Page(
+                retries.stream().map(Operator::await).toList(),
+                paused.size() < PAGE ? null : paused.getLast().name());
+    }
+
+    private static Retried retried(String agent, @Nullable Throwable thrown) {
+        if (thrown == null) {
+            return new Retried(agent, Outcome.PASSED, "");
+        }
+        if (!(thrown.getCause() instanceof HopmailException refusal)) {
+            throw new IllegalStateException(thrown);
+        }
+        Outcome outcome = switch (refusal.problem()) {
+            case DENIED -> throw refusal;
+            case CONFLICT -> Outcome.FAILED;
+            default -> Outcome.UNKNOWN;
+        };
+        return new Retried(agent, outcome, String.valueOf(refusal.getMessage()));
+    }
+}
