@@ -35,7 +35,13 @@ async def main():
             return failure, False
         return response, False
 
-    unit = ModbusSlaveContext(co=Printing("coil"), hr=Printing("register"), zero_mode=True)
+    unit = ModbusSlaveContext(
+        co=Printing("coil"),
+        hr=Printing("register"),
+        di=ModbusSequentialDataBlock(0, [0, 1, 0, 0, 1, 0, 0, 1, 0, 1]),
+        ir=ModbusSequentialDataBlock(0, [0, 11000, 65535]),
+        zero_mode=True,
+    )
     server = ModbusTcpServer(ModbusServerContext(unit), address=("127.0.0.1", 0), response_manipulator=misbehave)
     serving = asyncio.create_task(server.serve_forever())
     await server.serving

@@ -23,6 +23,9 @@ public interface Agent {
     /** Hears how an effect ended. */
     default void onOutcome(Turn turn, Outcome outcome) {}
 
+    /** Hears how a read of a device ended. */
+    default void onReading(Turn turn, DeviceReading reading) {}
+
     /** Gets back a message whose receiver has retired, or whose {@link Turn#create} failed. */
     default void onUndeliverable(Turn turn, Undeliverable undeliverable) {}
 }

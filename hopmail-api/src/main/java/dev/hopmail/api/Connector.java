@@ -26,12 +26,18 @@ public interface Connector {
      */
     CompletableFuture<Result> perform(Command command);
 
+    /** Starts one attempt at a read, which must change nothing. If the future fails, it is repeated until its deadline. */
+    default CompletableFuture<Value> read(Command query) {
+        return CompletableFuture.completedFuture(Value.refused("this connector cannot read"));
+    }
+
     /**
      * One released effect. A device that stores ids checks {@code id} first, and then rejects an {@code incarnation}
      * below one that it has seen for this {@code agent}.
      *
      * @param host the host that makes this attempt
      * @param deadline after which it must not be sent or carried out, or null
+     * @param traceparent that of the message whose turn recorded it, if any
      */
     record Command(
             String id,
@@ -40,10 +46,11 @@ public interface Connector {
             String device,
             Payload payload,
             String host,
-            @Nullable Instant deadline) {
+            @Nullable Instant deadline,
+            @Nullable String traceparent) {
         /** With no host and no deadline, for testing a connector. */
         public Command(String id, String agent, long incarnation, String device, Payload payload) {
-            this(id, agent, incarnation, device, payload, "", null);
+            this(id, agent, incarnation, device, payload, "", null, null);
         }
 
         /** Whether its deadline has passed at that time. */
@@ -54,4 +61,15 @@ public interface Connector {
 
     /** The device's answer, which holds for every attempt at the command. */
     record Result(boolean confirmed, String detail) {}
+
+    /** The device's answer to a read: a payload, or else why it gives none. */
+    record Value(@Nullable Payload payload, String refusal) {
+        public static Value of(Object value) {
+            return new Value(Payload.forOutside(value), "");
+        }
+
+        public static Value refused(String reason) {
+            return new Value(null, reason);
+        }
+    }
 }

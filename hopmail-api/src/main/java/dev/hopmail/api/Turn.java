@@ -95,6 +95,14 @@ public interface Turn {
     String effect(Effect effect);
 
     /**
+     * Reads a device after this turn commits. The answer comes to {@link Agent#onReading}. Until then it counts as an
+     * unfinished effect.
+     *
+     * @return the id that its {@link DeviceReading} will have
+     */
+    String read(DeviceRead read);
+
+    /**
      * Closes the mailbox for good and cancels all timers. Mail that was already saved is still handled, and the agent
      * ends when its mail, sends and effects have drained.
      */

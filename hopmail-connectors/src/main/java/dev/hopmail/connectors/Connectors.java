@@ -51,6 +51,11 @@ public final class Connectors {
         public CompletableFuture<Result> perform(Command command) {
             return connector.perform(command);
         }
+
+        @Override
+        public CompletableFuture<Value> read(Command query) {
+            return connector.read(query);
+        }
     }
 
     private static Connector open(Settings settings) {
@@ -62,7 +67,7 @@ public final class Connectors {
         if (ownClass.isPresent()) {
             return instantiate(ownClass.get(), settings);
         }
-        URI url = settings.url();
+        URI url = settings.url("url").orElseThrow(() -> settings.wrong("url", "is missing"));
         Connector connector =
                 switch (Objects.requireNonNullElse(url.getScheme(), "").toLowerCase(Locale.ROOT)) {
                     case "http", "https" -> new Webhook(url, settings);

@@ -4,29 +4,34 @@ import com.digitalpetri.modbus.ExceptionCode;
 import com.digitalpetri.modbus.FunctionCode;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
+import dev.hopmail.api.Payload;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
-/** Writes single coils and holding registers of one Modbus TCP unit, each command at most once and in order. */
+/** Reads one Modbus TCP unit, and writes its single coils and holding registers, each command at most once and in order. */
 final class ModbusTcp implements Connector {
-    // Illegal function, address and value, busy, and no path through a gateway. With any other code, such as "device
-    // failure" or "target failed to respond", the write may have begun.
-    private static final Set<Integer> REFUSALS = Set.of(0x01, 0x02, 0x03, 0x06, 0x0A);
+    // Illegal function, address and value.
+    private static final Set<Integer> REFUSALS = Set.of(0x01, 0x02, 0x03);
+    // Busy, and no path through a gateway. With any other code, such as "device failure", a write may have begun.
+    private static final Set<Integer> PASSING = Set.of(0x06, 0x0A);
     private static final int EXCEPTION_BIT = 0x80;
     private static final int COIL_ON = 0xFF00;
 
+    private record Point(ModbusTable table, int address) {}
+
     private final ModbusLine line;
-    private final Map<String, Integer> coils;
-    private final Map<String, Integer> registers;
+    private final Map<String, Point> devices = new HashMap<>();
     private final Executor inOrder =
             Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
 
@@ -36,16 +41,19 @@ final class ModbusTcp implements Connector {
                 url.getPort() < 0 ? 502 : url.getPort(),
                 settings.number("unit", 0, 255, 1),
                 settings.timeout());
-        coils = settings.addresses("coils");
-        registers = settings.addresses("registers");
-        if (coils.isEmpty() && registers.isEmpty()) {
-            throw settings.wrong("coils", "or registers must name at least one device, as in coils.breaker-7 = 12");
+        Set<Point> named = new HashSet<>();
+        for (ModbusTable table : ModbusTable.values()) {
+            settings.addresses(table.setting()).forEach((device, address) -> {
+                Point point = new Point(table, address);
+                // An unknown outcome holds commands by the device's name, which a second name would get around.
+                if (devices.put(device, point) != null || !named.add(point)) {
+                    throw settings.wrong(
+                            "coils", "and registers must give each address one name, and each name one address");
+                }
+            });
         }
-        // An unknown outcome holds commands by the device's name, which a second name would get around.
-        if (new HashSet<>(coils.values()).size() < coils.size()
-                || new HashSet<>(registers.values()).size() < registers.size()
-                || coils.keySet().stream().anyMatch(registers::containsKey)) {
-            throw settings.wrong("coils", "and registers must give each address one name, and each name one address");
+        if (devices.isEmpty()) {
+            throw settings.wrong("coils", "or registers must name at least one device, as in coils.breaker-7 = 12");
         }
     }
 
@@ -56,35 +64,83 @@ final class ModbusTcp implements Connector {
 
     @Override
     public CompletableFuture<Result> perform(Command command) {
-        byte[] request;
         try {
-            request = request(command);
+            byte[] request = writeRequest(command);
+            return exchange(request, command)
+                    .thenApply(answer -> Arrays.equals(request, answer)
+                            ? new Result(true, "")
+                            : new Result(false, refusal(request, answer)));
         } catch (IllegalArgumentException e) {
             return CompletableFuture.completedFuture(new Result(false, "not sent: " + e.getMessage()));
         }
-        long queuedNanos = System.nanoTime();
-        return CompletableFuture.supplyAsync(
-                () -> judge(request, line.exchange(request, command, queuedNanos)), inOrder);
     }
 
-    private byte[] request(Command command) {
-        String value = new String(command.payload().bytes(), StandardCharsets.UTF_8).strip();
-        Integer coil = coils.get(command.device());
-        if (coil != null) {
-            if (!value.matches("true|false")) {
-                throw new IllegalArgumentException(command.device() + " is a coil, which takes true or false");
+    @Override
+    public CompletableFuture<Value> read(Command query) {
+        try {
+            Point point = point(query);
+            boolean single = query.payload().equals(Payload.EMPTY);
+            int most = Math.min(point.table().mostValues(), 65_536 - point.address());
+            int count = single
+                    ? 1
+                    : number(query, 1, most, "a read of " + query.device() + " takes no query, or a count from");
+            byte[] request = request(point.table().read, point.address(), count);
+            return exchange(request, query).thenApply(answer -> {
+                List<?> values = point.table().values(answer, count);
+                return values.isEmpty()
+                        ? Value.refused(refusal(request, answer))
+                        : Value.of(single ? values.getFirst() : values);
+            });
+        } catch (IllegalArgumentException e) {
+            return CompletableFuture.completedFuture(Value.refused("not sent: " + e.getMessage()));
+        }
+    }
+
+    private CompletableFuture<byte[]> exchange(byte[] request, Command command) {
+        long queuedNanos = System.nanoTime();
+        return CompletableFuture.supplyAsync(() -> line.exchange(request, command, queuedNanos), inOrder);
+    }
+
+    private Point point(Command command) {
+        Point point = devices.get(command.device());
+        if (point == null) {
+            throw new IllegalArgumentException(command.device() + " is not among the connector's devices on this host");
+        }
+        return point;
+    }
+
+    private byte[] writeRequest(Command command) {
+        Point point = point(command);
+        return switch (point.table()) {
+            case COILS -> {
+                if (!text(command).matches("true|false")) {
+                    throw new IllegalArgumentException(command.device() + " is a coil, which takes true or false");
+                }
+                yield request(
+                        FunctionCode.WRITE_SINGLE_COIL,
+                        point.address(),
+                        Boolean.parseBoolean(text(command)) ? COIL_ON : 0);
             }
-            return request(FunctionCode.WRITE_SINGLE_COIL, coil, Boolean.parseBoolean(value) ? COIL_ON : 0);
+            case REGISTERS ->
+                request(
+                        FunctionCode.WRITE_SINGLE_REGISTER,
+                        point.address(),
+                        number(command, 0, 65_535, command.device() + " is a register, which takes"));
+            case DISCRETE_INPUTS, INPUT_REGISTERS ->
+                throw new IllegalArgumentException(command.device() + " is an input, which can only be read");
+        };
+    }
+
+    private static String text(Command command) {
+        return new String(command.payload().bytes(), StandardCharsets.UTF_8).strip();
+    }
+
+    private static int number(Command command, int least, int most, String complaint) {
+        int number = text(command).matches("[0-9]{1,5}") ? Integer.parseInt(text(command)) : -1;
+        if (number < least || number > most) {
+            throw new IllegalArgumentException(complaint + " " + least + " to " + most);
         }
-        Integer register = registers.get(command.device());
-        if (register == null) {
-            throw new IllegalArgumentException(
-                    command.device() + " is not among the connector's coils or registers on this host");
-        }
-        if (!value.matches("[0-9]{1,5}") || Integer.parseInt(value) > 65_535) {
-            throw new IllegalArgumentException(command.device() + " is a register, which takes 0 to 65535");
-        }
-        return request(FunctionCode.WRITE_SINGLE_REGISTER, register, Integer.parseInt(value));
+        return number;
     }
 
     private static byte[] request(FunctionCode function, int address, int value) {
@@ -95,22 +151,21 @@ final class ModbusTcp implements Connector {
                 .array();
     }
 
-    /** Only the write's exact echo confirms it, and only an exception to that very function refuses it. */
-    private static Result judge(byte[] request, byte[] answer) {
-        if (Arrays.equals(request, answer)) {
-            return new Result(true, "");
-        }
+    /** For an answer that is not the one expected. Only an exception to that very function is a refusal. */
+    private static String refusal(byte[] request, byte[] answer) {
         if (answer.length != 2 || answer[0] != (byte) (request[0] | EXCEPTION_BIT)) {
             HexFormat hex = HexFormat.ofDelimiter(" ");
             throw AttemptException.uncertain(
-                    "the answer " + hex.formatHex(answer) + " is no echo of " + hex.formatHex(request));
+                    "the answer " + hex.formatHex(answer) + " does not match the request " + hex.formatHex(request));
         }
         int code = Byte.toUnsignedInt(answer[1]);
         String exception = "Modbus exception " + code
                 + ExceptionCode.from(code).map(known -> ", " + known).orElse("");
-        if (!REFUSALS.contains(code)) {
+        if (PASSING.contains(code)) {
+            throw AttemptException.turnedAway(exception);
+        } else if (!REFUSALS.contains(code)) {
             throw AttemptException.uncertain(exception);
         }
-        return new Result(false, exception);
+        return exception;
     }
 }

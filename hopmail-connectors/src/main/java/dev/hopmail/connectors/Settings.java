@@ -26,20 +26,22 @@ final class Settings {
         return Optional.ofNullable(unread.remove(key));
     }
 
-    URI url() {
-        String text = text("url").orElseThrow(() -> wrong("url", "is missing"));
+    Optional<URI> url(String key) {
+        return text(key).map(text -> url(key, text));
+    }
+
+    private URI url(String key, String text) {
         URI url;
         try {
             url = new URI(text);
         } catch (URISyntaxException e) {
-            throw wrong("url", "is not a URL: " + e.getMessage());
+            throw wrong(key, "is not a URL: " + e.getMessage());
         }
         if (url.getHost() == null || url.getPort() > 65_535) {
-            throw wrong(
-                    "url", "needs a scheme and an address, as in https://gateway:8443/breakers or modbus://rtu:502");
+            throw wrong(key, "needs a scheme and an address, as in https://gateway:8443/breakers or modbus://rtu:502");
         }
         if (url.getUserInfo() != null) {
-            throw wrong("url", "must not hold a password; use token_file");
+            throw wrong(key, "must not hold a password; use token_file");
         }
         return url;
     }

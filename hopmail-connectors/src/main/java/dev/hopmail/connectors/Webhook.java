@@ -12,8 +12,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,15 +24,13 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
 
 /**
- * Posts each command to one URL, as JSON, with its id as the idempotency key.
+ * Posts each command to one URL, as JSON, with its id as the idempotency key. Reads go to another, so that an
+ * endpoint that knows nothing of them can never take one for a command.
  *
  * <p>The JDK's client can repeat a request by itself: after a redirect or a challenge, on an HTTP/2 stream that the
  * peer calls unprocessed, and on a closed connection if {@code jdk.httpclient.enableAllMethodRetry} is set. So this
@@ -42,6 +38,7 @@ import tools.jackson.databind.util.RawValue;
  */
 final class Webhook implements Connector {
     private final URI url;
+    private final Optional<URI> readUrl;
     private final boolean storesIds;
     private final Duration timeout;
     private final Optional<Path> tokenFile;
@@ -49,6 +46,12 @@ final class Webhook implements Connector {
 
     Webhook(URI url, Settings settings) {
         this.url = url;
+        readUrl = settings.url("read_url");
+        if (readUrl.isPresent()
+                && (readUrl.get().equals(url)
+                        || !String.valueOf(readUrl.get().getScheme()).matches("(?i)https?"))) {
+            throw settings.wrong("read_url", "must start with http:// or https://, and differ from url");
+        }
         storesIds = settings.flag("stores_ids");
         timeout = settings.timeout();
         tokenFile = settings.text("token_file").map(Path::of);
@@ -75,45 +78,64 @@ final class Webhook implements Connector {
 
     @Override
     public CompletableFuture<Result> perform(Command command) {
-        byte[] json;
-        try {
-            json = json(command);
-        } catch (JacksonException | CharacterCodingException e) {
-            String reason = e instanceof JacksonException wrong ? wrong.getOriginalMessage() : "it is not UTF-8";
-            return CompletableFuture.completedFuture(new Result(false, "not sent: the command is not JSON: " + reason));
-        }
-        SingleUseBody body = new SingleUseBody(json, () -> command.lateAt(Instant.now()));
-        // Asynchronous, since it reads the token.
-        return CompletableFuture.supplyAsync(() -> request(command, body), Thread::startVirtualThread)
-                .thenCompose(request -> post(command, request, body));
-    }
-
-    private CompletableFuture<Result> post(Command command, HttpRequest request, SingleUseBody body) {
         // A kept connection may have been closed by the other end. That costs an endpoint that stores ids one retry,
         // but could cost any other command an unknown outcome, so those get a new connection each time.
         boolean kept = storesIds && command.deadline() == null;
+        try {
+            WebhookAnswer answer = WebhookAnswer.toCommand();
+            return post(url, command, json(command, "command"), kept, answer)
+                    .thenApply(response -> answer.judge(response, storesIds));
+        } catch (IllegalArgumentException e) {
+            return CompletableFuture.completedFuture(
+                    new Result(false, "not sent: the command is not JSON: " + e.getMessage()));
+        }
+    }
+
+    @Override
+    public CompletableFuture<Value> read(Command query) {
+        if (readUrl.isEmpty()) {
+            return CompletableFuture.completedFuture(Value.refused("not sent: the connector has no read_url"));
+        }
+        try {
+            WebhookAnswer answer = WebhookAnswer.toRead();
+            return post(readUrl.get(), query, json(query, "query"), true, answer)
+                    .thenApply(answer::value);
+        } catch (IllegalArgumentException e) {
+            return CompletableFuture.completedFuture(
+                    Value.refused("not sent: the query is not JSON: " + e.getMessage()));
+        }
+    }
+
+    private CompletableFuture<HttpResponse<Void>> post(
+            URI to, Command command, byte[] json, boolean kept, WebhookAnswer answer) {
+        SingleUseBody body = new SingleUseBody(json, () -> command.lateAt(Instant.now()));
+        // Asynchronous, since it reads the token.
+        return CompletableFuture.supplyAsync(() -> request(to, command, body), Thread::startVirtualThread)
+                .thenCompose(request -> send(request, kept, answer))
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(explain(failure, to, command, body)));
+    }
+
+    private CompletableFuture<HttpResponse<Void>> send(HttpRequest request, boolean kept, WebhookAnswer answer) {
         HttpClient client = kept ? pooled() : newClient();
-        WebhookAnswer answer = new WebhookAnswer();
         CompletableFuture<HttpResponse<Void>> exchange = client.sendAsync(request, answer.reader());
-        return exchange.thenApply(response -> answer.judge(response, storesIds))
+        return exchange.copy()
                 .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .whenComplete((_, _) -> {
                     exchange.cancel(true);
                     if (!kept) {
                         client.shutdownNow();
                     }
-                })
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(explain(failure, command, body)));
+                });
     }
 
-    private Throwable explain(Throwable failure, Command command, SingleUseBody body) {
+    private Throwable explain(Throwable failure, URI to, Command command, SingleUseBody body) {
         if ((couldNotConnect(failure) || command.lateAt(Instant.now())) && body.withhold()) {
-            return AttemptException.notSent("not sent: cannot connect to " + url.getAuthority() + ": "
+            return AttemptException.notSent("not sent: cannot connect to " + to.getAuthority() + ": "
                     + Objects.requireNonNullElse(failure.getCause(), failure));
         }
         return failure.getCause() instanceof TimeoutException
                 ? AttemptException.uncertain(
-                        "no answer from " + url.getAuthority() + " within " + timeout.toMillis() + " ms")
+                        "no answer from " + to.getAuthority() + " within " + timeout.toMillis() + " ms")
                 : failure;
     }
 
@@ -124,8 +146,8 @@ final class Webhook implements Connector {
                 || cause instanceof SSLHandshakeException;
     }
 
-    private HttpRequest request(Command command, SingleUseBody body) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(url)
+    private HttpRequest request(URI to, Command command, SingleUseBody body) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(to)
                 .header("Content-Type", "application/json")
                 .header("Idempotency-Key", '"' + headerText(command.id()) + '"')
                 .header("Hopmail-Agent", headerText(command.agent()))
@@ -133,6 +155,9 @@ final class Webhook implements Connector {
                 .header("Hopmail-Host", headerText(command.host()));
         if (command.deadline() != null) {
             request.header("Hopmail-Deadline", command.deadline().toString());
+        }
+        if (command.traceparent() != null) {
+            request.header("traceparent", headerText(command.traceparent()));
         }
         // Read for each attempt, so that a rotated token needs no restart.
         tokenFile
@@ -146,7 +171,7 @@ final class Webhook implements Connector {
     }
 
     // The incarnation is not in the body: endpoints compare the bodies sent under one key, and it changes with a hop.
-    private static byte[] json(Command command) throws CharacterCodingException {
+    private static byte[] json(Command command, String field) {
         JsonMapper mapper = JsonMapper.shared();
         ObjectNode body = mapper.createObjectNode()
                 .put("id", command.id())
@@ -154,24 +179,12 @@ final class Webhook implements Connector {
                 .put("device", command.device())
                 .put("kind", command.payload().kind());
         if (command.payload().is(byte[].class)) {
-            body.put("command", command.payload().bytes());
+            body.put(field, command.payload().bytes());
         } else {
             // As it was written: a tree would change its numbers.
-            String text = UTF_8.newDecoder()
-                    .decode(ByteBuffer.wrap(command.payload().bytes()))
-                    .toString();
-            checkOneValue(text);
-            body.putRawValue("command", new RawValue(text));
+            body.putRawValue(field, new RawValue(JsonText.of(command.payload().bytes())));
         }
         return mapper.writeValueAsBytes(body);
-    }
-
-    private static void checkOneValue(String text) {
-        try (JsonParser parser = JsonMapper.shared().createParser(text)) {
-            if (parser.nextToken() == null || parser.skipChildren().nextToken() != null) {
-                throw new StreamReadException(parser, "it must be exactly one value");
-            }
-        }
     }
 
     // Made on first use, since most hosts never operate anything and a client costs threads.

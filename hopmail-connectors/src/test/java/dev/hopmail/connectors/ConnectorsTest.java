@@ -37,7 +37,7 @@ public class ConnectorsTest {
             a.stores_ids=true                                      | connector a: url is missing
             a.url=ftp://127.0.0.1                                  | http://, https:// or modbus://
             a.url=gateway/breakers                                 | needs a scheme and an address
-            a.url=http://127.0.0.1 a.store_ids=true                | store_ids is not one of its settings: class, shared, stores_ids
+            a.url=http://127.0.0.1 a.store_ids=true                | store_ids is not one of its settings: class, read_url, shared, stores_ids
             a.url=http://127.0.0.1 a.stores_ids=yes                | true or false
             a.url=http://127.0.0.1 a.timeout_ms=5s                 | timeout_ms must be a whole number
             a.url=modbus://127.0.0.1                               | at least one device

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
@@ -52,14 +53,25 @@ class ModbusTcpTest {
                 .start();
         connector = Connectors.open(Map.of(
                         "rtu.url",
-                                "modbus://127.0.0.1:" + unit.inputReader(UTF_8).readLine(),
-                        "rtu.timeout_ms", "3000",
-                        "rtu.coils.breaker", "1",
-                        "rtu.coils.silent", "2",
-                        "rtu.coils.cut-off", "3",
-                        "rtu.coils.failing", "4",
-                        "rtu.coils.unwired", "500",
-                        "rtu.registers.tap", "1"))
+                        "modbus://127.0.0.1:" + unit.inputReader(UTF_8).readLine(),
+                        "rtu.timeout_ms",
+                        "3000",
+                        "rtu.coils.breaker",
+                        "1",
+                        "rtu.coils.silent",
+                        "2",
+                        "rtu.coils.cut-off",
+                        "3",
+                        "rtu.coils.failing",
+                        "4",
+                        "rtu.coils.unwired",
+                        "500",
+                        "rtu.registers.tap",
+                        "1",
+                        "rtu.discrete_inputs.fault",
+                        "1",
+                        "rtu.input_registers.volts",
+                        "1"))
                 .get("rtu");
     }
 
@@ -115,10 +127,36 @@ class ModbusTcpTest {
     @Test
     void aLateCommandIsNotWritten() throws IOException {
         Connector.Command late =
-                new Connector.Command("id", "keeper", 1, "breaker", Payload.of(true), "host-1", Instant.EPOCH);
+                new Connector.Command("id", "keeper", 1, "breaker", Payload.of(true), "host-1", Instant.EPOCH, null);
 
         assertThat(WebhookTest.failure(connector, late).reach()).isEqualTo(AttemptException.Reach.NOT_SENT);
         assertThat(writes()).isEmpty();
+    }
+
+    @Test
+    void readsEachTableAndWritesNothing() throws IOException {
+        perform("breaker", true).join();
+        perform("tap", 40_000).join();
+
+        assertThat(value("breaker", Payload.EMPTY).as(Boolean.class)).isTrue();
+        assertThat(value("tap", Payload.EMPTY).as(Integer.class)).isEqualTo(40_000);
+        assertThat(value("fault", 9).as(boolean[].class))
+                .containsExactly(true, false, false, true, false, false, true, false, true);
+        assertThat(value("volts", 2).as(int[].class)).containsExactly(11_000, 65_535);
+        assertThat(read("unwired", Payload.EMPTY).refusal()).contains("ILLEGAL_DATA_ADDRESS");
+        assertThat(read("volts", 126).refusal()).contains("1 to 125");
+        assertThat(perform("volts", 1).join().detail()).contains("can only be read");
+        assertThat(writes()).containsExactly("coil 1 1", "register 1 40000");
+    }
+
+    private Connector.Value read(String device, Object query) {
+        return connector
+                .read(new Connector.Command("id", "keeper", 1, device, Payload.of(query)))
+                .join();
+    }
+
+    private Payload value(String device, Object query) {
+        return Objects.requireNonNull(read(device, query).payload());
     }
 
     private CompletableFuture<Connector.Result> perform(String device, Object value) {

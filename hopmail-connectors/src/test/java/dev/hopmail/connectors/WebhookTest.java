@@ -14,6 +14,7 @@ import dev.hopmail.api.Connector;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,8 @@ class WebhookTest {
 
     private static final Connector.Command TRIP =
             new Connector.Command("crew \"é\"/7", "crew \"é\"", 3, "breaker-7", Payload.of(new Operate("open")));
+
+    private static final String TRACE = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";
 
     private final List<Post> posts = new CopyOnWriteArrayList<>();
     private volatile HttpHandler behaviour = answer(200, "opened");
@@ -219,9 +223,45 @@ class WebhookTest {
         assertThat(open(Map.of("hook.shared", "true")).shared()).isTrue();
     }
 
+    @Test
+    void aReadGoesOnlyToItsOwnUrlWithTheTraceAndGivesTheAnswerUnchanged() {
+        assertThat(open(Map.of()).read(TRIP).join().refusal()).contains("read_url");
+        behaviour = exchange -> {
+            exchange.getResponseHeaders().add("Content-Type", "application/json; charset=utf-8");
+            answer(exchange.getRequestURI().getPath().equals("/read") ? 200 : 500, "19.90")
+                    .handle(exchange);
+        };
+
+        Connector.Value value = reader().read(command("7", null)).join();
+
+        assertThat(Objects.requireNonNull(value.payload()).as(BigDecimal.class)).isEqualTo("19.90");
+        assertThat(posts).singleElement().satisfies(post -> {
+            assertThat(post.headers().getFirst("traceparent")).isEqualTo(TRACE);
+            assertThat(post.body()).endsWith("\"query\":7}");
+        });
+    }
+
+    @Test
+    void aReadIsNeverCutAndIsRepeatedOnlyIfThatMayHelp() {
+        behaviour = answer(200, "x".repeat(Limits.MESSAGE_BYTES));
+        assertThat(Objects.requireNonNull(reader().read(TRIP).join().payload()).bytes())
+                .hasSize(Limits.MESSAGE_BYTES);
+        behaviour = answer(200, "x".repeat(Limits.MESSAGE_BYTES + 1));
+        assertThat(reader().read(TRIP).join().refusal()).contains("over the limit");
+        behaviour = answer(404, "no such meter");
+        assertThat(reader().read(TRIP).join().refusal()).isEqualTo("HTTP 404 no such meter");
+        behaviour = answer(503, "");
+        assertThatThrownBy(reader().read(TRIP)::join).hasMessageContaining("HTTP 503");
+    }
+
+    private Connector reader() {
+        return open(Map.of(
+                "hook.read_url", "http://127.0.0.1:" + endpoint.getAddress().getPort() + "/read"));
+    }
+
     private static Connector.Command command(String json, @Nullable Instant deadline) {
         return new Connector.Command(
-                "id", "crew", 1, "breaker-7", new Payload("Value", json.getBytes(UTF_8)), "host-1", deadline);
+                "id", "crew", 1, "breaker-7", new Payload("Value", json.getBytes(UTF_8)), "host-1", deadline, TRACE);
     }
 
     static AttemptException failure(Connector connector, Connector.Command command) {

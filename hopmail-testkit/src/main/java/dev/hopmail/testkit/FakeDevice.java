@@ -17,6 +17,7 @@ public final class FakeDevice implements Connector {
     private final Map<String, Result> results = new HashMap<>();
     private final List<Command> actions = new ArrayList<>();
     private final Queue<String> refusals = new ArrayDeque<>();
+    private final Map<List<String>, Value> values = new HashMap<>();
     private int answersToLose;
     private boolean shared;
     private boolean unreachable;
@@ -41,7 +42,17 @@ public final class FakeDevice implements Connector {
         return this;
     }
 
-    /** While it is unreachable, no command is sent to it. */
+    /** What reads of that device give, on any host. */
+    public void setValue(String device, Object value) {
+        values.put(List.of(device), Value.of(value));
+    }
+
+    /** What reads of that device give on one host. */
+    public void setValue(String host, String device, Object value) {
+        values.put(List.of(host, device), Value.of(value));
+    }
+
+    /** While it is unreachable, no command or read is sent to it. */
     public void setReachable(boolean reachable) {
         unreachable = !reachable;
     }
@@ -74,7 +85,7 @@ public final class FakeDevice implements Connector {
     @Override
     public CompletableFuture<Result> perform(Command command) {
         if (unreachable) {
-            return CompletableFuture.failedFuture(AttemptException.notSent("the device is unreachable"));
+            return noConnection();
         }
         Result result = storesIds ? results.computeIfAbsent(command.id(), _ -> act(command)) : act(command);
         if (answersToLose > 0) {
@@ -82,6 +93,19 @@ public final class FakeDevice implements Connector {
             return CompletableFuture.failedFuture(new TimeoutException("the device's answer was lost"));
         }
         return CompletableFuture.completedFuture(result);
+    }
+
+    @Override
+    public CompletableFuture<Value> read(Command query) {
+        if (unreachable) {
+            return noConnection();
+        }
+        Value anywhere = values.getOrDefault(List.of(query.device()), Value.refused(query.device() + " has no value"));
+        return CompletableFuture.completedFuture(values.getOrDefault(List.of(query.host(), query.device()), anywhere));
+    }
+
+    private static <T> CompletableFuture<T> noConnection() {
+        return CompletableFuture.failedFuture(AttemptException.notSent("the device is unreachable"));
     }
 
     private Result act(Command command) {

@@ -1,6 +1,7 @@
 package dev.hopmail.bench.check;
 
 import dev.hopmail.api.Arrival;
+import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.Payload;
@@ -188,6 +189,11 @@ final class ToyPlatform implements Surroundings {
                     run(() -> code.onTimer(this, timer));
                 }
             });
+        }
+
+        @Override
+        public String read(DeviceRead read) {
+            throw new UnsupportedOperationException();
         }
 
         @Override

@@ -3,6 +3,7 @@ package dev.hopmail.core.host;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Connector;
+import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Message;
@@ -107,6 +108,10 @@ final class LiveTurn implements Turn {
             }
             case Entry.HopFailed notice -> agent.onHopFailed(this, notice.failure());
             case Entry.Returned notice -> agent.onUndeliverable(this, notice.undeliverable());
+            case Entry.ReadEnded notice -> {
+                agent.onReading(this, notice.reading());
+                guest.unfinishedEffects = Math.max(0, guest.unfinishedEffects - 1);
+            }
             case Entry.EffectEnded notice -> {
                 agent.onOutcome(this, notice.outcome());
                 if (notice.outcome().status() != Outcome.Status.UNKNOWN && guest.unfinishedEffects > 0) {
@@ -301,6 +306,16 @@ final class LiveTurn implements Turn {
 
     @Override
     public String effect(Effect effect) {
+        return act(effect, false);
+    }
+
+    @Override
+    public String read(DeviceRead read) {
+        Instant deadline = read.deadline() == null ? now().plus(DeviceRead.PATIENCE) : read.deadline();
+        return act(new Effect(read.connector(), read.device(), read.query(), deadline, read.host()), true);
+    }
+
+    private String act(Effect effect, boolean read) {
         Connector connector = workshop.connectors().get(effect.connector());
         String place = effect.host() == null ? guest.chosenHost : Limits.checkText("a host's", effect.host());
         String bound = connector != null && connector.shared() ? "" : place;
@@ -322,9 +337,11 @@ final class LiveTurn implements Turn {
                 device,
                 command,
                 deadline == null ? 0 : micros(deadline),
-                connector != null && !elsewhere && !connector.storesIds(),
+                !read && connector != null && !elsewhere && !connector.storesIds(),
                 bound,
-                nonce);
+                nonce,
+                read,
+                letter == null ? null : letter.traceparent());
         record(act);
         return act.id(guest.name, guest.effects + ++effects);
     }

@@ -4,6 +4,7 @@ import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.AttemptException.Reach;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -28,13 +29,13 @@ final class Performer {
 
     private record Attempt(String id, int number) {}
 
-    private record Ending(Result result, Reach reach, String detail, long retryAfterMicros) {
+    private record Ending(Result result, Reach reach, String detail, long retryAfterMicros, Payload value) {
         Ending(Result result, String detail) {
-            this(result, Reach.UNCERTAIN, detail, 0);
+            this(result, Reach.UNCERTAIN, detail, 0, Payload.EMPTY);
         }
 
         static Ending notSent(String reason) {
-            return new Ending(Result.FAILED, Reach.NOT_SENT, reason, 0);
+            return new Ending(Result.FAILED, Reach.NOT_SENT, reason, 0, Payload.EMPTY);
         }
     }
 
@@ -87,7 +88,8 @@ final class Performer {
                 effect.device(),
                 effect.command(),
                 host,
-                effect.deadline());
+                effect.deadline(),
+                effect.traceparent());
         if (connector == null) {
             finish(attempt, command, Ending.notSent(host + " has no connector named " + effect.connector()));
         } else if (!suits(connector, order)) {
@@ -105,12 +107,33 @@ final class Performer {
                     Ending.notSent(effect.connector() + " stores no ids on " + host + ", so it cannot be tried again"));
         } else {
             var _ = CompletableFuture.completedFuture(command)
-                    .thenCompose(connector::perform)
-                    .thenApply(answer -> new Ending(
-                            answer.confirmed() ? Result.ACTED : Result.REFUSED,
-                            Objects.requireNonNullElse(answer.detail(), "")))
+                    .thenCompose(_ -> effect.read()
+                            ? connector.read(command).thenApply(Performer::ofRead)
+                            : connector.perform(command).thenApply(Performer::ofCommand))
                     .whenComplete((ending, thrown) -> env.execute(
                             () -> finish(attempt, command, thrown == null ? ending : failure(command, thrown))));
+        }
+    }
+
+    private static Ending ofCommand(Connector.Result answer) {
+        return new Ending(
+                answer.confirmed() ? Result.ACTED : Result.REFUSED, Objects.requireNonNullElse(answer.detail(), ""));
+    }
+
+    private static Ending ofRead(Connector.Value answer) {
+        Payload value = answer.payload();
+        if (value == null) {
+            return new Ending(Result.REFUSED, String.valueOf(answer.refusal()));
+        }
+        try {
+            return new Ending(
+                    Result.ACTED,
+                    Reach.UNCERTAIN,
+                    "",
+                    0,
+                    new Payload(value.kind(), Limits.checkSize(value).bytes().clone()));
+        } catch (IllegalArgumentException tooLarge) {
+            return new Ending(Result.REFUSED, String.valueOf(tooLarge.getMessage()));
         }
     }
 
@@ -132,12 +155,18 @@ final class Performer {
         if (failure.reach() == Reach.NOT_SENT && command.lateAt(now())) {
             return new Ending(Result.LATE, HostFrame.Performed.DEADLINE_PASSED + "; " + reason);
         }
-        return new Ending(Result.FAILED, failure.reach(), reason, TimeUnit.MICROSECONDS.convert(failure.retryAfter()));
+        return new Ending(
+                Result.FAILED,
+                failure.reach(),
+                reason,
+                TimeUnit.MICROSECONDS.convert(failure.retryAfter()),
+                Payload.EMPTY);
     }
 
     private void finish(Attempt attempt, Connector.Command command, Ending ending) {
+        DepotFrame.Perform order = Objects.requireNonNull(underWay.remove(attempt));
         String detail = Limits.shortenDetail(ending.detail());
-        if (ending.result() != Result.ACTED && ending.result() != Result.REFUSED) {
+        if (!order.effect().read() && ending.result() != Result.ACTED && ending.result() != Result.REFUSED) {
             LOG.warn(
                     "Attempt {} at effect {} on {} failed: {}",
                     attempt.number(),
@@ -146,12 +175,16 @@ final class Performer {
                     detail.replaceAll("\\p{Cntrl}", " "));
         }
         Ended known = new Ended(
-                command.incarnation(), new Ending(ending.result(), ending.reach(), detail, ending.retryAfterMicros()));
-        ended.put(attempt, known);
+                command.incarnation(),
+                new Ending(ending.result(), ending.reach(), detail, ending.retryAfterMicros(), ending.value()));
+        // A read may be large, and can simply be repeated.
+        if (!order.effect().read()) {
+            ended.put(attempt, known);
+        }
         if (ended.size() > REMEMBERED) {
             ended.pollFirstEntry();
         }
-        report(Objects.requireNonNull(underWay.remove(attempt)), known);
+        report(order, known);
     }
 
     private void report(DepotFrame.Perform order, Ended known) {
@@ -160,7 +193,7 @@ final class Performer {
         boolean repeatable = !order.effect().atMostOnce()
                 && (connector == null || !suits(connector, order)
                         ? order.host().isEmpty() && !order.effect().predatesBinding()
-                        : connector.storesIds());
+                        : order.effect().read() || connector.storesIds());
         Ending ending = known.ending();
         if (repeatable && ending.result() == Result.REFUSED && known.incarnation() != order.incarnation()) {
             // The device may have rejected that attempt only for its old incarnation.
@@ -175,6 +208,7 @@ final class Performer {
                 ending.reach(),
                 repeatable,
                 ending.retryAfterMicros(),
-                ending.detail()));
+                ending.detail(),
+                ending.value()));
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.mail;
 
+import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
@@ -51,4 +52,12 @@ public sealed interface Entry {
 
     @Tag(4)
     record Returned(long seq, Undeliverable undeliverable) implements Notice {}
+
+    @Tag(5)
+    record ReadEnded(long seq, DeviceReading reading) implements Notice {
+        @Override
+        public int bytes() {
+            return reading.value().bytes().length;
+        }
+    }
 }

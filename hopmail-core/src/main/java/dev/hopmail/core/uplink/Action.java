@@ -57,7 +57,7 @@ public sealed interface Action {
     record Hop(String host) implements Action {}
 
     /**
-     * Records an effect.
+     * Records an effect, or a read of a device.
      *
      * @param deadlineMicros or 0 for none
      * @param atMostOnce the device stores no ids, so the effect is never retried
@@ -72,7 +72,9 @@ public sealed interface Action {
             long deadlineMicros,
             boolean atMostOnce,
             @Since(3) String host,
-            @Since(3) long nonce)
+            @Since(3) long nonce,
+            @Since(3) boolean read,
+            @Since(3) @Nullable String traceparent)
             implements Action {
         /** Whether an older format stored it, with no host and no nonce. */
         public boolean predatesBinding() {

@@ -1,6 +1,7 @@
 package dev.hopmail.core.uplink;
 
 import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Frame;
 import java.util.List;
@@ -66,6 +67,7 @@ public sealed interface HostFrame extends Frame {
      * How one attempt at an effect ended.
      *
      * @param reach how far it got, if it failed
+     * @param value what a read gave
      * @param repeatable another may follow without the risk of acting twice
      */
     @Tag(75)
@@ -78,7 +80,8 @@ public sealed interface HostFrame extends Frame {
             AttemptException.Reach reach,
             boolean repeatable,
             long retryAfterMicros,
-            String detail)
+            String detail,
+            Payload value)
             implements HostFrame {
         public static final String DEADLINE_PASSED = "its deadline passed";
 

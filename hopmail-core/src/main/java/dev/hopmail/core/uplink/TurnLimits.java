@@ -43,10 +43,19 @@ public final class TurnLimits {
                         name("a connector's", act.connector())
                                 + name("a device's", act.device())
                                 + (act.host().isEmpty() ? 0 : name("a host's", act.host()))
+                                + traceparent(act.traceparent())
                                 + payload(act.command());
                     case Action.Note note -> note.note().length;
                     case Action.Retire _ -> 0;
                 };
+    }
+
+    private static long traceparent(@Nullable String header) {
+        if (header == null) {
+            return 0;
+        }
+        require(header.length() <= Limits.NAME_CHARS, "a traceparent's length", Limits.NAME_CHARS);
+        return encoded(header);
     }
 
     private static long measureSend(Action.Send send) {
@@ -54,10 +63,7 @@ public final class TurnLimits {
         if (send.receiver().charAt(0) == '@') {
             Limits.checkName("an agent's", send.receiver());
         }
-        if (send.traceparent() != null) {
-            require(send.traceparent().length() <= Limits.NAME_CHARS, "a traceparent's length", Limits.NAME_CHARS);
-            size += encoded(send.traceparent());
-        }
+        size += traceparent(send.traceparent());
         if (send.spawn() != null) {
             size += name("a type's", send.spawn().type())
                     + name("a host's", send.spawn().host());

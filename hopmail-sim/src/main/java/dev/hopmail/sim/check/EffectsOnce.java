@@ -57,6 +57,9 @@ public final class EffectsOnce extends Checker {
     private final Map<Key, Entry> lastActed = new HashMap<>();
     private final Map<String, Choices> choices = new HashMap<>();
     private final Set<String> unfinished = new LinkedHashSet<>();
+    /** Where each unanswered read may be made. */
+    private final Map<String, Predicate<String>> reads = new HashMap<>();
+
     private final Set<String> resolving = new HashSet<>();
 
     EffectsOnce(World world) {
@@ -73,6 +76,15 @@ public final class EffectsOnce extends Checker {
             unfinished.add(recorded.effect());
         } else if (deed instanceof Step.Heard(String id, Outcome.Status status)) {
             heard(agent, id, status);
+        } else if (deed instanceof Step.AskedToRead(String id, boolean shared)) {
+            reads.put(id, shared ? _ -> true : choices(agent).now());
+            unfinished.add(id);
+        } else if (deed instanceof Step.HeardReading(String id, String host)) {
+            Predicate<String> places = reads.remove(id);
+            unfinished.remove(id);
+            require(
+                    places != null && (host.isEmpty() || places.test(host)),
+                    () -> "the read " + id + " ended twice, or has the value of " + host);
         }
     }
 

@@ -59,6 +59,13 @@ public record Step(String host, long incarnation, long before, long after, List<
     @Tag(20)
     public record AskedToHop(String host) implements Deed {}
 
+    @Tag(22)
+    public record AskedToRead(String id, boolean shared) implements Deed {}
+
+    /** {@code host} is where the value came from, or empty if there is none. */
+    @Tag(23)
+    public record HeardReading(String id, String host) implements Deed {}
+
     @Tag(21)
     public record Arrived(String host, long incarnation, Arrival.Cause cause) implements Deed {}
 

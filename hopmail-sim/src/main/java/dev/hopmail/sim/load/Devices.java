@@ -5,6 +5,7 @@ import dev.hopmail.api.Connector;
 import dev.hopmail.sim.check.DeviceKind;
 import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -97,6 +98,22 @@ public final class Devices {
                     }
                 });
             }
+            return timed(answer);
+        }
+
+        /** Each device's value is the name of the host that reads it. */
+        @Override
+        public CompletableFuture<Value> read(Command query) {
+            CompletableFuture<Value> answer = new CompletableFuture<>();
+            if (!lost()) {
+                host.background(
+                        delay(),
+                        () -> answer.complete(Value.of(host.machine().name().getBytes(StandardCharsets.UTF_8))));
+            }
+            return timed(answer);
+        }
+
+        private <T> CompletableFuture<T> timed(CompletableFuture<T> answer) {
             host.background(TIMEOUT_NANOS, () -> answer.completeExceptionally(new TimeoutException("no answer")));
             return answer;
         }

@@ -2,6 +2,8 @@ package dev.hopmail.sim.load;
 
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Arrival;
+import dev.hopmail.api.DeviceRead;
+import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.api.Message;
@@ -16,6 +18,7 @@ import dev.hopmail.sim.check.Step;
 import dev.hopmail.sim.world.Dice;
 import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.World;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -101,6 +104,13 @@ public final class Worker implements Agent {
     }
 
     @Override
+    public void onReading(Turn turn, DeviceReading reading) {
+        stage.world.reach("read " + reading.status());
+        String host = reading.answered() ? new String(reading.value().bytes(), StandardCharsets.UTF_8) : "";
+        act(turn, () -> deeds.add(new Step.HeardReading(reading.id(), host)));
+    }
+
+    @Override
     public void onUndeliverable(Turn turn, Undeliverable returned) {
         stage.world.reach("mail returned");
         act(turn, () -> deeds.add(new Step.Returned(returned.receiver(), Letter.idOf(returned.payload()))));
@@ -158,6 +168,12 @@ public final class Worker implements Agent {
         if (dice.chance(habits.effect())) {
             command(turn, pinned ? DeviceKind.COIL : dice.pick(List.of(DeviceKind.values())));
         }
+        if (dice.chance(habits.effect() / 4)) {
+            DeviceKind kind = dice.pick(List.of(DeviceKind.values()));
+            DeviceRead read = DeviceRead.of(kind.name(), device(turn, kind))
+                    .before(turn.now().plusNanos(dice.anyScale(World.MILLI, 2 * World.SECOND)));
+            deeds.add(new Step.AskedToRead(turn.read(read), kind.shared));
+        }
         if (dice.chance(habits.create())) {
             create(turn);
         }
@@ -191,9 +207,13 @@ public final class Worker implements Agent {
         deeds.add(new Step.TimerSet(name, timer));
     }
 
+    private String device(Turn turn, DeviceKind kind) {
+        return kind + "-" + dice.between(0, 1) + "-of-" + turn.self();
+    }
+
     private void command(Turn turn, DeviceKind kind) {
         long command = stage.ledger.nextId();
-        String device = kind + "-" + dice.between(0, 1) + "-of-" + turn.self();
+        String device = device(turn, kind);
         Effect effect = Effect.of(kind.name(), device, Letter.encode(command, 0));
         String host = "";
         if (dice.chance(0.2)) {

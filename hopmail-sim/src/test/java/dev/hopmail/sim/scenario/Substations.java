@@ -2,6 +2,7 @@ package dev.hopmail.sim.scenario;
 
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Connector;
+import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Turn;
@@ -39,6 +40,7 @@ final class Substations {
     final List<String> operated = new ArrayList<>();
 
     final Set<Outcome> outcomes = new LinkedHashSet<>();
+    final Set<DeviceReading> readings = new LinkedHashSet<>();
     long answerNanos = 20 * World.MILLI;
     /** While it is set, each attempt fails with it. */
     @Nullable
@@ -127,6 +129,11 @@ final class Substations {
         public void onOutcome(Turn turn, Outcome outcome) {
             outcomes.add(outcome);
         }
+
+        @Override
+        public void onReading(Turn turn, DeviceReading reading) {
+            readings.add(reading);
+        }
     }
 
     private final class Device implements Connector {
@@ -141,6 +148,18 @@ final class Substations {
         @Override
         public boolean storesIds() {
             return storesIds;
+        }
+
+        /** Gives all that has been operated and the host's name, or as many bytes as the query says. */
+        @Override
+        public CompletableFuture<Value> read(Command query) {
+            attempts.add(query);
+            Object value = query.payload().is(Integer.class)
+                    ? new byte[query.payload().as(Integer.class)]
+                    : operated + " at " + host;
+            return failure == null
+                    ? CompletableFuture.completedFuture(Value.of(value))
+                    : CompletableFuture.failedFuture(failure);
         }
 
         @Override

@@ -1,8 +1,10 @@
 package dev.hopmail.core.depot.state;
 
 import dev.hopmail.api.AttemptException.Reach;
+import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Outcome.Status;
+import dev.hopmail.api.Payload;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.uplink.HostFrame;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +56,7 @@ final class EffectRules {
         String detail = attempt.detail();
         Effects.Attempts before = effect.attempts();
         switch (attempt.result()) {
-            case ACTED -> finish(agent, effect, Status.CONFIRMED, detail);
+            case ACTED -> finish(agent, effect, Status.CONFIRMED, detail, attempt.value());
             case REFUSED -> finish(agent, effect, Status.REFUSED, detail);
             case LATE -> abandon(agent, effect.with(false, before), Status.EXPIRED, withLastError(detail, effect));
             case LOST -> retryOrEnd(agent, effect.with(false, before.lost(detail)), attempt);
@@ -95,7 +97,8 @@ final class EffectRules {
         if (effect.mayHaveActed()) {
             finish(agent, effect.with(true, effect.attempts().lost(reason)), Status.UNKNOWN, reason);
         } else {
-            finish(agent, effect, effect.attempts().reach() == Reach.NOT_SENT ? untouched : Status.REFUSED, reason);
+            boolean arrived = !effect.act().read() && effect.attempts().reach() != Reach.NOT_SENT;
+            finish(agent, effect, arrived ? Status.REFUSED : untouched, reason);
         }
     }
 
@@ -137,14 +140,31 @@ final class EffectRules {
     }
 
     private void finish(Resident agent, Effects.Pending effect, Status status, String detail) {
+        finish(agent, effect, status, detail, Payload.EMPTY);
+    }
+
+    private void finish(Resident agent, Effects.Pending effect, Status status, String detail, Payload value) {
         if (status == Status.UNKNOWN) {
             agent.effects.replace(new Effects.Pending(effect.number(), effect.act(), true, true, effect.attempts()));
         } else {
             agent.effects.remove(effect);
         }
-        Outcome outcome = new Outcome(
-                effect.act().id(agent.name, effect.number()), effect.act().device(), status, detail);
-        rules.save(agent, new Entry.EffectEnded(agent.mailbox.nextNumber(), outcome));
+        String id = effect.act().id(agent.name, effect.number());
+        String device = effect.act().device();
+        long seq = agent.mailbox.nextNumber();
+        rules.save(
+                agent,
+                effect.act().read()
+                        ? new Entry.ReadEnded(seq, new DeviceReading(id, device, ofRead(status), value, detail))
+                        : new Entry.EffectEnded(seq, new Outcome(id, device, status, detail)));
         rules.events.effectEnded(agent, effect.number());
+    }
+
+    private static DeviceReading.Status ofRead(Status status) {
+        return switch (status) {
+            case CONFIRMED -> DeviceReading.Status.ANSWERED;
+            case EXPIRED -> DeviceReading.Status.EXPIRED;
+            case REFUSED, UNKNOWN -> DeviceReading.Status.REFUSED;
+        };
     }
 }

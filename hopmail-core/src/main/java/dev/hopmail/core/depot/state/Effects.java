@@ -16,7 +16,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** An agent's unfinished effects. Only the oldest for each device is ever released. */
+/** An agent's unfinished effects and reads. Only each device's oldest of each is ever released. */
 public final class Effects {
     /**
      * What has been tried.
@@ -63,13 +63,13 @@ public final class Effects {
             @Since(3) Attempts attempts) {
 
         boolean mayHaveActed() {
-            return released || uncertain();
+            return !act.read() && (released || uncertain());
         }
 
         /** Whether an attempt before the one under way may have acted. */
         public boolean uncertain() {
             // Older formats kept no record of attempts at an effect that could be retried for ever.
-            return attempts.reach() == Reach.UNCERTAIN
+            return (!act.read() && attempts.reach() == Reach.UNCERTAIN)
                     || (act.predatesBinding() && !act.atMostOnce() && act.deadlineMicros() == 0);
         }
 
@@ -81,12 +81,13 @@ public final class Effects {
     /** Effects as they travel, in the order of their numbers. */
     public record Image(List<Pending> pending, long recorded) {}
 
-    private record Device(String host, String connector, String name) {
+    private record Device(String host, String connector, String name, boolean reads) {
         static Device of(Pending pending) {
             return new Device(
                     pending.act().host(),
                     pending.act().connector(),
-                    pending.act().device());
+                    pending.act().device(),
+                    pending.act().read());
         }
     }
 
@@ -133,12 +134,20 @@ public final class Effects {
         List<Pending> heads = new ArrayList<>(queues.size());
         queues.forEach((device, queue) -> {
             // An older effect that names no host may be for this very device, and must not be overtaken.
-            SequencedSet<Long> unbound = queues.get(new Device("", device.connector(), device.name()));
-            if (unbound == null || unbound.getFirst() >= queue.getFirst()) {
+            if (!waitsFor("", device, queue.getFirst()) && !waitsFor(device.host(), device, queue.getFirst())) {
                 heads.add(Objects.requireNonNull(get(queue.getFirst())));
             }
         });
         return heads;
+    }
+
+    /** Whether an older command for that device at that host comes first. A read is how to settle an unknown one. */
+    private boolean waitsFor(String host, Device device, long number) {
+        SequencedSet<Long> commands = queues.get(new Device(host, device.connector(), device.name(), false));
+        return commands != null
+                && commands.getFirst() < number
+                && !(device.reads()
+                        && Objects.requireNonNull(get(commands.getFirst())).unknown());
     }
 
     /** Those with a deadline that wait for an attempt, the most urgent first. */

@@ -68,6 +68,7 @@ public final class Skips {
         return switch (notice) {
             case Entry.HopFailed failed ->
                 "the notice of a failed hop to " + failed.failure().host();
+            case Entry.ReadEnded ended -> "the reading of " + ended.reading().device();
             case Entry.EffectEnded ended ->
                 "the outcome of the effect " + ended.outcome().id();
             case Entry.Returned returned ->

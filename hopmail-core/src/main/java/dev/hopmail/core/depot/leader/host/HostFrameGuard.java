@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.TurnLimits;
@@ -24,6 +25,7 @@ public final class HostFrameGuard {
                 possible(failure.input())
                         ? new HostFrame.Failed(failure.attachment(), failure.input(), clip(failure.error()))
                         : null;
+            case HostFrame.Performed attempt when !fits(attempt.value()) -> null;
             case HostFrame.Performed attempt ->
                 new HostFrame.Performed(
                         attempt.agent(),
@@ -34,7 +36,8 @@ public final class HostFrameGuard {
                         attempt.reach(),
                         attempt.repeatable(),
                         attempt.retryAfterMicros(),
-                        clip(attempt.detail()));
+                        clip(attempt.detail()),
+                        attempt.value());
             // Nothing of the rest is logged.
             default -> frame;
         };
@@ -52,6 +55,10 @@ public final class HostFrameGuard {
     /** An outside sender's name has an {@code @} before it. */
     private static boolean possible(Input input) {
         return input.key().length() <= Limits.NAME_CHARS + 1;
+    }
+
+    private static boolean fits(Payload value) {
+        return value.bytes().length <= Limits.MESSAGE_BYTES && value.kind().length() <= Limits.NAME_CHARS;
     }
 
     private static String clip(String text) {

@@ -1,6 +1,8 @@
 package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.AgentSession;
@@ -22,6 +24,8 @@ public final class Releases {
     private static final long FIRST_WAIT_MICROS = 250_000;
     private static final long LONGEST_WAIT_MICROS = 30_000_000;
     private static final long LONGEST_ASKED_WAIT_MICROS = 3_600_000_000L;
+    // No cap turns an answer away, so only as many reads run at once as a mailbox could hold of the largest.
+    private static final int READS_AT_ONCE = Limits.QUEUE_BYTES / Limits.MESSAGE_BYTES;
     private static final long POLL_NANOS = 250_000_000;
     // The wall clock may jump past a deadline.
     private static final long LONGEST_SLEEP_NANOS = 1_000_000_000;
@@ -40,6 +44,7 @@ public final class Releases {
         /** The effects that its host has been told of, or that have a record on the way. */
         private final Set<Long> busy = new HashSet<>();
 
+        private final Set<Long> reading = new HashSet<>();
         private final Map<Long, Long> retryNanos = new HashMap<>();
         private @Nullable Long wakeNanos;
         private @Nullable Long awayNanos;
@@ -147,11 +152,15 @@ public final class Releases {
             perform(agent, effect, true);
             return;
         }
-        long wait = heldByDrain(agent, progress, effect) ? POLL_NANOS : nanosUntilRetry(progress, effect);
+        boolean noRoom = effect.act().read() && (progress.reading.size() >= READS_AT_ONCE || agent.mailbox.full());
+        long wait = noRoom || heldByDrain(agent, progress, effect) ? POLL_NANOS : nanosUntilRetry(progress, effect);
         if (wait > 0) {
             wakeIn(agent, progress, wait);
         } else {
             progress.busy.add(effect.number());
+            if (effect.act().read()) {
+                progress.reading.add(effect.number());
+            }
             context.propose(new DepotRecord.Release(agent.name, agent.incarnation, effect.number()));
         }
     }
@@ -218,7 +227,8 @@ public final class Releases {
                         AttemptException.Reach.NOT_SENT,
                         true,
                         0,
-                        reason));
+                        reason,
+                        Payload.EMPTY));
     }
 
     private static void perform(Resident agent, Effects.Pending effect, boolean recall) {
@@ -252,6 +262,7 @@ public final class Releases {
     public void attemptEnded(Resident agent, long number) {
         Progress progress = progress(agent);
         progress.busy.remove(number);
+        progress.reading.remove(number);
         progress.retryNanos.remove(number);
         review(agent);
     }

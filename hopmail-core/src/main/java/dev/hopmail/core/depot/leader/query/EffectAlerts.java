@@ -15,7 +15,8 @@ final class EffectAlerts {
     private EffectAlerts() {}
 
     static void add(Resident agent, List<DepotStatus.Alert> alerts) {
-        for (Effects.Pending effect : agent.effects.heads()) {
+        List<Effects.Pending> heads = agent.effects.heads();
+        for (Effects.Pending effect : heads) {
             Effects.Attempts attempts = effect.attempts();
             String subject = "effect " + effect.act().id(agent.name, effect.number());
             String host = Binding.hostOf(agent, effect);
@@ -24,17 +25,22 @@ final class EffectAlerts {
             if (effect.unknown()) {
                 alerts.add(new DepotStatus.Alert(
                         "unknown-effect", agent.name, subject + " may or may not have acted on " + device + error));
-            } else if (attempts.waitMicros() > FAILING_WAIT_MICROS) {
+            } else if (!effect.act().read() && attempts.waitMicros() > FAILING_WAIT_MICROS) {
                 alerts.add(new DepotStatus.Alert(
                         "failing-effect",
                         agent.name,
-                        subject + " on " + device + " has failed, last at attempt " + attempts.failed() + error));
+                        subject + " on " + device + " is failing, after attempt " + attempts.made() + error));
             }
         }
-        if (!agent.wantedHost.isEmpty()
+
+        // A read ends by itself, at its deadline.
+        boolean onlyReads = !heads.isEmpty()
+                && heads.stream().allMatch(effect -> effect.act().read());
+        if (!onlyReads
+                && !agent.wantedHost.isEmpty()
                 && agent.session != null
                 && AgentSession.of(agent).hopDelay.overdue()) {
-            String cause = agent.effects.size() > 0 ? "its effects" : "a slow handler";
+            String cause = heads.isEmpty() ? "a slow handler" : "its effects";
             alerts.add(new DepotStatus.Alert(
                     "hop-held", agent.name, "its hop to " + agent.wantedHost + " waits for " + cause));
         }
