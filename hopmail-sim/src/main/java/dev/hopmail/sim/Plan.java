@@ -6,6 +6,7 @@ import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.fault.Fault;
 import dev.hopmail.sim.load.Habits;
+import dev.hopmail.sim.world.Capacity;
 import dev.hopmail.sim.world.Dice;
 import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
@@ -23,7 +24,8 @@ public record Plan(
         long faultGapNanos,
         long stormNanos,
         int fragmentBytes,
-        long bitsPerSecond) {
+        long bitsPerSecond,
+        Capacity capacity) {
     static Plan draw(Dice dice) {
         List<Fault> faults = new ArrayList<>();
         double share = dice.oneOf(15, 40, 80) / 100.0;
@@ -40,7 +42,10 @@ public record Plan(
                 dice.anyScale(250 * World.MILLI, 2 * World.SECOND),
                 dice.between(8, 20) * World.SECOND,
                 dice.oneOf(128, 1 << 10, Frame.FRAGMENT_BYTES),
-                dice.oneOf(0, 0, 100, 1_000) * 1_000_000L);
+                dice.oneOf(0, 0, 100, 1_000) * 1_000_000L,
+                dice.chance(0.25)
+                        ? new Capacity(dice.anyScale(World.MICRO, 50 * World.MICRO), 20)
+                        : Capacity.UNLIMITED);
     }
 
     private static Shape shape(Dice dice) {

@@ -43,6 +43,7 @@ public final class Simulation {
 
     private void play(Plan plan) {
         world.trace(() -> Printer.print(plan));
+        world.limit(plan.capacity());
         Ledger ledger = new Ledger(world);
         Stage stage = new Stage(world, ledger, plan.habits(), plan.shape().hosts());
         Devices devices = new Devices(stage);
