@@ -162,18 +162,26 @@ class ProcessesTest {
     }
 
     @Test
-    void statusNamesWhomAStalledGroupWaitsForAndTrustDiskEndsTheWait() throws Exception {
+    void withAServerDownARestartStallsNothingAndAPowerCutWaitsForTrustDisk() throws Exception {
         try (LocalCluster cluster = launch(plan(Layout.DEFAULT)).build()) {
             Path folder = cluster.folder().path();
             cluster.start();
-            cluster.process("server-2").kill();
-            Puppet restarted = cluster.process("server-1");
-            restarted.kill();
-            restarted.start();
-            restarted.ready().join();
-
             try (ClientNode client = cluster.connect()) {
                 Operator operator = new Operator(client);
+                while (!client.status().join().stream()
+                        .allMatch(member -> member.log().verified())) {
+                    Thread.sleep(100);
+                }
+                cluster.process("server-2").kill();
+                Puppet restarted = cluster.process("server-1");
+                restarted.kill();
+                restarted.start();
+                restarted.ready().join();
+                client.create("meanwhile", "Tally").join();
+
+                restarted.powerCut().join();
+                restarted.start();
+                restarted.ready().join();
                 while (!operator.status().groups().stream()
                         .allMatch(group -> group.waitingFor().contains("server-2"))) {
                     Thread.sleep(100);

@@ -212,6 +212,7 @@ final class Candidate implements Role {
         replica.save(ballot);
         replica.storage.sync(() -> {
             voteSyncing = false;
+            replica.resumption.voted(ballot);
             votedAt = replica.now();
             nextPollAt = votedAt + silenceMillis(replica);
             durable.run();

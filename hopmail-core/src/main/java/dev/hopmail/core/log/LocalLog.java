@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /** A member's ballot and log: every entry's term, the rolls, the newest entries' data, and how much is durable. */
 final class LocalLog {
@@ -117,6 +119,14 @@ final class LocalLog {
 
     MembershipEntry rollAt(long index) {
         return Objects.requireNonNull(rolls.floorEntry(Math.max(index, base))).getValue();
+    }
+
+    /** Whether each roll that would outrank that entry passes the test. False if some may have gone into a snapshot. */
+    boolean allRollsAfter(long index, long term, Predicate<MembershipEntry> test) {
+        LongPredicate later = at -> termAt(at) != term ? termAt(at) > term : at > index;
+        return !later.test(base)
+                && rolls.tailMap(base, false).entrySet().stream()
+                        .allMatch(each -> !later.test(each.getKey()) || test.test(each.getValue()));
     }
 
     long termAt(long index) {

@@ -86,6 +86,15 @@ public sealed interface LogFrame extends Frame {
     @Tag(29)
     record Heartbeat(long term, long round) implements LogFrame, Control {}
 
+    /** Asks whether the member's log names any boot of the sender but the evidence's and {@code boot} since then. */
+    @Tag(14)
+    record ResumeRequest(long term, long boot, RestartEvidence evidence, List<String> voters)
+            implements LogFrame, Control {}
+
+    /** It names none. {@code boot} is the request's, and {@code verified} is about the sender. */
+    @Tag(15)
+    record ResumeAnswer(long term, long boot, boolean verified) implements LogFrame, Control {}
+
     /** Tells a deposed leader of a later term. */
     @Tag(11)
     record LaterTerm(long term) implements LogFrame, Control {}

@@ -13,7 +13,14 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryStorage implements Storage {
     private record Stored(long previousTerm, Entry entry) {}
 
+    /** What a machine remembers about one place for a disk. */
+    private static final class Machine {
+        @Nullable
+        RestartEvidence evidence;
+    }
+
     private final SplittableRandom random;
+    private Machine machine = new Machine();
     private long minSyncNanos = 200_000;
     private long maxSyncNanos = 1_000_000;
     private long snapshotEveryBytes = 1 << 20;
@@ -79,7 +86,21 @@ public final class MemoryStorage implements Storage {
         copy.snapshot = snapshot;
         copy.chunks = chunks;
         copy.damage = damage;
+        copy.machine = machine;
         return copy;
+    }
+
+    /** As {@link #copy}, to run on while this one's machine keeps its memory. */
+    public MemoryStorage copyToAnotherMachine() {
+        MemoryStorage copy = copy();
+        copy.machine = new Machine();
+        return copy;
+    }
+
+    /** As {@link #crash}, and the machine's memory goes too. */
+    public void cutPower() {
+        crash();
+        machine.evidence = null;
     }
 
     /** Destroys the snapshot, or the synced log from a random entry on. A running member finds out at once. */
@@ -267,6 +288,16 @@ public final class MemoryStorage implements Storage {
             bytes += chunks.get(end).length;
         }
         return new Piece(List.copyOf(chunks.subList(from, end)), end == chunks.size() ? Piece.END : end);
+    }
+
+    @Override
+    public void leaveEvidence(RestartEvidence evidence) {
+        machine.evidence = evidence;
+    }
+
+    @Override
+    public @Nullable RestartEvidence evidence() {
+        return machine.evidence;
     }
 
     @Override

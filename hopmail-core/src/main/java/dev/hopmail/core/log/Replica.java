@@ -26,6 +26,7 @@ final class Replica {
     final LocalLog log;
     final Applier applier;
     final Snapshots snapshots;
+    final Resumption resumption;
 
     MembershipGoal aim;
     boolean slow;
@@ -55,6 +56,7 @@ final class Replica {
         log = new LocalLog(storage, disk, founders, () -> role().synced());
         applier = new Applier(log, setup, new ReplayPace(env, this::role), () -> role().applied());
         snapshots = new Snapshots(log, applier, setup);
+        resumption = new Resumption(this);
         role = Candidate.after(this, rank(self) == 0 ? 0 : tuning.heartbeatMillis());
     }
 
@@ -105,6 +107,7 @@ final class Replica {
         long passed = TimeUnit.NANOSECONDS.toMillis(env.nanos() - lastTickNanos);
         lastTickNanos += TimeUnit.MILLISECONDS.toNanos(passed);
         now += Math.min(passed, tuning.heartbeatMillis());
+        resumption.tick();
         role.tick();
         applier.advance();
         if (!role.transferringSnapshot()) {
@@ -124,6 +127,12 @@ final class Replica {
         }
         if (frame instanceof Poll poll) {
             voter.answer(member, poll);
+            return;
+        } else if (frame instanceof LogFrame.ResumeRequest request) {
+            resumption.answer(member, request);
+            return;
+        } else if (frame instanceof LogFrame.ResumeAnswer answer) {
+            resumption.answered(member, answer);
             return;
         }
         boolean fromLeader = frame instanceof Append
@@ -153,11 +162,12 @@ final class Replica {
         }
     }
 
-    /** The restart rule: a boot is verified once it holds a committed entry that names it. */
+    /** The restart rule: a boot is verified once it holds a committed entry that names it. Precedes each promise. */
     void verifyIfNamed() {
         if (!verified) {
             verified = log.rollAt(Math.min(log.commit(), log.synced())).names(self, boot);
         }
+        resumption.leaveEvidence();
     }
 
     LogStatus status() {

@@ -3,6 +3,7 @@ package dev.hopmail.core.log;
 import dev.hopmail.core.node.Env;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member's disk. No call blocks. Calls and callbacks are on the member's thread, and a callback never runs inside
@@ -72,6 +73,13 @@ public interface Storage {
 
     /** Reads about {@code maxBytes} of the snapshot at that index. Its first piece is at position 0. */
     void readSnapshot(long index, long position, int maxBytes, Consumer<Piece> found);
+
+    /** Keeps it, before returning, in memory that outlives this process but not the machine's boot, or else keeps none. */
+    void leaveEvidence(RestartEvidence evidence);
+
+    /** What was last left for this disk on this machine, or null. */
+    @Nullable
+    RestartEvidence evidence();
 
     /** Why nothing can be synced at present, or empty. Pending writes are kept, and complete when this clears. */
     String fault();

@@ -165,7 +165,10 @@ class RaftSimulationTest {
             } else {
                 member.powerCut();
             }
-            if (random.nextBoolean() && mayGoBad(member)) {
+            if (random.nextInt(4) == 0) {
+                oldDisks.put(member.name, member.disk);
+                member.disk = member.disk.copyToAnotherMachine();
+            } else if (random.nextBoolean() && mayGoBad(member)) {
                 switch (random.nextInt(3)) {
                     case 0 -> member.emptyDisk();
                     case 1 -> member.disk.damage();

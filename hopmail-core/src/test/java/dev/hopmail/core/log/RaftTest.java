@@ -244,7 +244,7 @@ class RaftTest {
     void anOperatorCanVouchForADisk() {
         TestGroup group = TestGroup.running(1, 3);
         group.member(2).kill();
-        group.member(1).kill();
+        group.member(1).powerCut();
         group.member(1).start();
         group.run(5_000);
         assertThat(group.leader()).isNull();

@@ -58,6 +58,11 @@ final class TestMember implements StateMachine {
 
     /** Peers hear nothing. */
     void powerCut() {
+        disk.cutPower();
+        stop();
+    }
+
+    private void stop() {
         disk.crash();
         boots++;
         log = null;
@@ -69,7 +74,7 @@ final class TestMember implements StateMachine {
     }
 
     void kill() {
-        powerCut();
+        stop();
         for (TestMember other : group.members.values()) {
             group.after(group.random.nextLong(3 * TestGroup.MILLI), () -> other.act(its -> its.linkClosed(name)));
         }

@@ -86,6 +86,10 @@ final class DataFolder implements AutoCloseable {
         }
     }
 
+    Path root() {
+        return root;
+    }
+
     Path formatFile() {
         return root.resolve("format");
     }

@@ -20,6 +20,7 @@ public final class DiskFaults {
     private final AtomicInteger stepsToPowerCut = new AtomicInteger(-1);
     private volatile long syncDelayNanos;
     private volatile boolean full;
+    private volatile boolean rebooted;
     private @Nullable UnsyncedRenames renames;
 
     /** Adds this much to every sync. */
@@ -46,6 +47,15 @@ public final class DiskFaults {
         if (renames != null) {
             renames.undo();
         }
+    }
+
+    /** Has the storage open as if its machine had just started, with nothing in memory from earlier processes. */
+    public void reboot() {
+        rebooted = true;
+    }
+
+    boolean rebooted() {
+        return rebooted;
     }
 
     /** From now on, a power cut also undoes the renames whose folder has not been synced. */

@@ -26,6 +26,7 @@ public final class FileStorage implements Closeable {
     final SnapshotFiles snapshots;
     final WalWriter writer;
     final WalReader reader;
+    final EvidenceFiles evidence;
     final ExecutorService readers = threads("disk-reader", READERS);
 
     // One thread, so that all changes to snapshot files happen in the order asked for.
@@ -45,6 +46,7 @@ public final class FileStorage implements Closeable {
         this.tuning = tuning;
         Disk disk = new Disk(folder.formatFile(), faults);
         snapshots = new SnapshotFiles(folder.snapshots(), disk);
+        evidence = new EvidenceFiles(folder.root(), faults.rebooted());
         long startNanos = System.nanoTime();
         Recovery recovery = new Recovery(folder.wal(), disk, snapshots);
         if (!recovery.used().isEmpty()) {
@@ -89,6 +91,8 @@ public final class FileStorage implements Closeable {
     /** The storage of this server's member of a group. It can be opened once, or once more after {@link #delete}. */
     public Storage group(int group) {
         return members.computeIfAbsent(group, _ -> {
+            // It would be about another log, perhaps of an earlier cluster in this folder.
+            evidence.delete(group);
             Recovery.Holding nothing = new Recovery.Holding();
             nothing.damage = damage;
             return new MemberStorage(this, group, nothing);
@@ -153,6 +157,7 @@ public final class FileStorage implements Closeable {
             writer.stop();
             List.of(readers, snapshotThread, housekeeper).forEach(ExecutorService::close);
             writer.closeFiles();
+            evidence.close();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while closing the data folder");

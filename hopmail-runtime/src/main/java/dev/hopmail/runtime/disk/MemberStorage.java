@@ -2,6 +2,7 @@ package dev.hopmail.runtime.disk;
 
 import dev.hopmail.core.log.Ballot;
 import dev.hopmail.core.log.Entry;
+import dev.hopmail.core.log.RestartEvidence;
 import dev.hopmail.core.log.Snapshot;
 import dev.hopmail.core.log.Storage;
 import dev.hopmail.core.node.Env;
@@ -206,6 +207,16 @@ final class MemberStorage implements Storage {
         job = started;
         started.begin(next, snapshotBytes);
         return started;
+    }
+
+    @Override
+    public void leaveEvidence(RestartEvidence evidence) {
+        files.evidence.write(group, evidence);
+    }
+
+    @Override
+    public @Nullable RestartEvidence evidence() {
+        return files.evidence.read(group);
     }
 
     @Override

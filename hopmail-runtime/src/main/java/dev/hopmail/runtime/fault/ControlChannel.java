@@ -73,6 +73,7 @@ public final class ControlChannel {
             case Order.Arm arm -> faults.trap().arm(arm, hop -> report(new Report.Trapped(arm.id(), hop)));
             case Order.Go _ -> faults.trap().go();
             case Order.Count _ -> {}
+            case Order.Reboot _ -> faults.disk().reboot();
             case Order.PowerCut _ -> {
                 faults.disk().cutPower();
                 Runtime.getRuntime().halt(KILLED);

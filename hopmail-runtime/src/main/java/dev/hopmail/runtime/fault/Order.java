@@ -33,4 +33,8 @@ public sealed interface Order {
 
     @Tag(9)
     record Go() implements Order {}
+
+    /** Precedes {@link Begin} after a power cut: the machine remembers nothing of earlier processes. */
+    @Tag(10)
+    record Reboot() implements Order {}
 }

@@ -27,6 +27,7 @@ public final class Puppet implements Impairable, AutoCloseable {
     private long trapsArmed;
     private volatile @Nullable Child child;
     private volatile boolean paused;
+    private boolean lostPower;
 
     /** The child's output is appended to {@code log}. */
     public Puppet(String name, List<String> command, Path log) {
@@ -57,6 +58,10 @@ public final class Puppet implements Impairable, AutoCloseable {
         paused = false;
         child = started;
         standing.values().forEach(this::tell);
+        if (lostPower) {
+            lostPower = false;
+            tell(new Order.Reboot());
+        }
         tell(new Order.Begin());
     }
 
@@ -119,6 +124,7 @@ public final class Puppet implements Impairable, AutoCloseable {
 
     /** Loses the writes that were not synced, and dies. To hide that from peers, see {@link NetworkFaults#silence}. */
     public synchronized CompletableFuture<Void> powerCut() {
+        lostPower = true;
         if (!running()) {
             return CompletableFuture.completedFuture(null);
         }

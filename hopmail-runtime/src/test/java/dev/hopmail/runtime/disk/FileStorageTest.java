@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.log.Ballot;
 import dev.hopmail.core.log.Entry;
+import dev.hopmail.core.log.RestartEvidence;
 import dev.hopmail.core.log.Snapshot;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +25,8 @@ import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -449,6 +453,32 @@ class FileStorageTest {
         try (FileStorage files = open()) {
             assertThat(files.groups()).containsExactly(2);
             assertThat(new TestLog(files, 2).verify().last).isEqualTo(1);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void evidenceOutlivesTheProcessButNotARebootOrItsGroupAndIsNotCopiedWithTheFolder(@TempDir Path elsewhere)
+            throws IOException {
+        RestartEvidence evidence = new RestartEvidence(5, new Ballot(1, 77), 2, 1);
+        try (FileStorage files = open()) {
+            for (int group : List.of(1, 2)) {
+                new TestLog(files, group).nextTerm().append(2).sync().storage.leaveEvidence(evidence);
+            }
+            files.delete(2);
+        }
+        for (Path file : files("")) {
+            Files.copy(file, elsewhere.resolve(folder.relativize(file)), StandardCopyOption.REPLACE_EXISTING);
+        }
+        try (FileStorage files = open();
+                FileStorage copy = FileStorage.open(elsewhere, faults, SMALL)) {
+            assertThat(files.group(1).evidence()).isEqualTo(evidence);
+            assertThat(files.group(2).evidence()).isNull();
+            assertThat(copy.group(1).evidence()).isNull();
+        }
+        faults.reboot();
+        try (FileStorage files = FileStorage.open(folder, faults, SMALL)) {
+            assertThat(files.group(1).evidence()).isNull();
         }
     }
 

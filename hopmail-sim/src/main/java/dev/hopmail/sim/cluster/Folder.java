@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A server's data folder: its last map, and a disk for each of its members. */
@@ -39,9 +40,18 @@ public final class Folder implements MapStore {
 
     /** A backup of what is durable now. */
     public Folder copy() {
+        return copy(MemoryStorage::copy);
+    }
+
+    /** One that leaves no evidence of its use where this one can find it. */
+    public Folder copyToAnotherMachine() {
+        return copy(MemoryStorage::copyToAnotherMachine);
+    }
+
+    private Folder copy(UnaryOperator<MemoryStorage> how) {
         Folder copy = empty();
         copy.map = map;
-        disks.forEach((group, disk) -> copy.disks.put(group, disk.copy()));
+        disks.forEach((group, disk) -> copy.disks.put(group, how.apply(disk)));
         return copy;
     }
 

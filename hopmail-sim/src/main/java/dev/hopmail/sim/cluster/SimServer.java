@@ -83,7 +83,7 @@ public final class SimServer {
     void start() {
         tally();
         running.clear();
-        folder.disks().values().forEach(MemoryStorage::crash);
+        folder.disks().values().forEach(machine.powered() ? MemoryStorage::crash : MemoryStorage::cutPower);
         folder.mend();
         SimProcess process = machine.boot(cluster.network(), new Identity(Identity.Role.SERVER, machine.name()));
         SimNode thread = process.newNode(Link.SUPERVISOR);

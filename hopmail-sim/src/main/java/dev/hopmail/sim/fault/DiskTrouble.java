@@ -33,6 +33,12 @@ final class DiskTrouble {
     void rollBack() {
         SimServer server = dice.pick(cluster.servers());
         Folder backup = server.folder().copy();
+        if (dice.chance(0.5)) {
+            // It moves to another machine and later back, where the evidence agrees with the old disk.
+            server.machine().kill();
+            server.swapFolder(server.folder().copyToAnotherMachine());
+            cluster.restart(server.machine());
+        }
         repairs.later(() -> harm(server, "old disk", () -> server.swapFolder(backup)));
     }
 

@@ -87,7 +87,7 @@ public final class SimMachine {
         driftPerThousand = perThousand;
     }
 
-    boolean powered() {
+    public boolean powered() {
         return powered;
     }
 

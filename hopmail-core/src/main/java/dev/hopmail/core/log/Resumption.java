@@ -1,0 +1,104 @@
+package dev.hopmail.core.log;
+
+import dev.hopmail.core.log.LogFrame.ResumeAnswer;
+import dev.hopmail.core.log.LogFrame.ResumeRequest;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verifies a boot without a commit, after a restart of the process alone ({@code models/restart.cpp}, rules 5 and 6).
+ *
+ * <p>Evidence shows that the disk has all that the last boot on this machine promised. It cannot show that the server
+ * has not run on another machine since. Such a boot would have been verified by a roll that a majority of the others
+ * hold, so enough of them are asked to look for one.
+ */
+final class Resumption {
+    private final Replica replica;
+    private final LocalLog log;
+    private final Set<String> witnesses = new HashSet<>();
+    private final Set<String> verifiedWitnesses = new HashSet<>();
+    private final @Nullable ResumeRequest request;
+    private @Nullable RestartEvidence left;
+    private Ballot durableBallot;
+    private long nextAskAt;
+
+    Resumption(Replica replica) {
+        this.replica = replica;
+        this.log = replica.log;
+        this.durableBallot = log.ballot();
+        RestartEvidence found = replica.storage.evidence();
+        this.request = found != null && replica.damage.isEmpty() ? requestFor(found) : null;
+    }
+
+    private @Nullable ResumeRequest requestFor(RestartEvidence found) {
+        Ballot promised = found.ballot();
+        boolean keptVote = durableBallot.term() > promised.term()
+                || durableBallot.equals(promised)
+                || (durableBallot.term() == promised.term() && promised.votedForBoot() == 0);
+        if (!keptVote || !log.holds(found.index(), found.term())) {
+            return null;
+        }
+        List<String> voters = log.rollAt(found.index()).voters();
+        ResumeRequest made = new ResumeRequest(replica.term(), replica.boot, found, voters);
+        return voters.contains(replica.self) && knowsOfNoOtherBoot(replica.self, made) ? made : null;
+    }
+
+    /** After a change of voters, those that are asked need not include any that hold the roll. */
+    private boolean knowsOfNoOtherBoot(String member, ResumeRequest asked) {
+        RestartEvidence evidence = asked.evidence();
+        return log.allRollsAfter(evidence.index(), evidence.term(), roll -> {
+            long named = roll.boots().getOrDefault(member, 0L);
+            return roll.voters().equals(asked.voters())
+                    && (named == 0 || named == evidence.boot() || named == asked.boot());
+        });
+    }
+
+    void tick() {
+        if (request != null && !replica.verified && replica.now() >= nextAskAt) {
+            nextAskAt = replica.now() + replica.tuning.heartbeatMillis();
+            request.voters().stream()
+                    .filter(voter -> !voter.equals(replica.self))
+                    .forEach(voter -> replica.network.send(voter, request));
+        }
+    }
+
+    void answer(String member, ResumeRequest asked) {
+        if ((replica.verified || request != null) && knowsOfNoOtherBoot(member, asked)) {
+            replica.network.send(member, new ResumeAnswer(replica.term(), asked.boot(), replica.verified));
+        }
+    }
+
+    void answered(String member, ResumeAnswer answer) {
+        if (request == null
+                || answer.boot() != replica.boot
+                || !request.voters().contains(member)) {
+            return;
+        }
+        witnesses.add(member);
+        if (answer.verified()) {
+            verifiedWitnesses.add(member);
+        }
+        // If this disk is old it is one of the minority that may be, so of all voters but one some are sure to know.
+        int voters = request.voters().size();
+        replica.verified |= verifiedWitnesses.size() >= voters / 2 || witnesses.size() >= voters - 2;
+    }
+
+    void voted(Ballot durable) {
+        durableBallot = durable;
+        leaveEvidence();
+    }
+
+    /** Precedes every vote, acknowledgment and commit that rests on this disk. */
+    void leaveEvidence() {
+        if (replica.verified) {
+            long index = Math.max(log.synced(), log.snapshot().index());
+            RestartEvidence evidence = new RestartEvidence(replica.boot, durableBallot, index, log.termAt(index));
+            if (!evidence.equals(left)) {
+                left = evidence;
+                replica.storage.leaveEvidence(evidence);
+            }
+        }
+    }
+}

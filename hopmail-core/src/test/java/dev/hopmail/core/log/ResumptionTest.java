@@ -1,0 +1,115 @@
+package dev.hopmail.core.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** When a restart of the process alone costs a group nothing, and when it must still wait. */
+class ResumptionTest {
+    private TestGroup group = TestGroup.running(1, 3);
+
+    @ParameterizedTest
+    @CsvSource({"3, 1, 0", "3, 1, 1", "3, 1, 0 1", "5, 2, 0", "5, 2, 1", "5, 1, 0 1 2 3"})
+    void aGroupWithMembersDownGoesOnAfterOthersRestartAgainAndAgain(int size, int down, String restarting) {
+        group = TestGroup.running(1, size);
+        for (int i = 1; i <= down; i++) {
+            group.member(size - i).kill();
+        }
+        List<TestMember> restarted = List.of(restarting.split(" ")).stream()
+                .map(number -> group.member(Integer.parseInt(number)))
+                .toList();
+        for (int i = 0; i < 5; i++) {
+            restarted.forEach(TestMember::kill);
+            group.run(i * 700L);
+            restarted.forEach(TestMember::start);
+            assertThat(group.commit()).isLessThan(1_000);
+        }
+        assertThat(group.history).hasSize(6);
+    }
+
+    private void restartsUnverified(TestMember member, MemoryStorage disk) {
+        member.kill();
+        member.disk = disk;
+        member.start();
+        group.heal();
+        assertThat(group.runUntil(10_000, () -> member.log.status().verified())).isFalse();
+    }
+
+    @Test
+    void aDiskThatLacksOneAcknowledgedEntryDoesNotResume() {
+        group.member(2).kill();
+        MemoryStorage old = group.member(1).disk.copy();
+        group.commit();
+        restartsUnverified(group.member(1), old);
+    }
+
+    @Test
+    void aDiskThatLacksOnlyAVoteDoesNotResume() {
+        group.member(2).kill();
+        group.isolate("s1");
+        TestMember voter = group.member(1);
+        MemoryStorage old = voter.disk.copy();
+        long last = voter.log.status().lastIndex();
+        voter.act(log -> log.receive("s2", new LogFrame.VoteRequest(2, 11, 0, last, 1)));
+        group.run(10);
+        assertThat(((LogFrame.Vote) group.lastSent.get(LogFrame.Vote.class)).term())
+                .isEqualTo(2);
+        restartsUnverified(voter, old);
+    }
+
+    @Test
+    void aServerThatHasRunOnAnotherMachineDoesNotResumeOnItsOldOne() {
+        TestMember moved = group.member(1);
+        moved.kill();
+        MemoryStorage leftBehind = moved.disk;
+        moved.disk = leftBehind.copyToAnotherMachine();
+        moved.start();
+        group.awaitAgreement();
+        group.isolate("s2");
+        group.commit();
+        group.member(0).kill();
+        restartsUnverified(moved, leftBehind);
+
+        group.member(0).start();
+        group.commit();
+        group.awaitAgreement();
+    }
+
+    @Test
+    void aWitnessWhoseSnapshotHidesTheOtherBootSaysNothing() {
+        TestMember moved = group.member(1);
+        moved.kill();
+        MemoryStorage leftBehind = moved.disk;
+        moved.disk = leftBehind.copyToAnotherMachine();
+        moved.start();
+        group.awaitAgreement();
+        group.member(2).disk.snapshotEvery(1);
+        for (int i = 0; i < 3; i++) {
+            group.commit();
+            group.run(300);
+        }
+        group.member(0).kill();
+        restartsUnverified(moved, leftBehind);
+    }
+
+    @Test
+    void aMemberThatHasSinceLeftTheGroupIsNoWitness() {
+        TestMember moved = group.member(1);
+        moved.kill();
+        MemoryStorage leftBehind = moved.disk;
+        group.add("s3").start();
+        group.aimFor(List.of("s0", "s1", "s3"));
+        group.await("the promotion", () -> group.member(2).log.status().voters().size() == 4);
+        group.run(10);
+        group.isolate("s2");
+        moved.disk = leftBehind.copyToAnotherMachine();
+        moved.start();
+        group.awaitAgreement();
+        group.member(0).kill();
+        group.member(3).kill();
+        restartsUnverified(moved, leftBehind);
+    }
+}

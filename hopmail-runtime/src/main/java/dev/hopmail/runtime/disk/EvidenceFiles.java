@@ -1,0 +1,151 @@
+package dev.hopmail.runtime.disk;
+
+import dev.hopmail.core.log.Ballot;
+import dev.hopmail.core.log.RestartEvidence;
+import dev.hopmail.runtime.files.PrivateFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.UserPrincipal;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A data folder's restart evidence: a small file for each group in Linux's shared memory, which no backup or disk image
+ * includes. Each group's is used from one thread at a time.
+ */
+final class EvidenceFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(EvidenceFiles.class);
+    private static final Path MEMORY = Path.of("/dev/shm");
+    private static final String LINK = "data";
+    private static final int BYTES = 5 * Long.BYTES;
+
+    private final @Nullable Path folder;
+    private final Map<Integer, FileChannel> open = new ConcurrentHashMap<>();
+
+    EvidenceFiles(Path data, boolean rebooted) {
+        Path found = null;
+        try {
+            found = folderFor(data, rebooted);
+        } catch (IOException e) {
+            LOG.info(
+                    "Cannot use {}, so a restart of this process will count as one of its machine: {}",
+                    MEMORY,
+                    e.toString());
+        }
+        folder = found;
+    }
+
+    private static Path folderFor(Path data, boolean rebooted) throws IOException {
+        if (!Files.getFileStore(MEMORY).type().equals("tmpfs")) {
+            throw new IOException("it is not a tmpfs");
+        }
+        UserPrincipal user = Files.getOwner(Path.of("/proc/self"));
+        Path all = PrivateFiles.folder(MEMORY.resolve("hopmail-" + user.getName()));
+        if (!Files.getOwner(all, LinkOption.NOFOLLOW_LINKS).equals(user)) {
+            throw new IOException(all + " belongs to another user");
+        }
+        // Containers that share this memory may each have a different folder at one path.
+        String identity = data + " "
+                + Files.readAttributes(data, BasicFileAttributes.class).fileKey();
+        Path own = all.resolve(UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8))
+                .toString());
+        for (Path other : Disk.list(all)) {
+            if (Files.isSymbolicLink(other.resolve(LINK)) && Files.notExists(other.resolve(LINK))) {
+                deleteStray(other);
+            }
+        }
+        if (rebooted && Files.exists(own)) {
+            PrivateFiles.deleteTree(own);
+        }
+        if (Files.notExists(own)) {
+            Files.createSymbolicLink(PrivateFiles.folder(own).resolve(LINK), data);
+        }
+        return own;
+    }
+
+    private static void deleteStray(Path stray) {
+        try {
+            PrivateFiles.deleteTree(stray);
+        } catch (IOException | UncheckedIOException e) {
+            LOG.debug("Cannot delete {}, as when another server is deleting it too", stray, e);
+        }
+    }
+
+    @Nullable
+    RestartEvidence read(int group) {
+        if (folder == null) {
+            return null;
+        }
+        try {
+            ByteBuffer in = ByteBuffer.wrap(Files.readAllBytes(fileIn(folder, group)));
+            return in.remaining() == BYTES
+                    ? new RestartEvidence(
+                            in.getLong(), new Ballot(in.getLong(), in.getLong()), in.getLong(), in.getLong())
+                    : null;
+        } catch (IOException none) {
+            return null;
+        }
+    }
+
+    /** One write within a page, which a kill cannot tear. */
+    void write(int group, RestartEvidence evidence) {
+        if (folder == null) {
+            return;
+        }
+        ByteBuffer out = ByteBuffer.allocate(BYTES)
+                .putLong(evidence.boot())
+                .putLong(evidence.ballot().term())
+                .putLong(evidence.ballot().votedForBoot())
+                .putLong(evidence.index())
+                .putLong(evidence.term());
+        try {
+            FileChannel file = open.get(group);
+            if (file == null) {
+                file = FileChannel.open(fileIn(folder, group), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                open.put(group, file);
+            }
+            file.write(out.flip(), 0);
+        } catch (IOException e) {
+            // Older evidence would vouch for an old disk.
+            delete(group);
+        }
+    }
+
+    void delete(int group) {
+        close(group);
+        if (folder != null) {
+            try {
+                Files.deleteIfExists(fileIn(folder, group));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    private static Path fileIn(Path folder, int group) {
+        return folder.resolve(Integer.toString(group));
+    }
+
+    private void close(int group) {
+        FileChannel file = open.remove(group);
+        if (file != null) {
+            FileStorage.attempt("close a file in " + folder, file::close);
+        }
+    }
+
+    void close() {
+        open.keySet().forEach(this::close);
+    }
+}
