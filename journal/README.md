@@ -32,4 +32,5 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Timers under a jumped clock](jumped-timers.md) |
 | **The product** | [Bundles](bundles.md) |
 | | [Connectors](connectors.md) |
+| | [Binding an effect to its host](bound-effects.md) |
 | | [The gateway](gateway.md) |

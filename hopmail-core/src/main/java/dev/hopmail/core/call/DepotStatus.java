@@ -29,7 +29,8 @@ public record DepotStatus(
     /**
      * Something that needs an operator.
      *
-     * @param kind {@code paused}, {@code unknown-effect}, {@code unknown-receiver}, {@code backlog}, {@code jammed},
+     * @param kind {@code paused}, {@code unknown-effect}, {@code failing-effect}, {@code hop-held},
+     * {@code unknown-receiver}, {@code backlog}, {@code jammed},
      *     {@code unseated} or {@code clock-skew}
      * @param subject an agent or a host
      */
