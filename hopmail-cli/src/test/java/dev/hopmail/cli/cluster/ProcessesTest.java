@@ -163,13 +163,16 @@ class ProcessesTest {
 
     @Test
     void withAServerDownARestartStallsNothingAndAPowerCutWaitsForTrustDisk() throws Exception {
-        try (LocalCluster cluster = launch(plan(Layout.DEFAULT)).build()) {
+        ClusterMap map = plan(Layout.DEFAULT);
+        try (LocalCluster cluster = launch(map).testing().build()) {
             Path folder = cluster.folder().path();
             cluster.start();
             try (ClientNode client = cluster.connect()) {
                 Operator operator = new Operator(client);
-                while (!client.status().join().stream()
-                        .allMatch(member -> member.log().verified())) {
+                while (client.status().join().stream()
+                                .filter(member -> member.log().verified())
+                                .count()
+                        < 3L * map.groups().size()) {
                     Thread.sleep(100);
                 }
                 cluster.process("server-2").kill();
