@@ -28,7 +28,13 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has a member that cannot help its group. /readyz says why."
+          summary: "{{ $labels.instance }} cannot help its groups. /readyz says why."
+
+      - alert: HopmailCertificateExpiring
+        expr: hopmail_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }}'s certificate ends in {{ $value | humanizeDuration }}. Run 'hopmail credentials renew'."
 
       - alert: HopmailLeaderFlapping
         expr: max by (kind, group) (delta(hopmail_member_term[10m])) > 5

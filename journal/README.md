@@ -31,6 +31,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | **Checking** | [The simulator](simulator.md) |
 | | [Timers under a jumped clock](jumped-timers.md) |
 | **The product** | [Bundles](bundles.md) |
+| | [Values that come back as written](values.md) |
 | | [Connectors](connectors.md) |
 | | [Binding an effect to its host](bound-effects.md) |
 | | [The gateway](gateway.md) |

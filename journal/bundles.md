@@ -23,3 +23,15 @@ The price is that two versions overlap, and that a jar replaces all types at onc
 Maven caches a release version for ever, so the version ends in a digest of the jars. The poms are the build's own.
 
 **What failed.** The repository's URL was first `${project.baseUri}lib`, which is percent-encoded. Under a folder named `my work é`, Maven 3.8.7 did not find the jars. `file://${project.basedir}/lib` works there.
+
+## What deployed code does to a host
+
+**Old bundles stayed in memory**, for three reasons: the JSON mapper's caches, idle agents' instances, and handlers'
+`ThreadLocal`s. A deploy now drops the first two and replaces the threads. After 20 deploys a host holds two bundles.
+
+**`System.exit`** ran the shutdown hook, whose drain took the agent to the next host, until ten of ten had ended. Only a
+signal drains now. The depot counts the other ends against the agent, which was paused after four.
+
+**A handler that ignores its interrupt** cannot be stopped in Java. Putting a check in every loop of the bundle's bytecode
+would slow all handlers and miss loops in the JDK, so the host drains and ends, for its service manager to restart. It
+first waits out the agent's other two attempts, so one spinner costs one restart.

@@ -8,7 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Thread CPU time of one turn's values: read a message, read a key, write the key, write a message. The second column adds
+ * The least thread CPU time, of 1,000 short rounds, for one turn's values: read a message, read a key, write the key, write a message. The second column adds
  * the design that lost, reading every write back. Run: java -cp 'hopmail-cli/target/lib/*' ValueCost.java
  */
 public class ValueCost {
@@ -31,11 +31,11 @@ public class ValueCost {
 
     public static void main(String[] arguments) {
         Reading reading = new Reading("m-1", 41, 229.7, true, Instant.ofEpochSecond(1_799_222_400));
-        time(Long.class, 41L, 50_000);
-        time(Reading.class, reading, 20_000);
-        time(Checked.class, new Checked("m-1", new BigDecimal("1.50"), List.of("a", "b")), 20_000);
-        time(Table.class, new Table(IntStream.range(0, 100).boxed().collect(Collectors.toMap(i -> "m" + i, _ -> reading))), 300);
-        time(Bean.class, new Bean(), 20_000);
+        time(Long.class, 41L, 200);
+        time(Reading.class, reading, 100);
+        time(Checked.class, new Checked("m-1", new BigDecimal("1.50"), List.of("a", "b")), 100);
+        time(Table.class, new Table(IntStream.range(0, 100).boxed().collect(Collectors.toMap(i -> "m" + i, _ -> reading))), 1);
+        time(Bean.class, new Bean(), 100);
     }
 
     static <T> void time(Class<T> type, T value, int turns) {
@@ -43,7 +43,7 @@ public class ValueCost {
         Payload message = Payload.of(value);
         var threads = java.lang.management.ManagementFactory.getThreadMXBean();
         long[] best = {Long.MAX_VALUE, Long.MAX_VALUE};
-        for (int round = 0; round < 16; round++) {
+        for (int round = 0; round < 2_000; round++) {
             long start = threads.getCurrentThreadCpuTime();
             for (int i = 0; i < turns; i++) {
                 byte[] state = key.encode(key.decode(message.bytes()));

@@ -37,7 +37,13 @@ final class Settings {
         } catch (URISyntaxException e) {
             throw wrong(key, "is not a URL: " + e.getMessage());
         }
-        if (url.getHost() == null || url.getPort() > 65_535) {
+        if (url.getPort() > 65_535) {
+            throw wrong(key, "has the port " + url.getPort() + ", which is over 65535");
+        }
+        if (url.getHost() == null && url.getRawAuthority() != null) {
+            throw wrong(key, "has a bad address or port; a DNS name has only ASCII letters, digits, dots and dashes");
+        }
+        if (url.getHost() == null) {
             throw wrong(key, "needs a scheme and an address, as in https://gateway:8443/breakers or modbus://rtu:502");
         }
         if (url.getUserInfo() != null) {

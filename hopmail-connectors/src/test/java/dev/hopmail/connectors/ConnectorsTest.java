@@ -36,6 +36,8 @@ public class ConnectorsTest {
             url=http://127.0.0.1                                   | NAME.SETTING
             a.stores_ids=true                                      | connector a: url is missing
             a.url=ftp://127.0.0.1                                  | http://, https:// or modbus://
+            a.url=http://gateway:99999                             | has the port 99999
+            a.url=modbus://rtu_7                                   | a DNS name has only
             a.url=gateway/breakers                                 | needs a scheme and an address
             a.url=http://127.0.0.1 a.store_ids=true                | store_ids is not one of its settings: class, read_url, shared, stores_ids
             a.url=http://127.0.0.1 a.stores_ids=yes                | true or false

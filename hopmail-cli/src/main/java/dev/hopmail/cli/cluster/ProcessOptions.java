@@ -24,6 +24,9 @@ import picocli.CommandLine.Parameters;
 
 /** What {@code hopmail server} and {@code hopmail host} share. */
 final class ProcessOptions {
+    // With 0, every handler would time out, every host would fail, or no agent could be sent.
+    private static final List<String> NEVER_ZERO = List.of("handlerMillis", "hostSilenceMillis", "pieceBytes");
+
     @Parameters(index = "0", paramLabel = "NAME", description = "Its name in the cluster.")
     String name = "";
 
@@ -75,6 +78,9 @@ final class ProcessOptions {
             if (!keys.contains(key) || value < 0) {
                 throw new IllegalArgumentException("--tuning takes a number from 0 up for any of "
                         + String.join(", ", keys) + ", not " + key + "=" + value);
+            }
+            if (value == 0 && NEVER_ZERO.contains(key)) {
+                throw new IllegalArgumentException("--tuning " + key + " must be at least 1; 0 does not turn it off");
             }
         });
         try {

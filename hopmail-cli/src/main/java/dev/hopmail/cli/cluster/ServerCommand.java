@@ -93,6 +93,10 @@ public final class ServerCommand implements Callable<Integer> {
         if (listen == null && !seed.trial()) {
             Addresses.checkReachable(address);
         }
+        if (http != null && !http.equals("off")) {
+            // Before it joins its groups, which would otherwise see it come and go.
+            Addresses.parse(http);
+        }
         Tuning tuning = process.tuning();
         Network network = process.network(Identity.Role.SERVER);
         Observer observer = network.faults().observer(trace == null ? Observer.NONE : new TraceWriter(trace));
