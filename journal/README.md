@@ -29,6 +29,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [The transport](transport.md) |
 | | [Scale](scale.md) |
 | **Checking** | [The simulator](simulator.md) |
+| | [Seeing overload in the simulator](finite-capacity.md) |
 | | [Timers under a jumped clock](jumped-timers.md) |
 | **The product** | [Bundles](bundles.md) |
 | | [Values that come back as written](values.md) |
