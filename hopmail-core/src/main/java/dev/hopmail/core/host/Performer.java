@@ -97,7 +97,9 @@ final class Performer {
                     attempt,
                     command,
                     Ending.notSent(effect.connector() + " is local on " + host
-                            + ", and the effect is not bound to that host"));
+                            + (effect.predatesBinding()
+                                    ? ", and an earlier release stored the effect without its host"
+                                    : ", and the effect is not bound to that host")));
         } else if (command.lateAt(now())) {
             finish(attempt, command, new Ending(Result.LATE, HostFrame.Performed.DEADLINE_PASSED));
         } else if (order.uncertain() && !connector.storesIds()) {
