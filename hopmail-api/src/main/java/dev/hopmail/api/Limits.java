@@ -19,6 +19,9 @@ public final class Limits {
     public static final int EFFECTS = 10_000;
     /** Outside senders with an open lane to one agent. */
     public static final int OUTSIDE_LANES = 4_096;
+
+    /** The lanes to an agent that each client may have even past {@link #OUTSIDE_LANES}, so that none can shut out another. */
+    public static final int RESERVED_LANES = 256;
     /** The latest numbers for which an outside lane remembers a digest and a reply. */
     public static final int LANE_WINDOW = 256;
 

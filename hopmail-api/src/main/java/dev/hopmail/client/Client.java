@@ -1,6 +1,7 @@
 package dev.hopmail.client;
 
 import dev.hopmail.api.Payload;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,24 @@ public interface Client extends AutoCloseable {
 
     /** Puts a skipped message at the end of the agent's mailbox. A repeat adds nothing more. */
     CompletableFuture<Void> resend(String agent, String failureId);
+
+    /** The agent's open lanes, oldest first. */
+    CompletableFuture<List<OpenLane>> lanes(String agent);
+
+    /** Closes the lanes of {@code sender} and of {@code sender/anything}, whoever opened them. Their saved mail stays. */
+    CompletableFuture<Void> closeLanes(String agent, String sender);
+
+    /**
+     * Takes back the mail that now waits in an agent's outbox, and completes once the order is saved. Each message then either
+     * turns out to be saved by its receiver, or never takes effect and is returned as undeliverable.
+     *
+     * @param receiver or null for all
+     * @param discard drops the mail instead of returning it
+     */
+    CompletableFuture<Void> recall(String agent, @Nullable String receiver, boolean discard);
+
+    /** Drops every message in a paused agent's mailbox, for good. The audit trail records it. */
+    CompletableFuture<Void> purge(String agent);
 
     /** As {@code Turn.retire}. */
     CompletableFuture<Void> retire(String agent);

@@ -4,7 +4,10 @@ import dev.hopmail.cli.agent.AgentsCommand;
 import dev.hopmail.cli.agent.AuditCommand;
 import dev.hopmail.cli.agent.EventsCommand;
 import dev.hopmail.cli.agent.InspectCommand;
+import dev.hopmail.cli.agent.LanesCommand;
 import dev.hopmail.cli.agent.Orders;
+import dev.hopmail.cli.agent.PurgeCommand;
+import dev.hopmail.cli.agent.RecallCommand;
 import dev.hopmail.cli.agent.RetryCommand;
 import dev.hopmail.cli.agent.SendCommand;
 import dev.hopmail.cli.agent.SpawnCommand;
@@ -55,6 +58,9 @@ public final class Main {
             RetryCommand.class,
             Orders.Skip.class,
             Orders.Resend.class,
+            RecallCommand.class,
+            PurgeCommand.class,
+            LanesCommand.class,
             Orders.Retire.class,
             Orders.Resolve.class,
             Orders.Withdraw.class,

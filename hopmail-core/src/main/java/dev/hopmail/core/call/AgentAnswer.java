@@ -6,7 +6,9 @@ import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Diagnosis;
 import dev.hopmail.client.Failure;
 import dev.hopmail.client.Location;
+import dev.hopmail.client.OpenLane;
 import dev.hopmail.core.codec.Tag;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers to an {@link AgentRequest}. */
@@ -50,4 +52,7 @@ public sealed interface AgentAnswer extends Answer {
     /** Refuses a request that its home may have sent on twice, so that the other copy may yet succeed. */
     @Tag(39)
     record CopyRefused(ServerAnswer.Refused refusal) implements AgentAnswer {}
+
+    @Tag(47)
+    record OpenLanes(List<OpenLane> lanes) implements AgentAnswer {}
 }

@@ -44,7 +44,8 @@ public sealed interface AgentRequest extends Request {
         STATE,
         /** The state, once the mail saved so far has been handled. */
         SETTLED_STATE,
-        DIAGNOSIS
+        DIAGNOSIS,
+        LANES
     }
 
     @Tag(1)
@@ -100,7 +101,14 @@ public sealed interface AgentRequest extends Request {
         /** As RESUME, but answered once what failed has passed or has failed again. */
         RETRY,
         RESEND,
-        WITHDRAW
+        WITHDRAW,
+        /** Of the sender that is its argument, and of every name under that one. */
+        CLOSE_LANES,
+        /** Returns the outbox's unsaved mail for the receiver that is its argument, or for all. */
+        RECALL,
+        /** As RECALL, but drops it. */
+        DISCARD,
+        PURGE
     }
 
     /** An operator's order. A repeat carries the same {@code token}, and is not obeyed twice. */

@@ -10,6 +10,7 @@ import dev.hopmail.client.Failure;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Location;
+import dev.hopmail.client.OpenLane;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Sender;
@@ -110,7 +111,10 @@ public final class ClientNode implements Node, Client {
     }
 
     private <A extends Answer> CompletableFuture<A> ask(String agent, AgentRequest.Op op, Class<A> type) {
-        return submit(() -> calls.start(calls.toAgent(Limits.checkName("an agent's", agent), op)))
+        // Large reads take turns.
+        long patienceNanos = op instanceof AgentRequest.Look ? Long.MAX_VALUE : 0;
+        return submit(() -> calls.start(calls.toAgent(Limits.checkName("an agent's", agent), op)
+                        .outlasting(Problem.OVERLOADED, patienceNanos)))
                 .thenApply(type::cast);
     }
 
@@ -317,6 +321,28 @@ public final class ClientNode implements Node, Client {
     @Override
     public CompletableFuture<Void> resend(String agent, String failureId) {
         return done(order(agent, AgentRequest.Verb.RESEND, failureId));
+    }
+
+    @Override
+    public CompletableFuture<List<OpenLane>> lanes(String agent) {
+        return ask(agent, new AgentRequest.Look(AgentRequest.View.LANES), AgentAnswer.OpenLanes.class)
+                .thenApply(AgentAnswer.OpenLanes::lanes);
+    }
+
+    @Override
+    public CompletableFuture<Void> closeLanes(String agent, String sender) {
+        return done(submit(() -> order(agent, AgentRequest.Verb.CLOSE_LANES, Limits.checkName("a sender's", sender))));
+    }
+
+    @Override
+    public CompletableFuture<Void> recall(String agent, @Nullable String receiver, boolean discard) {
+        AgentRequest.Verb verb = discard ? AgentRequest.Verb.DISCARD : AgentRequest.Verb.RECALL;
+        return done(submit(() -> order(agent, verb, receiver == null ? "" : Limits.checkName("an agent's", receiver))));
+    }
+
+    @Override
+    public CompletableFuture<Void> purge(String agent) {
+        return done(order(agent, AgentRequest.Verb.PURGE, ""));
     }
 
     @Override

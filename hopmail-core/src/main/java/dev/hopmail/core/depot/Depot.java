@@ -213,6 +213,11 @@ public final class Depot implements Service<DepotRecord> {
     }
 
     @Override
+    public long footprint() {
+        return machine.rules.state.footprint();
+    }
+
+    @Override
     public long agents() {
         return machine.rules.state.agents().size();
     }

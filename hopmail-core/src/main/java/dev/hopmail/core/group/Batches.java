@@ -5,6 +5,7 @@ import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.store.Footprint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,7 @@ final class Batches<R> {
     private long cutAt;
     private boolean wakeScheduled;
     private long pendingBytes;
+    private long pendingRecords;
     private long proposedEntries;
     private long proposedBytes;
 
@@ -53,6 +55,7 @@ final class Batches<R> {
         begin();
         codec.write(open, record);
         records.add(record);
+        pendingRecords++;
         urgent |= awaited;
     }
 
@@ -113,6 +116,7 @@ final class Batches<R> {
         if (own != null) {
             Invariant.check(own.entry().length == entry.length, "a leader applies what it proposed");
             pendingBytes -= entry.length;
+            pendingRecords -= own.records().size();
             service.useRulesOf(Codec.FORMAT);
             for (int from = 0; from < own.records().size(); from += DECODED_RECORDS) {
                 applyAll(
@@ -150,10 +154,16 @@ final class Batches<R> {
         uncommitted.clear();
         urgent = false;
         pendingBytes = 0;
+        pendingRecords = 0;
     }
 
     boolean overloaded() {
         return pendingBytes > OVERLOAD_BYTES;
+    }
+
+    /** What is proposed is held as records and encoded, and a small record may add far more than its size. */
+    long pendingFootprint() {
+        return 2 * (pendingBytes + open.size()) + pendingRecords * Footprint.QUEUE;
     }
 
     long proposedEntries() {

@@ -46,6 +46,8 @@ public interface GroupContext<R> {
     /** Whether so much is proposed and not applied that new load should be turned away. */
     boolean overloaded();
 
+    Headroom headroom();
+
     /** Sends to another group's leader, at best effort. */
     void send(int group, Frame frame);
 

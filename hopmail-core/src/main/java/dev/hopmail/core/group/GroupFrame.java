@@ -15,6 +15,10 @@ public sealed interface GroupFrame extends Frame {
     @Tag(41)
     record Hearing(int hosts, boolean well) implements GroupFrame, Control {}
 
+    /** From each member to the others: its server's memory budget, and what other groups hold of it. */
+    @Tag(38)
+    record MemoryUse(long budget, long others) implements GroupFrame, Control {}
+
     /** From a group's heir to other groups, whose leaders answer with {@link Leading}. */
     @Tag(39)
     record Scouting() implements GroupFrame, Control {}

@@ -20,6 +20,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.MemoryBudget;
 import dev.hopmail.core.node.Node;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
@@ -46,6 +47,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final long[] counters = new long[Counter.values().length];
     private final Service<R> service;
     private final Batches<R> batches;
+    private final Headroom headroom;
     private final ReplicatedLog log;
     private final EventLog events;
     private Topology topology;
@@ -60,6 +62,19 @@ public final class Member<R> implements Node, GroupContext<R> {
             Function<GroupContext<R>, Service<R>> services,
             Observer observer,
             Tuning tuning) {
+        this(env, group, server, topology, logs, services, observer, tuning, new MemoryBudget(16L << 30));
+    }
+
+    public Member(
+            Env env,
+            int group,
+            String server,
+            Topology topology,
+            ReplicatedLog.Factory logs,
+            Function<GroupContext<R>, Service<R>> services,
+            Observer observer,
+            Tuning tuning,
+            MemoryBudget memory) {
         this.env = env;
         this.group = group;
         this.server = server;
@@ -72,6 +87,8 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.standbyLinks = new StandbyLinks(leaders);
         this.service = services.apply(this);
         this.batches = new Batches<>(this, service);
+
+        this.headroom = new Headroom(this, memory, () -> service.footprint() + batches.pendingFootprint());
         this.log = logs.create(env, new Fellows(), new Machine());
     }
 
@@ -117,6 +134,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private void tick() {
         peers.tick(this::closed);
         batches.tick();
+        headroom.tick((member, frame) -> peers.send(peers.peer(member, group), frame));
         service.tick();
         if (leading) {
             leaders.tick(service.hostsDown(), service.grant(usualGrant()));
@@ -181,6 +199,7 @@ public final class Member<R> implements Node, GroupContext<R> {
                 }
             }
             case GroupFrame.Hearing hearing -> succession.heard(peer.server, hearing, env.nanos());
+            case GroupFrame.MemoryUse use -> headroom.heard(peer.server, use);
             case GroupFrame.Scouting _ -> {
                 if (leading) {
                     link.send(leaders.announcement());
@@ -342,6 +361,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     @Override
     public void confirm(Runnable action) {
         log.confirm(action);
+    }
+
+    @Override
+    public Headroom headroom() {
+        return headroom;
     }
 
     @Override

@@ -86,6 +86,9 @@ public interface Service<R> {
         return usual;
     }
 
+    /** The heap that its state takes, as {@code Footprint} estimates it. It is asked often, so it is a running total. */
+    long footprint();
+
     /** For status. */
     default long agents() {
         return 0;

@@ -58,6 +58,10 @@ final class Births {
                             : new ServerAnswer.Refused(Problem.CONFLICT, "this creation was refused; try again"));
             return;
         }
+        if (refusal == null && host != null && shortage(wish, host) instanceof String shortage) {
+            refused.accept(new ServerAnswer.Refused(Problem.OVERLOADED, "new agents must wait: " + shortage));
+            return;
+        }
         if (host == null || refusal != null) {
             context.propose(new HomeRecord.Deny(denial));
         } else if (context.overloaded() || !shipper.hasCredit(host.depot(), wish.weight())) {
@@ -70,6 +74,15 @@ final class Births {
             context.propose(new HomeRecord.Create(newborn, host.depot(), token));
         }
         context.afterCommit(() -> create(wish, token, created, refused));
+    }
+
+    private @Nullable String shortage(Newborn wish, ClusterMap.Host host) {
+        if (context.headroom().spare() < 0) {
+            return context.headroom().shortage();
+        }
+        return wish.footprint() > context.grantFrom(host.depot()).largestParcel()
+                ? "the depot of " + host.name() + " is short of memory"
+                : null;
     }
 
     private ServerAnswer.@Nullable Refused refusal(Newborn wish, ClusterMap.@Nullable Host host) {

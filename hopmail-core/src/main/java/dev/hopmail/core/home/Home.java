@@ -13,6 +13,7 @@ import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.route.RouteFrame;
+import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +31,9 @@ public final class Home implements Service<HomeRecord> {
     private final Map<String, HomeItem.Name> names = new HashMap<>();
     private final Set<HomeItem.Denied> denied = new HashSet<>();
     private Outbound outbound = new Outbound();
+    /** At least the number of all mail that was recalled from names that did not exist. */
+    private long floor;
+
     private @Nullable HomeLeader leader;
 
     public Home(GroupContext<HomeRecord> context) {
@@ -58,6 +62,7 @@ public final class Home implements Service<HomeRecord> {
                         agent,
                         name -> new HomeItem.Name(name.agent(), name.location(), name.creator(), name.token(), lanes));
             case HomeRecord.Landed(Parcel.Id id) -> outbound.landed(id);
+            case HomeRecord.RaiseFloor raise -> floor = Math.max(floor, raise.floor());
             case HomeRecord.Deny deny -> denied.add(deny.denied());
         }
     }
@@ -70,7 +75,7 @@ public final class Home implements Service<HomeRecord> {
         }
         Location location = new Location(newborn.host(), create.depot(), 1);
         names.put(newborn.name(), new HomeItem.Name(newborn.name(), location, newborn.creator(), create.token(), null));
-        Parcel parcel = outbound.put(create.depot(), newborn);
+        Parcel parcel = outbound.put(create.depot(), newborn.withFloor(floor));
         if (leader != null) {
             leader.created(parcel);
         }
@@ -87,6 +92,7 @@ public final class Home implements Service<HomeRecord> {
     public Iterator<byte[]> snapshot(int stepBytes) {
         List<HomeItem> items = new ArrayList<>(names.values());
         items.addAll(denied);
+        items.add(new HomeItem.Floor(floor));
         items.add(new HomeItem.Issued(outbound.issued()));
         outbound.parcels().forEach(parcel -> items.add(new HomeItem.Shipping(parcel)));
         return new Chunks<>(HomeItem.class, stepBytes, items.iterator());
@@ -96,6 +102,7 @@ public final class Home implements Service<HomeRecord> {
     public void clear() {
         names.clear();
         denied.clear();
+        floor = 0;
         outbound = new Outbound();
     }
 
@@ -104,6 +111,7 @@ public final class Home implements Service<HomeRecord> {
         Chunks.unpack(HomeItem.class, chunk, item -> {
             switch (item) {
                 case HomeItem.Name name -> names.put(name.agent(), name);
+                case HomeItem.Floor raised -> floor = raised.floor();
                 case HomeItem.Denied refusal -> denied.add(refusal);
                 case HomeItem.Issued issued -> outbound.restore(issued.numbers());
                 case HomeItem.Shipping shipping -> outbound.restore(shipping.parcel());
@@ -113,7 +121,7 @@ public final class Home implements Service<HomeRecord> {
 
     @Override
     public void lead() {
-        leader = new HomeLeader(context, names, denied, outbound);
+        leader = new HomeLeader(context, names, denied, outbound, () -> floor);
     }
 
     @Override
@@ -150,6 +158,11 @@ public final class Home implements Service<HomeRecord> {
     @Override
     public void leaderChanged(int group) {
         Objects.requireNonNull(leader).leaderChanged(group);
+    }
+
+    @Override
+    public long footprint() {
+        return (long) Footprint.NAME * (names.size() + denied.size()) + outbound.footprint();
     }
 
     @Override

@@ -42,4 +42,7 @@ public sealed interface HomeItem {
 
     @Tag(3)
     record Shipping(Parcel parcel) implements HomeItem {}
+
+    @Tag(5)
+    record Floor(long floor) implements HomeItem {}
 }

@@ -31,11 +31,14 @@ import dev.hopmail.core.route.Ticket;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /** A home's leader: forwards envelopes without a log write, takes reports, and creates agents. */
 final class HomeLeader {
     private final GroupContext<HomeRecord> context;
     private final Map<String, HomeItem.Name> names;
+    private final Set<HomeItem.Denied> denied;
+    private final LongSupplier floor;
     private final Desk desk;
     private final Shipper shipper;
     private final Births births;
@@ -48,9 +51,12 @@ final class HomeLeader {
             GroupContext<HomeRecord> context,
             Map<String, HomeItem.Name> names,
             Set<HomeItem.Denied> denied,
-            Outbound outbound) {
+            Outbound outbound,
+            LongSupplier floor) {
         this.context = context;
         this.names = names;
+        this.denied = denied;
+        this.floor = floor;
         this.desk = new Desk(context);
         this.forwarding = new Forwarding(context, _ -> {});
         this.shipper = new Shipper(context, outbound, id -> context.proposeLazily(new HomeRecord.Landed(id)));
@@ -117,6 +123,8 @@ final class HomeLeader {
         } else if (envelope.body() instanceof Body.Awaited mail) {
             // Only advice: the sender keeps the mail and tries again, so a deposed leader may say it too.
             respond(envelope, mail, Body.Verdict.NO_SUCH_AGENT);
+        } else if (envelope.body() instanceof Body.Bar bar) {
+            barUnborn(envelope, bar);
         } else if (envelope.body() instanceof Body.Query query) {
             context.confirm(() -> {
                 if (names.containsKey(envelope.to())) {
@@ -126,6 +134,25 @@ final class HomeLeader {
                 }
             });
         }
+    }
+
+    /** Answers from committed state alone, which even a deposed leader may: whoever takes the name later gets this floor. */
+    private void barUnborn(Envelope envelope, Body.Bar bar) {
+        List<HomeItem.Denied> creations = bar.creations().stream()
+                .map(seq -> new HomeItem.Denied(envelope.to(), bar.sender(), seq))
+                .filter(creation -> !denied.contains(creation))
+                .toList();
+        if (creations.isEmpty() && floor.getAsLong() >= bar.through()) {
+            barredWhole(envelope, bar);
+        } else {
+            creations.forEach(creation -> context.propose(new HomeRecord.Deny(creation)));
+            context.propose(new HomeRecord.RaiseFloor(bar.through()));
+            context.afterCommit(() -> route(envelope));
+        }
+    }
+
+    private void barredWhole(Envelope envelope, Body.Bar bar) {
+        reply(bar.sender(), bar.origin(), new Body.Barred(envelope.to(), bar.through(), Lanes.NONE));
     }
 
     private void spawn(Envelope envelope, Body.Mail mail, Spawn spawn) {
@@ -185,7 +212,8 @@ final class HomeLeader {
                 }
             }
             case Body.Query query -> desk.refuse(query.ticket(), Problem.RETIRED, agent + " has retired");
-            case Body.Response _, Body.Mark _ -> {}
+            case Body.Bar bar -> barredWhole(envelope, bar);
+            case Body.Response _, Body.Mark _, Body.Barred _ -> {}
         }
     }
 

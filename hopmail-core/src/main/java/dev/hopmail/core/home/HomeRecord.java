@@ -24,4 +24,8 @@ public sealed interface HomeRecord {
     /** Refuses one creation for good, unless it has happened. */
     @Tag(5)
     record Deny(HomeItem.Denied denied) implements HomeRecord {}
+
+    /** Raises the floor with which new agents' lanes start. */
+    @Tag(6)
+    record RaiseFloor(long floor) implements HomeRecord {}
 }

@@ -6,6 +6,7 @@ import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.Undeliverable;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.store.Footprint;
 import org.jspecify.annotations.Nullable;
 
 /** Something that waits in a mailbox. Its sender and number identify it there. */
@@ -16,6 +17,11 @@ public sealed interface Entry {
 
     default int bytes() {
         return 0;
+    }
+
+    /** As {@link Footprint}. */
+    default long footprint() {
+        return Footprint.ENTRY;
     }
 
     /** A message. {@code seq} is its sender's number, or the mailbox's own for an outside sender. */
@@ -29,6 +35,13 @@ public sealed interface Entry {
         @Override
         public int bytes() {
             return payload.bytes().length;
+        }
+
+        @Override
+        public long footprint() {
+            return Footprint.ENTRY
+                    + Footprint.of(payload)
+                    + (traceparent == null ? 0 : Footprint.ITEM + traceparent.length());
         }
 
         public boolean fromOutside() {
@@ -51,7 +64,12 @@ public sealed interface Entry {
     record EffectEnded(long seq, Outcome outcome) implements Notice {}
 
     @Tag(4)
-    record Returned(long seq, Undeliverable undeliverable) implements Notice {}
+    record Returned(long seq, Undeliverable undeliverable) implements Notice {
+        @Override
+        public long footprint() {
+            return Footprint.ENTRY + Footprint.of(undeliverable.payload());
+        }
+    }
 
     @Tag(5)
     record ReadEnded(long seq, DeviceReading reading) implements Notice {

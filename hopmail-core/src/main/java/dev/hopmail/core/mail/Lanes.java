@@ -1,7 +1,9 @@
 package dev.hopmail.core.mail;
 
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.store.NameTable;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** The last number saved from each recent sender. They travel with the mailbox, or a retry after a hop would act twice. */
@@ -20,19 +22,28 @@ public final class Lanes {
     }
 
     /** The lanes as they travel. */
-    public record Image(Map<String, Long> last, long floor, long sweeps) {}
+    public record Image(
+            Map<String, Long> last,
+            long floor,
+            long sweeps,
+            @Since(3) Map<String, Long> barred) {}
 
     private final NameTable last;
     // At least the last number of every forgotten lane. Unknown mail at or below it may be a repeat.
     private long floor;
     // Rises whenever a lane is forgotten, which voids every earlier vouching.
     private long sweeps;
+    // For a known lane, the number up to which its sender has recalled what is unsaved.
+    private Map<String, Long> barred = Map.of();
 
     public Lanes(Image image) {
         last = new NameTable(image.last().size());
         image.last().forEach(last::put);
         floor = image.floor();
         sweeps = image.sweeps();
+        if (!image.barred().isEmpty()) {
+            barred = new TreeMap<>(image.barred());
+        }
     }
 
     /**
@@ -40,12 +51,12 @@ public final class Lanes {
      * it comes to that: usually the leader alone does.
      */
     public Image frozenImage() {
-        return new Image(last.asSortedMap(), floor, sweeps);
+        return new Image(last.asSortedMap(), floor, sweeps, barred);
     }
 
     /** Cheaper than an image, but in no order, and only good until the next change. */
     public Image view() {
-        return new Image(last.asMap(), floor, sweeps);
+        return new Image(last.asMap(), floor, sweeps, barred);
     }
 
     /**
@@ -65,7 +76,19 @@ public final class Lanes {
         if (saved == NONE && seq <= floor && vouched != sweeps) {
             return Verdict.DOUBT;
         }
-        return Verdict.NEXT;
+        return !barred.isEmpty() && seq <= barred.getOrDefault(sender, NONE) ? Verdict.DOUBT : Verdict.NEXT;
+    }
+
+    /** Puts all of a sender's unsaved mail up to that number in doubt. Its sender never vouches for it, so it is never saved. */
+    public void bar(String sender, long through) {
+        long saved = last(sender);
+        if (saved == NONE) {
+            floor = Math.max(floor, through);
+            sweeps++;
+        } else if (saved < through) {
+            barred = barred.isEmpty() ? new TreeMap<>() : barred;
+            barred.merge(sender, through, Math::max);
+        }
     }
 
     public void advance(String sender, long seq) {
@@ -80,6 +103,9 @@ public final class Lanes {
         }
         last.remove(sender);
         floor = Math.max(floor, saved);
+        if (barred.containsKey(sender)) {
+            floor = Math.max(floor, barred.remove(sender));
+        }
         sweeps++;
         return true;
     }

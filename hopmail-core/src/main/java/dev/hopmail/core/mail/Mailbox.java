@@ -20,6 +20,7 @@ public final class Mailbox {
     private int size;
     private long bytes;
     private long taken;
+    private long footprint;
 
     public Mailbox(Image image, Slab slab) {
         entries = new SlabQueue<>(slab);
@@ -41,6 +42,7 @@ public final class Mailbox {
         entries.add(entry);
         size++;
         bytes += entry.bytes();
+        footprint += entry.footprint();
     }
 
     /** Nearly always the head. Mail that went to the host before it was saved may stand behind entries that run later. */
@@ -58,7 +60,18 @@ public final class Mailbox {
         }
         size--;
         bytes -= entry.bytes();
+        footprint -= entry.footprint();
         return entry;
+    }
+
+    /** Drops its messages and returned mail. Word of hops and effects stays, since no agent could go on without it. */
+    public void purge() {
+        List<Entry> kept = entries.stream()
+                .filter(entry -> !(entry instanceof Entry.Letter || entry instanceof Entry.Returned))
+                .toList();
+        taken += size - kept.size();
+        discard();
+        kept.forEach(this::add);
     }
 
     /** Entries taken from the head since this copy was made, which tells a reader when its turn has come. */
@@ -78,6 +91,8 @@ public final class Mailbox {
     public void discard() {
         entries.clear();
         size = 0;
+        bytes = 0;
+        footprint = 0;
     }
 
     public void close() {
@@ -98,5 +113,9 @@ public final class Mailbox {
 
     public long bytes() {
         return bytes;
+    }
+
+    public long footprint() {
+        return footprint;
     }
 }

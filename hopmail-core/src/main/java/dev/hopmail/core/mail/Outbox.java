@@ -1,10 +1,12 @@
 package dev.hopmail.core.mail;
 
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.store.Slab;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** An agent's committed sends that are not yet known to be saved, by receiver. */
@@ -13,24 +15,31 @@ public final class Outbox {
     public record Outgoing(Entry.Letter letter, @Nullable Spawn spawn) {}
 
     /** An outbox as it travels. */
-    public record Image(Map<String, List<Outgoing>> queues, long issued) {}
+    public record Image(
+            Map<String, List<Outgoing>> queues,
+            long issued,
+            @Since(3) List<Recall> recalls) {}
 
     private final Slab slab;
-    // Holds the one strand itself, or a map once there have been several.
+    // Holds the one queue itself, or a map once there have been several.
     private int slot = Slab.NONE;
     // Survives hops, so that no number is ever used twice whatever the clocks do.
     private long issued;
+    private long footprint;
+    /** By receiver. They end when the outbox is next empty. */
+    private Map<String, Recall> recalls = Map.of();
 
     public Outbox(Image image, Slab slab) {
         this.slab = slab;
-        image.queues().forEach((receiver, queue) -> queue.forEach(outgoing -> add(receiver, outgoing)));
+        image.queues().forEach((receiver, waiting) -> waiting.forEach(outgoing -> add(receiver, outgoing)));
         issued = image.issued();
+        image.recalls().forEach(this::keep);
     }
 
     public Image image() {
         Map<String, List<Outgoing>> queues = new LinkedHashMap<>();
-        queues().forEach(strand -> queues.put(strand.receiver(), strand.copy()));
-        return new Image(queues, issued);
+        queues().forEach(queue -> queues.put(queue.receiver(), queue.copy()));
+        return new Image(queues, issued, List.copyOf(recalls.values()));
     }
 
     public long issue(long micros) {
@@ -43,24 +52,26 @@ public final class Outbox {
     }
 
     public ReceiverQueue add(String receiver, Outgoing outgoing) {
-        ReceiverQueue strand = queueFor(receiver);
-        if (strand == null) {
-            strand = new ReceiverQueue(receiver);
-            keep(strand);
+        ReceiverQueue queue = queueFor(receiver);
+        if (queue == null) {
+            queue = new ReceiverQueue(receiver);
+            keep(queue);
         }
-        strand.add(outgoing);
-        return strand;
+        footprint -= queue.footprint();
+        queue.add(outgoing);
+        footprint += queue.footprint();
+        return queue;
     }
 
-    private void keep(ReceiverQueue strand) {
+    private void keep(ReceiverQueue queue) {
         if (slot == Slab.NONE) {
-            slot = slab.put(strand);
+            slot = slab.put(queue);
             return;
         }
         if (slab.get(slot) instanceof ReceiverQueue lone) {
             slab.set(slot, new LinkedHashMap<>(Map.of(lone.receiver(), lone)));
         }
-        several().put(strand.receiver(), strand);
+        several().put(queue.receiver(), queue);
     }
 
     @SuppressWarnings("unchecked")
@@ -78,10 +89,10 @@ public final class Outbox {
         return several().get(receiver);
     }
 
-    /** Brings that receiver's strand into the cache. The result means nothing. */
+    /** Brings that receiver's queue into the cache. The result means nothing. */
     public long peek(String receiver) {
-        ReceiverQueue strand = queueFor(receiver);
-        return strand == null ? 0 : strand.size();
+        ReceiverQueue queue = queueFor(receiver);
+        return queue == null ? 0 : queue.size();
     }
 
     public boolean isEmpty() {
@@ -89,38 +100,72 @@ public final class Outbox {
     }
 
     /** Removes what the receiver has saved: everything up to {@code seq}. */
-    public void settle(ReceiverQueue strand, long seq) {
-        strand.removeThrough(seq);
-        dropIfEmpty(strand);
+    public void settle(ReceiverQueue queue, long seq) {
+        footprint -= queue.footprint();
+        queue.removeThrough(seq);
+        footprint += queue.footprint();
+        dropIfEmpty(queue);
     }
 
     /** Removes refused mail, from {@code seq} through the other number. Nothing if {@code seq} is not here. */
-    public List<Outgoing> recall(ReceiverQueue strand, long seq, long through) {
-        List<Outgoing> recalled = strand.remove(seq, through);
-        dropIfEmpty(strand);
+    public List<Outgoing> recall(ReceiverQueue queue, long seq, long through) {
+        footprint -= queue.footprint();
+        List<Outgoing> recalled = queue.remove(seq, through);
+        footprint += queue.footprint();
+        dropIfEmpty(queue);
         return recalled;
     }
 
-    private void dropIfEmpty(ReceiverQueue strand) {
-        if (strand.size() > 0) {
+    private void dropIfEmpty(ReceiverQueue queue) {
+        if (queue.size() > 0) {
             return;
         }
         if (slab.get(slot) instanceof ReceiverQueue || several().size() == 1) {
             discard();
         } else {
-            several().remove(strand.receiver());
+            several().remove(queue.receiver());
         }
     }
 
     /** Frees its share of the slab, when it is empty or its agent leaves. */
     public void discard() {
         slot = slab.release(slot);
+        if (hasRecalls()) {
+            recalls = Map.of();
+        }
+    }
+
+    /** Marks all that waits now for that receiver, or for any if it is empty. */
+    public void orderRecall(String receiver, boolean discard) {
+        if (receiver.isEmpty()) {
+            recalls = Map.of();
+        }
+        keep(new Recall(receiver, issued, discard));
+    }
+
+    private void keep(Recall order) {
+        recalls = recalls.isEmpty() ? new TreeMap<>() : recalls;
+        recalls.put(order.receiver(), order);
+    }
+
+    public boolean hasRecalls() {
+        return !recalls.isEmpty();
+    }
+
+    /** The latest order that covers that message, if any. */
+    public @Nullable Recall recallOf(ReceiverQueue queue, long seq) {
+        Recall order = recalls.getOrDefault(queue.receiver(), recalls.get(""));
+        return order != null && seq <= order.through() ? order : null;
+    }
+
+    public long footprint() {
+        return footprint;
     }
 
     /** No number at or below the mark will ever be sent to that receiver again. */
     public long mark(String receiver) {
-        ReceiverQueue strand = queueFor(receiver);
-        return strand == null ? issued : strand.seq(0) - 1;
+        ReceiverQueue queue = queueFor(receiver);
+        return queue == null ? issued : queue.seq(0) - 1;
     }
 
     public Collection<ReceiverQueue> queues() {
@@ -134,8 +179,8 @@ public final class Outbox {
 
     public int size() {
         int size = 0;
-        for (ReceiverQueue strand : queues()) {
-            size += strand.size();
+        for (ReceiverQueue queue : queues()) {
+            size += queue.size();
         }
         return size;
     }

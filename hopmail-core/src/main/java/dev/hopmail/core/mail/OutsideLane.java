@@ -2,6 +2,7 @@ package dev.hopmail.core.mail;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.store.Footprint;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -44,12 +45,15 @@ public final class OutsideLane {
     private long epoch;
     private long token;
     private long last;
+    private long replyFootprint;
+    private long counted;
 
     public OutsideLane(Image image) {
         epoch = image.epoch();
         token = image.token();
         last = image.last();
         window = new ArrayList<>(image.window());
+        window.forEach(slot -> replyFootprint += footprint(slot));
     }
 
     public Image image() {
@@ -77,7 +81,7 @@ public final class OutsideLane {
         window.add(new Slot(entry, digest, Stage.WAITING, null));
         // A slot stays until its message is handled, so that a backlog does not cost its sender the reply.
         while (window.size() > Limits.LANE_WINDOW && window.getFirst().stage() != Stage.WAITING) {
-            window.removeFirst();
+            replyFootprint -= footprint(window.removeFirst());
         }
     }
 
@@ -85,13 +89,39 @@ public final class OutsideLane {
     public void reached(long entry, Stage stage, @Nullable Payload reply) {
         for (int i = 0; i < window.size() && window.get(i).entry() <= entry; i++) {
             if (window.get(i).entry() == entry) {
-                window.set(i, new Slot(entry, window.get(i).digest(), stage, reply));
+                set(i, new Slot(entry, window.get(i).digest(), stage, reply));
                 if (reply != null) {
                     forgetOldReplies(i);
                 }
                 return;
             }
         }
+    }
+
+    /** Its agent's mailbox has been purged. */
+    public void skipAllWaiting() {
+        window.replaceAll(slot ->
+                slot.stage() == Stage.WAITING ? new Slot(slot.entry(), slot.digest(), Stage.SKIPPED, null) : slot);
+    }
+
+    private void set(int index, Slot slot) {
+        replyFootprint += footprint(slot) - footprint(window.set(index, slot));
+    }
+
+    public static long footprint(Slot slot) {
+        return slot.reply() == null ? 0 : Footprint.ITEM + Footprint.of(slot.reply());
+    }
+
+    /** How much its footprint has changed since this was last called. */
+    public long recount() {
+        long before = counted;
+        counted = Footprint.NAME + (long) Footprint.ITEM / 2 * window.size() + replyFootprint;
+        return counted - before;
+    }
+
+    /** As of the last {@link #recount}. */
+    public long counted() {
+        return counted;
     }
 
     private void forgetOldReplies(int newest) {
@@ -101,7 +131,7 @@ public final class OutsideLane {
             Payload reply = slot.reply();
             bytes += reply == null ? 0 : reply.bytes().length;
             if (reply != null && bytes > REPLY_BYTES) {
-                window.set(i, new Slot(slot.entry(), slot.digest(), Stage.FORGOTTEN, null));
+                set(i, new Slot(slot.entry(), slot.digest(), Stage.FORGOTTEN, null));
             }
         }
     }

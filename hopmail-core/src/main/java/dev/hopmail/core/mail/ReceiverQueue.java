@@ -1,5 +1,6 @@
 package dev.hopmail.core.mail;
 
+import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ public final class ReceiverQueue {
     // short.
     private int head;
     private long bytes;
+    private long footprint;
     // Spares the usual acknowledgment, which is for all of it, a walk through the letters.
     private long highestSeq;
 
@@ -32,6 +34,7 @@ public final class ReceiverQueue {
         queue.add(outgoing);
         highestSeq = outgoing.letter().seq();
         bytes += outgoing.letter().bytes();
+        footprint += outgoing.letter().footprint();
     }
 
     void removeThrough(long seq) {
@@ -39,11 +42,12 @@ public final class ReceiverQueue {
             queue.clear();
             head = 0;
             bytes = 0;
+            footprint = 0;
             return;
         }
         while (size() > 0 && seq(0) <= seq) {
             // The newest stands in, so that the settled letter can be collected.
-            bytes -= queue.set(head++, queue.getLast()).letter().bytes();
+            uncount(queue.set(head++, queue.getLast()));
         }
         if (head > size()) {
             queue.subList(0, head).clear();
@@ -58,9 +62,18 @@ public final class ReceiverQueue {
         }
         List<Outbox.Outgoing> range = queue.subList(head + index, head + indexAfter(through));
         List<Outbox.Outgoing> removed = List.copyOf(range);
-        removed.forEach(outgoing -> bytes -= outgoing.letter().bytes());
+        removed.forEach(this::uncount);
         range.clear();
         return removed;
+    }
+
+    private void uncount(Outbox.Outgoing outgoing) {
+        bytes -= outgoing.letter().bytes();
+        footprint -= outgoing.letter().footprint();
+    }
+
+    long footprint() {
+        return size() == 0 ? 0 : Footprint.QUEUE + footprint;
     }
 
     List<Outbox.Outgoing> copy() {

@@ -8,4 +8,9 @@ import dev.hopmail.core.depot.state.AgentImage;
 public interface Cargo {
     /** Roughly its encoded size. */
     long weight();
+
+    /** The heap that it takes. */
+    default long footprint() {
+        return weight();
+    }
 }

@@ -98,4 +98,15 @@ public final class Inbound {
                 partial.id(),
                 new Partial(partial.id(), partial.count(), new ArrayList<>(partial.pieces()), partial.format()));
     }
+
+    /** There are few partials, and all their pieces but the last are the same size. */
+    public long footprint() {
+        long bytes = 0;
+        if (!partials.isEmpty()) {
+            for (Partial partial : partials.values()) {
+                bytes += (long) partial.count() * partial.pieces().getFirst().length;
+            }
+        }
+        return bytes;
+    }
 }

@@ -14,8 +14,24 @@ public record Newborn(
         String host,
         String creator,
         @Nullable Payload first,
-        @Since(3) Entry.@Nullable Letter letter)
+        @Since(3) Entry.@Nullable Letter letter,
+        @Since(3) long floor)
         implements Cargo {
+    public Newborn(
+            String name,
+            String type,
+            String host,
+            String creator,
+            @Nullable Payload first,
+            Entry.@Nullable Letter letter) {
+        this(name, type, host, creator, first, letter, 0);
+    }
+
+    /** Its lanes start with that floor, so that mail recalled before it existed can never be saved. */
+    public Newborn withFloor(long raised) {
+        return new Newborn(name, type, host, creator, first, letter, raised);
+    }
+
     @Override
     public long weight() {
         return 256L + (first == null ? 0 : first.bytes().length) + (letter == null ? 0 : letter.bytes());

@@ -9,15 +9,22 @@ import java.util.TreeMap;
 public final class Outbound {
     private final Map<Integer, Long> issued = new TreeMap<>();
     private final Map<Parcel.Id, Parcel> parcels = new LinkedHashMap<>();
+    private long footprint;
 
     public Parcel put(int target, Cargo cargo) {
         Parcel parcel = new Parcel(new Parcel.Id(target, issued.merge(target, 1L, Long::sum)), cargo);
-        parcels.put(parcel.id(), parcel);
+        restore(parcel);
         return parcel;
     }
 
     public void landed(Parcel.Id id) {
-        parcels.remove(id);
+        Parcel parcel = parcels.remove(id);
+        footprint -= parcel == null ? 0 : parcel.cargo().footprint();
+    }
+
+    /** Twice the parcels' own, since the leader keeps each encoded too. */
+    public long footprint() {
+        return 2 * footprint;
     }
 
     public Collection<Parcel> parcels() {
@@ -35,5 +42,6 @@ public final class Outbound {
 
     public void restore(Parcel parcel) {
         parcels.put(parcel.id(), parcel);
+        footprint += parcel.cargo().footprint();
     }
 }

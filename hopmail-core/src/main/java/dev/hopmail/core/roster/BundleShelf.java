@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The roster's code bundles, and the pieces of those still being uploaded. */
@@ -106,5 +107,12 @@ final class BundleShelf {
         }
         uploads.forEach(upload);
         return records;
+    }
+
+    long footprint() {
+        return (long) Bundle.PIECE_BYTES
+                * Stream.concat(stored.values().stream(), uploads.values().stream())
+                        .mapToInt(Map::size)
+                        .sum();
     }
 }

@@ -70,6 +70,11 @@ public final class Roster implements Service<RosterRecord> {
     }
 
     @Override
+    public long footprint() {
+        return state.shelf.footprint();
+    }
+
+    @Override
     public void clear() {
         state = new RosterState();
     }

@@ -4,6 +4,7 @@ import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Spawn;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What an {@link Envelope} holds. */
@@ -92,4 +93,16 @@ public sealed interface Body {
     /** Asks for a {@link RouteFrame.Room}, for that sender or, if it is empty, for any in the group. */
     @Tag(7)
     record RoomRequest(int group, String sender) implements Body {}
+
+    /**
+     * Asks that a sender's unsaved mail up to {@code through} never be saved.
+     *
+     * @param creations the numbers of those letters that would create their receiver
+     */
+    @Tag(10)
+    record Bar(String sender, Place origin, long through, List<Long> creations) implements Body {}
+
+    /** Of the mail up to {@code through}, that up to {@code saved} is saved, and the rest never will be. */
+    @Tag(11)
+    record Barred(String receiver, long through, long saved) implements Body {}
 }

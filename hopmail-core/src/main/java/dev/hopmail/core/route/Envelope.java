@@ -36,7 +36,7 @@ public record Envelope(String to, long seek, Via via, int legs, int forwards, bo
     public boolean patient() {
         return switch (body) {
             case Body.Response response -> response.verdict() == Body.Verdict.SAVED;
-            case Body.AskMark _, Body.Mark _ -> true;
+            case Body.AskMark _, Body.Mark _, Body.Bar _, Body.Barred _ -> true;
             case Body.Awaited _, Body.Query _, Body.RoomRequest _ -> false;
         };
     }

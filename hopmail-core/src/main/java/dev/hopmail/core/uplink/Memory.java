@@ -1,6 +1,7 @@
 package dev.hopmail.core.uplink;
 
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -43,6 +44,7 @@ public final class Memory {
     private @Nullable Slot latest;
     private int timerCount;
     private long bytes;
+    private long overhead;
 
     /** Takes over the image's arrays. */
     public Memory(Image image) {
@@ -113,6 +115,7 @@ public final class Memory {
     private void put(String key, byte @Nullable [] value) {
         byte[] old = value(key);
         bytes += size(key, value) - size(key, old);
+        overhead += overhead(value) - overhead(old);
         // Agents of a type mostly use the same keys, and one shared copy of each stays in the processor's cache.
         if (key.equals(firstKey) || (old == null && firstKey == null)) {
             firstKey = value == null ? null : key.intern();
@@ -138,6 +141,7 @@ public final class Memory {
         }
         timerCount++;
         bytes += size(slot.name, slot.payload.bytes());
+        overhead += overhead(slot.payload.bytes());
     }
 
     private @Nullable Slot slot(String name) {
@@ -152,6 +156,7 @@ public final class Memory {
         slot.dueMicros = UNSET;
         timerCount--;
         bytes -= size(name, slot.payload.bytes());
+        overhead -= overhead(slot.payload.bytes());
         if (slot != latest) {
             if (latest != null && latest.dueMicros == UNSET) {
                 timers.remove(latest.name);
@@ -201,5 +206,13 @@ public final class Memory {
 
     public long bytes() {
         return bytes;
+    }
+
+    private static long overhead(byte @Nullable [] value) {
+        return value == null ? 0 : Footprint.ITEM + Footprint.padding(value.length);
+    }
+
+    public long footprint() {
+        return bytes + overhead;
     }
 }

@@ -10,6 +10,7 @@ import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.group.Headroom;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -233,6 +234,11 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
     @Override
     public long term() {
         return 1;
+    }
+
+    @Override
+    public Headroom headroom() {
+        throw new AssertionError("the roster's size has limits of its own");
     }
 
     @Override

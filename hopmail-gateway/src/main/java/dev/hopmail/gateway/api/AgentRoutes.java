@@ -29,6 +29,10 @@ final class AgentRoutes {
                     "/v1/agents/{agent}/withdraw",
                     call -> call.finish(call.client()
                             .withdraw(call.agent(), call.body("effect").text("effect")))),
+            Route.get("/v1/agents/{agent}/lanes", AgentRoutes::lanes),
+            Route.post("/v1/agents/{agent}/close-lanes", AgentRoutes::closeLanes),
+            Route.post("/v1/agents/{agent}/recall", AgentRoutes::recall),
+            action("purge", Client::purge),
             action("pause", Client::pause),
             action("resume", Client::resume),
             action("retire", Client::retire));
@@ -93,5 +97,19 @@ final class AgentRoutes {
     private static void resolve(Call call) {
         Fields body = call.body("effect", "acted");
         call.finish(call.client().resolve(call.agent(), body.text("effect"), body.bool("acted")));
+    }
+
+    private static void lanes(Call call) {
+        call.answer(Map.of("lanes", call.client().lanes(call.agent()).join()));
+    }
+
+    private static void closeLanes(Call call) {
+        call.finish(call.client().closeLanes(call.agent(), call.body("sender").text("sender")));
+    }
+
+    private static void recall(Call call) {
+        Fields body = call.body("receiver", "discard");
+        call.finish(call.client()
+                .recall(call.agent(), body.optionalText("receiver"), body.has("discard") && body.bool("discard")));
     }
 }

@@ -10,6 +10,7 @@ import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.log.Raft;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.log.Storage;
+import dev.hopmail.core.node.MemoryBudget;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.Members;
@@ -31,6 +32,7 @@ final class RunningMembers implements Members {
     private final Observer observer;
     private final Tuning tuning;
     private final LeaderCores cores;
+    private final MemoryBudget memory = MemoryBudget.ofHeap(Runtime.getRuntime().maxMemory());
     private final Map<Integer, Running> running = new HashMap<>();
 
     private record Running(String thread, NodeLoop loop, Member<?> member) {}
@@ -55,9 +57,9 @@ final class RunningMembers implements Members {
         NodeLoop loop = network.loop(thread, group.id());
         ReplicatedLog.Factory log = Raft.factory(disk, server, group.founders());
         Member<?> member = switch (group.kind()) {
-            case ROSTER -> new Member<>(loop, group.id(), server, topology, log, Roster::new, observer, tuning);
-            case HOME -> new Member<>(loop, group.id(), server, topology, log, Home::new, observer, tuning);
-            case DEPOT -> new Member<>(loop, group.id(), server, topology, log, Depot::new, observer, tuning);
+            case ROSTER -> new Member<>(loop, group.id(), server, topology, log, Roster::new, observer, tuning, memory);
+            case HOME -> new Member<>(loop, group.id(), server, topology, log, Home::new, observer, tuning, memory);
+            case DEPOT -> new Member<>(loop, group.id(), server, topology, log, Depot::new, observer, tuning, memory);
         };
         if (group.kind() == ClusterMap.Kind.DEPOT) {
             loop.afterFlush(() -> cores.note(group.id(), thread, member.leading()));
@@ -81,6 +83,7 @@ final class RunningMembers implements Members {
     public void stop(int group) {
         Running stopped = Objects.requireNonNull(running.remove(group));
         stopped.loop().close();
+        memory.report(group, 0);
         cores.note(group, stopped.thread(), false);
         storage.delete(group);
     }

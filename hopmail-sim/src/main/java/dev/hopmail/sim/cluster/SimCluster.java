@@ -89,7 +89,11 @@ public final class SimCluster {
 
     /** Starts a client named {@code ops}, which may do anything. */
     public ClientNode connect(SimMachine machine, Duration timeout) {
-        SimNode thread = machine.boot(network, OPERATOR).newNode(Link.SUPERVISOR);
+        return connect(machine, timeout, OPERATOR);
+    }
+
+    public ClientNode connect(SimMachine machine, Duration timeout, Identity identity) {
+        SimNode thread = machine.boot(network, identity).newNode(Link.SUPERVISOR);
         ClientNode client = new ClientNode(thread, seeds(), timeout, null, machine::kill);
         thread.run(client);
         return client;

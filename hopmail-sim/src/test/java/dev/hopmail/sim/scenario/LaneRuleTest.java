@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class LaneRuleTest {
     @Test
     void aLateRepeatOfVouchedMailIsInDoubtAgainOnceItsLaneIsForgotten() {
-        Lanes lanes = new Lanes(new Lanes.Image(Map.of(), 10, 0));
+        Lanes lanes = new Lanes(new Lanes.Image(Map.of(), 10, 0, Map.of()));
         assertThat(lanes.judge("s", 5, Lanes.NONE, Lanes.UNVOUCHED)).isEqualTo(Lanes.Verdict.DOUBT);
         long vouched = lanes.sweeps();
         assertThat(lanes.judge("s", 5, Lanes.NONE, vouched)).isEqualTo(Lanes.Verdict.NEXT);

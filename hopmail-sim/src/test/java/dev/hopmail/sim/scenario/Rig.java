@@ -10,6 +10,7 @@ import dev.hopmail.api.Message;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
+import dev.hopmail.api.Undeliverable;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Location;
@@ -273,6 +274,11 @@ final class Rig {
         @Override
         public void onHopFailed(Turn turn, HopFailure failure) {
             write(turn, "hop failed");
+        }
+
+        @Override
+        public void onUndeliverable(Turn turn, Undeliverable mail) {
+            write(turn, "returned " + mail.payload().as(String.class));
         }
 
         private void write(Turn turn, String event) {

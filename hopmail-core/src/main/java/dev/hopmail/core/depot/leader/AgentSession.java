@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.leader;
 
 import dev.hopmail.core.depot.leader.hop.HopDelay;
+import dev.hopmail.core.depot.leader.host.HeldTurns;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.Releases;
 import dev.hopmail.core.depot.leader.mail.EarlyDelivery;
@@ -46,6 +47,14 @@ public final class AgentSession implements Resident.LeaderData {
     public long waitingBytes;
     /** That mail has used up its share. */
     public boolean timersHeld;
+
+    /** Its turn that waits for memory. */
+    public HeldTurns.@Nullable Hold hold;
+
+    /** The shortage of memory in which it last grew, and its size when that began. */
+    public int shortage;
+
+    public long footprintBeforeShortage;
     /** A departure or a hop's failure has been proposed and not applied. */
     public boolean leaving;
     /** Whether its home has acknowledged an incarnation of this stay. */
@@ -69,5 +78,9 @@ public final class AgentSession implements Resident.LeaderData {
     public long peek() {
         EarlyDelivery.Handed first = handed.peek();
         return first == null ? 0 : first.mail.letter().sender().length();
+    }
+
+    public boolean timersWait() {
+        return timersHeld || (hold != null && hold.timer());
     }
 }

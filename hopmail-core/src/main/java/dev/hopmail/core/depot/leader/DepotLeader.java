@@ -16,6 +16,7 @@ import dev.hopmail.core.depot.leader.hop.Departures;
 import dev.hopmail.core.depot.leader.hop.Reports;
 import dev.hopmail.core.depot.leader.hop.Rescue;
 import dev.hopmail.core.depot.leader.host.Admission;
+import dev.hopmail.core.depot.leader.host.HeldTurns;
 import dev.hopmail.core.depot.leader.host.HostFrameGuard;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
@@ -25,6 +26,7 @@ import dev.hopmail.core.depot.leader.mail.EarlyDelivery;
 import dev.hopmail.core.depot.leader.mail.EarlyPosts;
 import dev.hopmail.core.depot.leader.mail.Mailroom;
 import dev.hopmail.core.depot.leader.mail.OutboxSender;
+import dev.hopmail.core.depot.leader.mail.Recalls;
 import dev.hopmail.core.depot.leader.mail.RoomRequests;
 import dev.hopmail.core.depot.leader.mail.Router;
 import dev.hopmail.core.depot.leader.mail.Sweeper;
@@ -79,6 +81,8 @@ public final class DepotLeader implements DepotEvents {
     private final Mailroom mailroom;
     private final RoomRequests roomRequests;
     private final Admission admission;
+    private final MemoryGuard memory;
+    private final HeldTurns heldTurns;
     private final HostSessions hosts;
     private final Shipper shipper;
     private final Reports reports;
@@ -87,6 +91,7 @@ public final class DepotLeader implements DepotEvents {
     private final Releases releases;
     private final Inquiries inquiries;
     private final Sweeper sweeper;
+    private final Recalls recalls;
     private final Slab slab = new Slab();
     private final AgentScan rounds;
     private final AlertEvents alertEvents;
@@ -100,20 +105,23 @@ public final class DepotLeader implements DepotEvents {
         this.distributions = distributions;
         desk = new Desk(context);
         router = new Router(context, state, this::deliver, this::fromGroup);
-        roomRequests = new RoomRequests(context, router);
+        memory = new MemoryGuard(context);
+        heldTurns = new HeldTurns(context, state, memory);
+        roomRequests = new RoomRequests(context, router, memory);
         admission = new Admission(context, state);
         outboxes = new OutboxSender(context, router);
         earlyDelivery = new EarlyDelivery(context);
-        mailroom = new Mailroom(context, router, earlyDelivery);
+        mailroom = new Mailroom(context, router, earlyDelivery, memory);
         hosts = new HostSessions(context, state, earlyDelivery, outboxes::loaded);
         shipper = new Shipper(context, state.outbound, id -> context.proposeLazily(new DepotRecord.Landed(id)));
         reports = new Reports(context, state);
         departures = new Departures(context, hosts, reports, shipper);
         rescue = new Rescue(context, uplinks, hosts, departures);
         releases = new Releases(context, departures::goBack);
-        inquiries = new Inquiries(context, router, desk, departures);
+        inquiries = new Inquiries(context, router, desk, departures, memory);
         sweeper = new Sweeper(context, state, router, reports::retired);
         alertEvents = new AlertEvents(context);
+        recalls = new Recalls(context, router);
         rounds = new AgentScan(context.env(), state);
     }
 
@@ -127,6 +135,7 @@ public final class DepotLeader implements DepotEvents {
         }
         for (Resident agent : state.agents()) {
             outboxes.adopt(agent);
+            recalls.review(agent);
             releases.review(agent);
             departures.review(agent);
         }
@@ -216,8 +225,9 @@ public final class DepotLeader implements DepotEvents {
             case Body.RoomRequest request -> roomRequests.take(agent, envelope, request);
             case Body.AskMark ask -> mailroom.askMark(agent, ask);
             case Body.Mark mark -> mailroom.mark(agent, envelope, mark);
+            case Body.Bar _, Body.Barred _ -> context.propose(new DepotRecord.Accept(envelope));
             case Body.Query query -> {
-                if (query.op() instanceof AgentRequest.Post post) {
+                if (query.op() instanceof AgentRequest.Post post && inquiries.hasMemoryFor(agent, post)) {
                     EarlyPosts.offer(context, agent, post);
                 }
                 inquiries.take(agent, envelope, query);
@@ -260,7 +270,7 @@ public final class DepotLeader implements DepotEvents {
         Resident agent = hosts.seatedAt(session, turn.attachment());
         if (agent == null) {
             turnFenced();
-        } else {
+        } else if (heldTurns.admit(agent, turn)) {
             context.propose(earlyDelivery.recordFor(agent, turn));
             departures.turnProposed(agent, turn);
         }
@@ -274,7 +284,7 @@ public final class DepotLeader implements DepotEvents {
     }
 
     public Grant grant(Grant usual) {
-        return admission.grant(usual);
+        return admission.grant(usual).withLargestParcel(memory.largestParcel());
     }
 
     public void leaderChanged(int group) {
@@ -288,12 +298,14 @@ public final class DepotLeader implements DepotEvents {
         earlyDelivery.tick();
         hosts.tick();
         outboxes.tick();
+        recalls.tick();
 
         shipper.tick();
         reports.tick();
         departures.tick();
         rescue.tick();
         admission.tick();
+        heldTurns.tick();
         // Sweeping frees room, so it goes on under overload, but slowly.
         if (!admission.behind() || ticks % 8 == 0) {
             sweeper.tick();
@@ -352,6 +364,7 @@ public final class DepotLeader implements DepotEvents {
         context.send(source, new ParcelFrame.Have(number, state.inbound.have(new Parcel.Id(source, number))));
         if (landed != null) {
             outboxes.adopt(landed);
+            recalls.review(landed);
             router.landed(landed);
             sweeper.landed(landed);
         }
@@ -364,6 +377,7 @@ public final class DepotLeader implements DepotEvents {
 
     @Override
     public void attached(Resident agent) {
+        heldTurns.attached(agent);
         hosts.load(agent);
     }
 
@@ -475,6 +489,11 @@ public final class DepotLeader implements DepotEvents {
     }
 
     @Override
+    public void barred(Resident agent, Body.Bar bar) {
+        recalls.barred(agent, bar);
+    }
+
+    @Override
     public void laneForgotten() {
         context.count(Counter.LANES_FORGOTTEN);
     }
@@ -489,6 +508,7 @@ public final class DepotLeader implements DepotEvents {
         if (answer instanceof AgentAnswer.Posted) {
             distributions.landed(envelope.legs());
         } else {
+            recalls.review(agent);
             departures.review(agent);
             inquiries.review(agent);
         }

@@ -59,8 +59,8 @@ public record AgentImage(
                 0,
                 new Memory.Image(Map.of(), List.of()),
                 new Mailbox.Image(mail, 1, false),
-                new Lanes.Image(lanes, 0, 0),
-                new Outbox.Image(Map.of(), 0),
+                new Lanes.Image(lanes, newborn.floor(), 0, Map.of()),
+                new Outbox.Image(Map.of(), 0, List.of()),
                 Map.of(),
                 0,
                 new Effects.Image(List.of(), 0),
@@ -74,5 +74,25 @@ public record AgentImage(
                 newborn.weight(),
                 List.of(),
                 "");
+    }
+
+    /** Its weight leaves out what follows. */
+    @Override
+    public long footprint() {
+        long bytes = weight;
+        for (List<Outbox.Outgoing> queue : outbox.queues().values()) {
+            for (Outbox.Outgoing outgoing : queue) {
+                bytes += outgoing.letter().footprint();
+            }
+        }
+        for (OutsideLane.Image lane : outside.values()) {
+            for (OutsideLane.Slot slot : lane.window()) {
+                bytes += OutsideLane.footprint(slot);
+            }
+        }
+        for (Effects.Pending effect : effects.pending()) {
+            bytes += Effects.footprint(effect);
+        }
+        return bytes;
     }
 }

@@ -11,6 +11,8 @@ import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.OutsideLane;
+import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.uplink.Input;
 import java.util.List;
@@ -34,12 +36,12 @@ public final class ClientRules {
     @Nullable
     Answer apply(Resident agent, Body.Query query) {
         return switch (query.op()) {
-            case AgentRequest.Open open -> open(agent, open);
+            case AgentRequest.Open open -> open(agent, open, query.ticket().caller());
             case AgentRequest.Post post -> post(agent, post);
             case AgentRequest.Close close -> {
                 OutsideLane lane = agent.outside.get(close.sender());
                 if (lane != null && lane.epoch() == close.epoch()) {
-                    agent.outside.remove(close.sender());
+                    agent.closeLane(close.sender());
                 }
                 yield DONE;
             }
@@ -50,7 +52,7 @@ public final class ClientRules {
         };
     }
 
-    private static Answer open(Resident agent, AgentRequest.Open open) {
+    private Answer open(Resident agent, AgentRequest.Open open, String caller) {
         OutsideLane lane = agent.outside.get(open.sender());
         if (lane != null && lane.token() == open.token()) {
             return new AgentAnswer.Opened(lane.epoch(), lane.last());
@@ -63,17 +65,24 @@ public final class ClientRules {
             return retired(agent);
         }
         if (lane == null) {
-            if (agent.outside.size() >= Limits.OUTSIDE_LANES) {
+            if (agent.outside.size() >= Limits.OUTSIDE_LANES
+                    && (rules.format < 3 || sendersUnder(agent, caller).size() >= Limits.RESERVED_LANES)) {
                 return new ServerAnswer.Refused(
                         Problem.OVERLOADED,
                         agent.name + " has its limit of " + Limits.OUTSIDE_LANES
-                                + " outside senders; close unused lanes");
+                                + " outside senders; close unused lanes, which an admin can do with: hopmail lanes");
             }
             lane = new OutsideLane(new OutsideLane.Image(0, 0, 0, List.of()));
             agent.outside.put(open.sender(), lane);
+            agent.keptBytes += lane.recount();
         }
         lane.reopen(++agent.epochs, open.token());
         return new AgentAnswer.Opened(lane.epoch(), lane.last());
+    }
+
+    private static List<String> sendersUnder(Resident agent, String name) {
+        Identity owner = new Identity(Identity.Role.SEND, name);
+        return agent.outside.keySet().stream().filter(owner::owns).toList();
     }
 
     private Answer post(Resident agent, AgentRequest.Post post) {
@@ -153,6 +162,15 @@ public final class ClientRules {
 
     /** What the audit trail says of an order. */
     private String detail(Resident agent, AgentRequest.Command command) {
+        if (command.verb() == AgentRequest.Verb.PURGE) {
+            return agent.mailbox.size() + " were in its mailbox";
+        }
+        if (command.verb() == AgentRequest.Verb.RECALL || command.verb() == AgentRequest.Verb.DISCARD) {
+            ReceiverQueue queue = agent.outbox.queueFor(command.argument());
+            return queue == null
+                    ? agent.outbox.size() + " messages, to all"
+                    : queue.size() + " messages, to " + queue.receiver();
+        }
         Failure failure = command.verb() == AgentRequest.Verb.SKIP ? Skips.current(agent) : null;
         if (failure == null) {
             return command.argument();
@@ -221,6 +239,28 @@ public final class ClientRules {
             }
             case RESEND -> {
                 return resend(agent, command.argument());
+            }
+            case CLOSE_LANES -> {
+                List<String> senders = sendersUnder(agent, command.argument());
+                if (senders.isEmpty()) {
+                    return agent.name + " has no open lane of " + command.argument();
+                }
+                senders.forEach(agent::closeLane);
+            }
+            case RECALL, DISCARD -> {
+                String receiver = command.argument();
+                if (receiver.isEmpty() ? agent.outbox.isEmpty() : agent.outbox.queueFor(receiver) == null) {
+                    return "no mail waits in the outbox of " + agent.name
+                            + (receiver.isEmpty() ? "" : " for " + receiver);
+                }
+                agent.outbox.orderRecall(receiver, command.verb() == AgentRequest.Verb.DISCARD);
+            }
+            case PURGE -> {
+                if (!agent.health.isPaused()) {
+                    return agent.name + " is running; pause it first, and look at what would be dropped";
+                }
+                agent.mailbox.purge();
+                agent.outside.values().forEach(OutsideLane::skipAllWaiting);
             }
             case RETIRE -> {
                 agent.retire();

@@ -63,6 +63,8 @@ public interface DepotEvents {
 
     default void laneForgotten() {}
 
+    default void barred(Resident agent, Body.Bar bar) {}
+
     /** A client's operation was applied. A null answer means that it has yet to take effect. */
     default void answered(Resident agent, Envelope envelope, Ticket ticket, @Nullable Answer answer) {}
 

@@ -78,4 +78,8 @@ public sealed interface DepotRecord {
     @Tag(17)
     record Abandon(String agent, long incarnation, long effect, boolean expired, String reason)
             implements DepotRecord {}
+
+    /** Fences a copy and starts no other. */
+    @Tag(24)
+    record Detach(long attachment) implements DepotRecord {}
 }

@@ -5,6 +5,7 @@ import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.parcel.Inbound;
 import dev.hopmail.core.parcel.Outbound;
+import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.store.NameIndex;
 import dev.hopmail.core.store.Slab;
 import java.util.ArrayDeque;
@@ -32,6 +33,7 @@ public final class DepotState {
     private final Long2ObjectHashMap<Resident> attached = new Long2ObjectHashMap<>();
     private final Slab slab = new Slab();
     private long attachments;
+    private long residentsFootprint;
     private int snapshots;
     private @Nullable Chunks<DepotItem> snapshot;
 
@@ -76,11 +78,28 @@ public final class DepotState {
         agent.snapshot = snapshots;
         Invariant.check(agents.add(agent), "an agent lands only where it is not");
         pointers.remove(agent.name);
+        recount(agent);
         return agent;
+    }
+
+    /** Follows a change to a resident's size. */
+    void recount(Resident agent) {
+        long now = agent.footprint();
+        residentsFootprint += now - agent.counted;
+        agent.counted = now;
+    }
+
+    /** The heap that all of it takes, as {@link Footprint} estimates it. */
+    public long footprint() {
+        return residentsFootprint
+                + (long) Footprint.NAME * pointers.size()
+                + outbound.footprint()
+                + inbound.footprint();
     }
 
     void remove(Resident agent) {
         agents.removeNamed(agent.name);
+        residentsFootprint -= agent.counted;
         agent.mailbox.discard();
         agent.outbox.discard();
     }

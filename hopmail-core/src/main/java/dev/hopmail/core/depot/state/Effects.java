@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.api.AttemptException.Reach;
 import dev.hopmail.core.codec.Since;
+import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.uplink.Action;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -102,6 +103,7 @@ public final class Effects {
 
     private long recorded;
     private int size;
+    private long footprint;
 
     Effects(Image image) {
         image.pending().forEach(this::enqueue);
@@ -124,6 +126,7 @@ public final class Effects {
         }
         queues.computeIfAbsent(Device.of(pending), _ -> new LinkedHashSet<>(2)).add(pending.number());
         replace(pending);
+        footprint += footprint(pending);
     }
 
     /** The oldest effect for each device. */
@@ -181,6 +184,7 @@ public final class Effects {
         queues.computeIfPresent(
                 Device.of(effect), (_, queue) -> queue.remove(effect.number()) && queue.isEmpty() ? null : queue);
         size--;
+        footprint -= footprint(effect);
     }
 
     public long recorded() {
@@ -189,5 +193,13 @@ public final class Effects {
 
     public int size() {
         return size;
+    }
+
+    static long footprint(Pending effect) {
+        return 2L * Footprint.ENTRY + Footprint.of(effect.act().command());
+    }
+
+    public long footprint() {
+        return footprint;
     }
 }

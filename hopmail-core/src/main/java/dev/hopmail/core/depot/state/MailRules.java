@@ -34,8 +34,14 @@ final class MailRules {
             }
             case Body.Query query ->
                 rules.events.answered(agent, envelope, query.ticket(), clients.apply(agent, query));
+            case Body.Bar bar -> {
+                agent.lanes.bar(bar.sender(), bar.through());
+                rules.events.barred(agent, bar);
+            }
+            case Body.Barred barred -> RecallRules.finish(rules, agent, barred);
             case Body.AskMark _, Body.Probe _, Body.RoomRequest _ -> {}
         }
+        rules.state.recount(agent);
     }
 
     private Body.Verdict save(Resident agent, Body.Mail mail) {
@@ -77,7 +83,7 @@ final class MailRules {
                         "its type or host is unknown");
             case DOUBT -> {
                 // Being committed is what makes this a vouching: the mail was unacknowledged after that count was read.
-                if (queue.indexOf(response.seq()) >= 0) {
+                if (queue.indexOf(response.seq()) >= 0 && sender.outbox.recallOf(queue, response.seq()) == null) {
                     rules.events.vouched(sender, queue, response.seq(), response.detail());
                 }
                 return;

@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.state;
 
 import dev.hopmail.api.Arrival;
+import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.mail.Entry;
@@ -9,6 +10,7 @@ import dev.hopmail.core.mail.Mailbox;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.Memory;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An agent that lives in this depot. Change one only through {@link DepotState#edit}. */
@@ -68,6 +71,12 @@ public final class Resident {
     /** Retired and drained. It has no host, and stays only until its lanes are swept. */
     public boolean ended;
 
+    /** What {@link DepotState#footprint} counts for it. Not replicated. */
+    long counted;
+
+    /** The footprint of its outside lanes and of what was skipped. Not replicated. */
+    long keptBytes;
+
     /** The last snapshot that has it. Not replicated. */
     int snapshot;
     /** Present exactly while it is resident and this member leads. Not replicated. */
@@ -95,6 +104,8 @@ public final class Resident {
         trail = Trail.pack(image.trail());
         orders = image.orders();
         skipped = image.skipped().isEmpty() ? List.of() : image.skipped();
+        keptBytes = Skips.bytes(skipped);
+        outside.values().forEach(lane -> keptBytes += lane.recount());
         ended = image.ended();
     }
 
@@ -140,6 +151,37 @@ public final class Resident {
         return memory.bytes() + mailbox.bytes() + Skips.bytes(skipped) + 32L * (lanes.size() + mailbox.size()) + 512;
     }
 
+    /** The heap that it takes, as {@link Footprint} estimates it. */
+    public long footprint() {
+        return Footprint.AGENT
+                + memory.footprint()
+                + effects.footprint()
+                + mailbox.footprint()
+                + outbox.footprint()
+                + (long) Footprint.ITEM * lanes.size()
+                + keptBytes;
+    }
+
+    void keepSkipped(List<Skips.Kept> kept) {
+        keptBytes += Skips.bytes(kept) - Skips.bytes(skipped);
+        skipped = kept;
+    }
+
+    void closeLane(String sender) {
+        keptBytes -= Objects.requireNonNull(outside.remove(sender)).counted();
+    }
+
+    /** Its host counts an effect until a turn has heard how it ended, so that its count is never under the depot's. */
+    private int unfinishedEffects() {
+        return effects.size()
+                + (effects.recorded() == 0
+                        ? 0
+                        : (int) mailbox.entries().stream()
+                                .filter(entry -> entry instanceof Entry.EffectEnded ended
+                                        && ended.outcome().status() != Outcome.Status.UNKNOWN)
+                                .count());
+    }
+
     public WorkingCopy workingCopy() {
         return new WorkingCopy(
                 name,
@@ -149,7 +191,7 @@ public final class Resident {
                 memory.image(),
                 arrival,
                 effects.recorded(),
-                effects.size(),
+                unfinishedEffects(),
                 mailbox.closed(),
                 health.careful(),
                 Binding.chosenHost(this));
@@ -219,6 +261,7 @@ public final class Resident {
             OutsideLane lane = outside.get(letter.sender().substring(1));
             if (lane != null) {
                 lane.reached(letter.seq(), stage, reply);
+                keptBytes += lane.recount();
             }
         }
     }

@@ -24,6 +24,7 @@ public final class Rules {
 
     void save(Resident agent, Entry entry) {
         agent.mailbox.add(entry);
+        state.recount(agent);
         events.saved(agent, entry);
     }
 

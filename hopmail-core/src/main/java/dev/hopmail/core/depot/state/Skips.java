@@ -113,7 +113,7 @@ public final class Skips {
         while (all.size() > Limits.SKIPPED_MESSAGES || bytes(all) > Limits.SKIPPED_BYTES) {
             all.removeFirst();
         }
-        agent.skipped = List.copyOf(all);
+        agent.keepSkipped(List.copyOf(all));
     }
 
     /** Saves a skipped entry at the end of the mailbox, and marks it so that a repeat saves no second one. */

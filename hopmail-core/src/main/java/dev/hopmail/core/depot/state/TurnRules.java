@@ -80,6 +80,7 @@ final class TurnRules {
         if (context.elected()) {
             context.observer().turnCommitted(agent.name, agent.incarnation, agent.turns, agent.host, note);
         }
+        state.recount(agent);
         rules.events.turned(agent, input, consumed);
         rules.endIfDrained(agent);
     }
@@ -173,6 +174,14 @@ final class TurnRules {
             agent.health = agent.health.afterFailure(failure.input(), failure.error());
             rules.detach(agent);
             rules.events.failed(agent);
+        }
+    }
+
+    void detach(DepotRecord.Detach detach) {
+        Resident agent = state.attached(detach.attachment());
+        if (agent != null) {
+            state.edit(agent);
+            rules.detach(agent);
         }
     }
 

@@ -122,7 +122,9 @@ public final class Departures {
     }
 
     boolean hasCredit(Resident agent, ClusterMap.Host host) {
-        return host.depot() == context.group() || shipper.hasCredit(host.depot(), agent.weight());
+        return host.depot() == context.group()
+                || (shipper.hasCredit(host.depot(), agent.weight())
+                        && agent.footprint() <= context.grantFrom(host.depot()).largestParcel());
     }
 
     void depart(Resident agent, ClusterMap.Host host, Arrival.Cause cause) {

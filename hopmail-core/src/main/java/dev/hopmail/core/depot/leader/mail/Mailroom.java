@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.leader.mail;
 
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.MemoryGuard;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
@@ -15,9 +16,11 @@ public final class Mailroom {
 
     private final GroupContext<DepotRecord> context;
     private final Router router;
+    private final MemoryGuard memory;
     private final EarlyDelivery earlyDelivery;
 
-    public Mailroom(GroupContext<DepotRecord> context, Router router, EarlyDelivery earlyDelivery) {
+    public Mailroom(GroupContext<DepotRecord> context, Router router, EarlyDelivery earlyDelivery, MemoryGuard memory) {
+        this.memory = memory;
         this.context = context;
         this.earlyDelivery = earlyDelivery;
         this.router = router;
@@ -37,8 +40,12 @@ public final class Mailroom {
     }
 
     /** A closed mailbox returns mail even when full, or retiring could not end two agents' deadlock. */
-    private static boolean refuses(Resident agent, Body.Awaited mail) {
-        return agent.fullFor(mail.sender()) && !agent.mailbox.closed();
+    private boolean refuses(Resident agent, Body.Awaited awaited) {
+        boolean noMemory = memory.isShort()
+                && !memory.wouldConsume(agent)
+                && !(awaited instanceof Body.Mail mail
+                        && memory.admits(agent, mail.letter().footprint()));
+        return (noMemory || agent.fullFor(awaited.sender())) && !agent.mailbox.closed();
     }
 
     public void respond(Resident agent, Body.Mail mail, Body.Verdict verdict) {

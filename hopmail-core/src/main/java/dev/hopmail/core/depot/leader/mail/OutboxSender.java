@@ -37,7 +37,7 @@ public final class OutboxSender {
     private final Router router;
     private final Waitlists waitlists;
     private final Backstop backstop;
-    private final SenderShares shares = new SenderShares();
+    private final SenderShares shares;
     private final Int2ObjectHashMap<Channel> channelsByKey = new Int2ObjectHashMap<>();
     private final List<Channel> channels = new ArrayList<>();
     private int rounds;
@@ -46,6 +46,7 @@ public final class OutboxSender {
         this.context = context;
         this.router = router;
         this.waitlists = new Waitlists(context.env(), new Parked());
+        this.shares = new SenderShares(context.headroom());
         this.backstop = new Backstop(context, router);
     }
 
@@ -100,7 +101,7 @@ public final class OutboxSender {
                 tellBacklog(sender, queue);
             }
         }
-        if (AgentSession.of(sender).timersHeld) {
+        if (AgentSession.of(sender).timersWait()) {
             SenderShares.tell(sender);
         }
     }

@@ -1,12 +1,14 @@
 package dev.hopmail.core.depot.leader.mail;
 
 import dev.hopmail.api.Limits;
+import dev.hopmail.core.depot.leader.MemoryGuard;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.RouteFrame;
+import dev.hopmail.core.store.Footprint;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,9 +26,11 @@ public final class RoomRequests {
 
     private final GroupContext<DepotRecord> context;
     private final Router router;
+    private final MemoryGuard memory;
     private final Map<Resident, Map<Asker, Envelope>> requests = new HashMap<>();
 
-    public RoomRequests(GroupContext<DepotRecord> context, Router router) {
+    public RoomRequests(GroupContext<DepotRecord> context, Router router, MemoryGuard memory) {
+        this.memory = memory;
         this.context = context;
         this.router = router;
     }
@@ -43,9 +47,16 @@ public final class RoomRequests {
         if (waiting == null || !(mostlyFree(agent) || !agent.outbox.isEmpty())) {
             return;
         }
+        boolean isShort = memory.isShort() && !agent.mailbox.closed();
+        if (isShort && !memory.wouldConsume(agent)) {
+            return;
+        }
         int parts = Math.max(waiting.size(), context.topology().depots().size());
-        int messages = Math.clamp((Limits.MAILBOX_MESSAGES - agent.mailbox.size()) / parts, 1, MOST_MESSAGES);
-        long bytes = Math.max(1, (Limits.QUEUE_BYTES - agent.mailbox.bytes()) / parts);
+        int messages = Math.clamp(
+                (Limits.MAILBOX_MESSAGES - agent.mailbox.size()) / parts,
+                1,
+                isShort ? Math.clamp(memory.allowance() / Footprint.ENTRY / parts, 1, MOST_MESSAGES) : MOST_MESSAGES);
+        long bytes = Math.max(1, (isShort ? memory.allowance() : Limits.QUEUE_BYTES - agent.mailbox.bytes()) / parts);
         for (Asker asker : List.copyOf(waiting.keySet())) {
             if (hasRoom(agent, asker.sender())) {
                 waiting.remove(asker);

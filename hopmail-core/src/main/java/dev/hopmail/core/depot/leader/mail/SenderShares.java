@@ -3,6 +3,7 @@ package dev.hopmail.core.depot.leader.mail;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.Headroom;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.uplink.DepotFrame;
 
@@ -14,8 +15,13 @@ final class SenderShares {
     private static final long BYTES_IN_ALL = 128 << 20;
     private static final long MOST_BYTES = 8 << 20;
 
+    private final Headroom headroom;
     private int sendersWaiting;
     private int sendersHeld;
+
+    SenderShares(Headroom headroom) {
+        this.headroom = headroom;
+    }
 
     /** Call after any change to a transmission's list or queue. */
     void update(Transmission transmission) {
@@ -31,7 +37,7 @@ final class SenderShares {
         sendersWaiting += Long.signum(stay.waitingBytes);
         transmission.waitingBytes = bytes;
 
-        long share = Math.min(BYTES_IN_ALL / Math.max(1, sendersWaiting), MOST_BYTES);
+        long share = Math.min(Math.min(BYTES_IN_ALL, headroom.budget() / 8) / Math.max(1, sendersWaiting), MOST_BYTES);
         boolean held = stay.waitingBytes > (stay.timersHeld ? share / 2 : share);
         if (held != stay.timersHeld) {
             stay.timersHeld = held;
@@ -41,7 +47,10 @@ final class SenderShares {
     }
 
     static void tell(Resident sender) {
-        HostSessions.tell(sender, new DepotFrame.HoldTimers(sender.attachment, AgentSession.of(sender).timersHeld));
+        HostSessions.tell(
+                sender,
+                new DepotFrame.HoldTimers(
+                        sender.attachment, AgentSession.of(sender).timersWait()));
     }
 
     int sendersHeld() {

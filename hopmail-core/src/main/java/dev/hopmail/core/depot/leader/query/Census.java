@@ -126,6 +126,7 @@ public final class Census {
     public static final class Totals {
         private final Map<String, List<DepotStatus.Alert>> alerts = new TreeMap<>();
         private final List<DepotStatus.Alert> found = new ArrayList<>();
+        private final MemoryAlerts memory = new MemoryAlerts();
         private long mailbox;
         private long outbox;
         private long effects;
@@ -135,6 +136,7 @@ public final class Census {
             if (agent.session == null) {
                 return;
             }
+            memory.consider(agent);
             mailbox += agent.mailbox.size();
             outbox += agent.outbox.size();
             effects += agent.effects.size();
@@ -154,6 +156,7 @@ public final class Census {
         if (agent.health.isPaused()) {
             alerts.add(new DepotStatus.Alert("paused", agent.name, agent.health.reason()));
         }
+        MemoryAlerts.addForAgent(agent, alerts);
         EffectAlerts.add(agent, alerts);
         for (ReceiverQueue queue : agent.outbox.queues()) {
             if (Transmission.awaitsUnknownName(queue)) {
@@ -187,6 +190,7 @@ public final class Census {
             Totals totals,
             List<DepotStatus.Alert> heldBack) {
         List<DepotStatus.Alert> alerts = new ArrayList<>(heldBack);
+        totals.memory.addForDepot(context, state, alerts);
         List<DepotStatus.HostStatus> described = new ArrayList<>();
         for (ClusterMap.Host host : context.topology().district(context.group())) {
             HostSession session = hosts.session(host.name());

@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.leader.query;
 
 import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Location;
+import dev.hopmail.client.OpenLane;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
@@ -10,6 +11,7 @@ import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.MemoryGuard;
 import dev.hopmail.core.depot.leader.hop.Departures;
 import dev.hopmail.core.depot.leader.mail.Router;
 import dev.hopmail.core.depot.state.ClientRules;
@@ -21,6 +23,7 @@ import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.Ticket;
+import dev.hopmail.core.store.Footprint;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +39,12 @@ public final class Inquiries {
     private final GroupContext<DepotRecord> context;
     private final Router router;
     private final Desk desk;
+    private final MemoryGuard memory;
     private final Departures departures;
 
-    public Inquiries(GroupContext<DepotRecord> context, Router router, Desk desk, Departures departures) {
+    public Inquiries(
+            GroupContext<DepotRecord> context, Router router, Desk desk, Departures departures, MemoryGuard memory) {
+        this.memory = memory;
         this.context = context;
         this.router = router;
         this.desk = desk;
@@ -69,7 +75,8 @@ public final class Inquiries {
     }
 
     private @Nullable Answer refusal(Resident agent, AgentRequest.Op op) {
-        if (op instanceof AgentRequest.Numbered post && (agent.fullFor("@" + post.sender()) || context.overloaded())) {
+        if (op instanceof AgentRequest.Numbered post
+                && (agent.fullFor("@" + post.sender()) || context.overloaded() || !hasMemoryFor(agent, post))) {
             OutsideLane lane = agent.outside.get(post.sender());
             if (lane != null
                     && lane.epoch() == post.epoch()
@@ -78,8 +85,15 @@ public final class Inquiries {
                 context.count(Counter.MESSAGES_REFUSED);
                 return agent.fullFor("@" + post.sender())
                         ? ClientRules.full(agent)
-                        : new ServerAnswer.Refused(Problem.OVERLOADED, "its depot is overloaded");
+                        : hasMemoryFor(agent, post)
+                                ? new ServerAnswer.Refused(Problem.OVERLOADED, "its depot is overloaded")
+                                : memory.refusal("mail for " + agent.name);
             }
+        }
+        if (op instanceof AgentRequest.Open open
+                && memory.allowance() == 0
+                && !agent.outside.containsKey(open.sender())) {
+            return memory.refusal("new lanes");
         }
         if (op instanceof AgentRequest.Command command
                 && command.verb() == AgentRequest.Verb.MOVE
@@ -94,6 +108,12 @@ public final class Inquiries {
             }
         }
         return null;
+    }
+
+    public boolean hasMemoryFor(Resident agent, AgentRequest.Numbered numbered) {
+        return memory.admits(
+                agent,
+                Footprint.ENTRY + (numbered instanceof AgentRequest.Post post ? Footprint.of(post.payload()) : 0));
     }
 
     /** Whatever is final is left to the message itself, whose answer is committed. */
@@ -173,8 +193,17 @@ public final class Inquiries {
         return switch (view) {
             case LOCATION -> new AgentAnswer.Located(location);
             case INFO -> new AgentAnswer.Info(Census.describe(agent, context.group(), true));
+            case LANES ->
+                new AgentAnswer.OpenLanes(agent.outside.entrySet().stream()
+                        .map(lane -> new OpenLane(lane.getKey(), lane.getValue().last()))
+                        .toList());
             case DIAGNOSIS -> new AgentAnswer.Diagnosed(Diagnoses.of(agent));
-            case STATE, SETTLED_STATE -> new AgentAnswer.State(new AgentState(location, agent.memory.values()));
+            case STATE, SETTLED_STATE -> {
+                Answer refusal = memory.admitRead(agent);
+                yield refusal != null
+                        ? refusal
+                        : new AgentAnswer.State(new AgentState(location, agent.memory.values()));
+            }
         };
     }
 

@@ -1,0 +1,78 @@
+package dev.hopmail.core.depot.leader;
+
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.group.Headroom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what may come into a depot, by its members' memory budgets. While memory is short, each agent has a small
+ * allowance out of what is left, so that those who filled it wait and the others carry on. See journal/memory-budget.md.
+ */
+public final class MemoryGuard {
+    private static final long LEAST_ALLOWANCE = 4 << 10;
+    private static final long ANY_PARCEL = 256 << 20;
+    private static final long LARGE_READ_BYTES = 1 << 20;
+    // 32 MiB a second. A read is encoded on the leader's thread, where all of the district's mail waits for it.
+    private static final long READ_NANOS_PER_BYTE = 30;
+
+    private final GroupContext<?> context;
+    private final Headroom headroom;
+    private long nextReadAt;
+
+    MemoryGuard(GroupContext<?> context) {
+        this.context = context;
+        this.headroom = context.headroom();
+        this.nextReadAt = context.env().nanos();
+    }
+
+    public boolean isShort() {
+        return headroom.spare() < 0;
+    }
+
+    /** It shrinks with the room, so that however many agents take theirs, some room stays. */
+    public long allowance() {
+        long left = headroom.left();
+        return left <= 0 ? 0 : Math.max(LEAST_ALLOWANCE, (left - headroom.budget() / 8) / 512);
+    }
+
+    /** Whether a mailbox may grow by that much. */
+    public boolean admits(Resident agent, long footprint) {
+        return !isShort() || agent.mailbox.footprint() + footprint <= allowance();
+    }
+
+    /** Whether it would handle a message at once. That empties an outbox somewhere, so it is let in even past the budget. */
+    public boolean wouldConsume(Resident agent) {
+        return agent.mailbox.size() == 0 && agent.attachment != 0 && headroom.left() > -headroom.budget() / 8;
+    }
+
+    /** The footprint of the largest agent that may hop in. A power of two, since each change is announced. */
+    long largestParcel() {
+        // On its way it is here three times: in pieces, joined, and decoded.
+        long largest = Math.max(headroom.spare() / 3, headroom.left() > headroom.budget() / 8 ? allowance() : 0);
+        return largest >= ANY_PARCEL ? Long.MAX_VALUE : Long.highestOneBit(largest);
+    }
+
+    public ServerAnswer.Refused refusal(String what) {
+        return new ServerAnswer.Refused(Problem.OVERLOADED, what + " must wait: " + headroom.shortage());
+    }
+
+    /** Lets a read of an agent's state go ahead, or says why not. */
+    public ServerAnswer.@Nullable Refused admitRead(Resident agent) {
+        long bytes = agent.memory.bytes();
+        long now = context.env().nanos();
+        if (bytes < LARGE_READ_BYTES) {
+            return null;
+        } else if (2 * agent.memory.footprint() > headroom.left()) {
+            return new ServerAnswer.Refused(
+                    Problem.CONFLICT,
+                    "the state of " + agent.name + " is too large to copy now: " + headroom.shortage());
+        } else if (now - nextReadAt < 0) {
+            return new ServerAnswer.Refused(Problem.OVERLOADED, "its depot is busy with other large reads");
+        }
+        nextReadAt = now + bytes * READ_NANOS_PER_BYTE;
+        return null;
+    }
+}

@@ -1,0 +1,94 @@
+package dev.hopmail.core.depot.leader.mail;
+
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.Recall;
+import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Envelope;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Asks receivers to bar the mail that an operator has recalled, until each has answered. */
+public final class Recalls {
+    private static final int REQUESTS_PER_TICK = 256;
+    private static final long REPEAT_NANOS = 2_000_000_000L;
+
+    /** One sender's queues that have yet to be asked about, this time round. */
+    private static final class Round {
+        final ArrayDeque<ReceiverQueue> left = new ArrayDeque<>();
+        long nextAt;
+    }
+
+    private final GroupContext<DepotRecord> context;
+    private final Router router;
+    private final Map<Resident, Round> rounds = new LinkedHashMap<>();
+
+    public Recalls(GroupContext<DepotRecord> context, Router router) {
+        this.context = context;
+        this.router = router;
+    }
+
+    /** After an order, a landing or a change of leader. */
+    public void review(Resident sender) {
+        if (sender.outbox.hasRecalls()) {
+            rounds.computeIfAbsent(sender, _ -> new Round()).nextAt =
+                    context.env().nanos();
+        }
+    }
+
+    public void tick() {
+        if (rounds.isEmpty()) {
+            return;
+        }
+        long now = context.env().nanos();
+        rounds.entrySet().removeIf(each -> !refill(each.getKey(), each.getValue(), now));
+        int budget = REQUESTS_PER_TICK;
+        for (Map.Entry<Resident, Round> each : List.copyOf(rounds.entrySet())) {
+            for (Round round = each.getValue(); budget > 0 && !round.left.isEmpty(); budget--) {
+                ask(each.getKey(), round.left.remove());
+                round.nextAt = now + REPEAT_NANOS;
+            }
+        }
+    }
+
+    /** Starts the next round if it is due, and says whether there is more to do. */
+    private static boolean refill(Resident sender, Round round, long now) {
+        if (sender.session == null || !round.left.isEmpty() || now - round.nextAt < 0) {
+            return sender.session != null;
+        }
+        sender.outbox.queues().stream()
+                .filter(queue -> sender.outbox.recallOf(queue, queue.seq(0)) != null)
+                .forEach(round.left::add);
+        return !round.left.isEmpty();
+    }
+
+    private void ask(Resident sender, ReceiverQueue queue) {
+        Recall order = queue.size() == 0 ? null : sender.outbox.recallOf(queue, queue.seq(0));
+        if (order == null) {
+            return;
+        }
+        List<Long> creations = new ArrayList<>();
+        long through = 0;
+        for (int i = 0; i < queue.size() && queue.seq(i) <= order.through(); i++) {
+            through = queue.seq(i);
+            if (queue.get(i).spawn() != null) {
+                creations.add(through);
+            }
+        }
+        router.route(Envelope.of(
+                queue.receiver(), 0, new Body.Bar(sender.name, router.placeOf(sender), through, creations)));
+    }
+
+    /** The receiver's end: its bar has committed. */
+    public void barred(Resident receiver, Body.Bar bar) {
+        router.reply(
+                bar.sender(),
+                bar.origin(),
+                new Body.Barred(receiver.name, bar.through(), receiver.lanes.last(bar.sender())));
+    }
+}

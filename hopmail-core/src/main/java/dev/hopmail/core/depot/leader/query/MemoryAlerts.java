@@ -1,0 +1,73 @@
+package dev.hopmail.core.depot.leader.query;
+
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.host.HeldTurns;
+import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Says that memory is short, and who holds it. */
+final class MemoryAlerts {
+    private static final int NAMED = 3;
+
+    private record Holder(String agent, long footprint, String mostly) {}
+
+    /** Largest first. */
+    private final List<Holder> largest = new ArrayList<>();
+
+    void consider(Resident agent) {
+        long footprint = agent.footprint();
+        if (largest.size() < NAMED || footprint > largest.getLast().footprint()) {
+            largest.add(new Holder(agent.name, footprint, mostly(agent)));
+            largest.sort(Comparator.comparingLong(Holder::footprint).reversed());
+            if (largest.size() > NAMED) {
+                largest.removeLast();
+            }
+        }
+    }
+
+    private static String mostly(Resident agent) {
+        long half = agent.footprint() / 2;
+        if (agent.mailbox.footprint() > half) {
+            return ", mostly its mailbox";
+        } else if (agent.outbox.footprint() > half) {
+            return ", mostly its outbox";
+        }
+        return agent.memory.footprint() > half ? ", mostly its state" : "";
+    }
+
+    void addForDepot(GroupContext<?> context, DepotState state, List<DepotStatus.Alert> alerts) {
+        if (context.headroom().spare() < 0) {
+            String holders = largest.stream()
+                    .map(holder -> "; " + holder.agent() + " has " + size(holder.footprint()) + holder.mostly())
+                    .collect(Collectors.joining());
+            alerts.add(new DepotStatus.Alert(
+                    "memory",
+                    "group-" + context.group(),
+                    context.headroom().shortage() + ", so growth waits. This depot's "
+                            + state.agents().size() + " agents have " + size(state.footprint()) + holders));
+        }
+    }
+
+    static void addForAgent(Resident agent, List<DepotStatus.Alert> alerts) {
+        HeldTurns.Hold hold = agent.session == null ? null : AgentSession.of(agent).hold;
+        if (hold != null) {
+            Resident receiver = hold.receiver();
+            alerts.add(new DepotStatus.Alert(
+                    "memory-held",
+                    agent.name,
+                    (hold.timer() ? "its timers wait" : "its turns wait") + " for servers' memory: the next would add "
+                            + size(hold.growth())
+                            + (receiver == null ? "" : ", and mail is piling up for " + receiver.name)));
+        }
+    }
+
+    private static String size(long bytes) {
+        return bytes >= 10 << 20 ? (bytes >> 20) + " MiB" : Math.ceilDiv(bytes, 1024) + " KiB";
+    }
+}

@@ -1,0 +1,102 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.node.MemoryBudget;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+
+/**
+ * How far a group may still grow. Every member holds what its leader accepts, so the answer is that of the member whose
+ * server has least room. See journal/memory-budget.md.
+ */
+public final class Headroom {
+    private static final long REPORT_NANOS = 2_000_000_000L;
+
+    private record Heard(GroupFrame.MemoryUse use, long nanos) {}
+
+    private final GroupContext<?> context;
+    private final MemoryBudget budget;
+    private final LongSupplier held;
+    private final Map<String, Heard> heard = new HashMap<>();
+    private GroupFrame.MemoryUse tightest;
+    private String tightestServer = "";
+    private long reportedOthers;
+    private long reportAt;
+
+    /** {@code held} gives what this member holds, with what it has proposed. */
+    Headroom(GroupContext<?> context, MemoryBudget budget, LongSupplier held) {
+        this.context = context;
+        this.budget = budget;
+        this.held = held;
+        this.tightest = new GroupFrame.MemoryUse(budget.bytes(), 0);
+        this.reportAt = context.env().nanos();
+    }
+
+    void heard(String server, GroupFrame.MemoryUse use) {
+        heard.put(server, new Heard(use, context.env().nanos()));
+    }
+
+    void tick(BiConsumer<String, GroupFrame> send) {
+        long now = context.env().nanos();
+        List<String> members = context.topology().members(context.group());
+        GroupFrame.MemoryUse own =
+                new GroupFrame.MemoryUse(budget.bytes(), budget.report(context.group(), held.getAsLong()));
+        boolean report = now - reportAt >= 0 || Math.abs(own.others() - reportedOthers) > budget.bytes() / 64;
+        if (report) {
+            reportAt = now + REPORT_NANOS;
+            reportedOthers = own.others();
+        }
+        tightest = own;
+        tightestServer = context.server();
+        for (String member : members) {
+            if (!member.equals(context.server())) {
+                if (report) {
+                    send.accept(member, own);
+                }
+                consider(member, own, now);
+            }
+        }
+    }
+
+    private void consider(String member, GroupFrame.MemoryUse own, long now) {
+        Heard last = heard.get(member);
+        if (last == null) {
+            return;
+        }
+        // A server that is down must be able to come back. But what its other groups held may since have been freed.
+        GroupFrame.MemoryUse use = now - last.nanos() < 3 * REPORT_NANOS
+                ? last.use()
+                : new GroupFrame.MemoryUse(
+                        last.use().budget(), Math.min(last.use().others(), own.others()));
+        if (spare(use) < spare(tightest)) {
+            tightest = use;
+            tightestServer = member;
+        }
+    }
+
+    private static long spare(GroupFrame.MemoryUse use) {
+        return use.budget() / 4 * 3 - use.others();
+    }
+
+    /** What is left of three quarters of the budget, which anyone may use. Negative while memory is short. */
+    public long spare() {
+        return spare(tightest) - held.getAsLong();
+    }
+
+    /** What is left of the whole budget. */
+    public long left() {
+        return tightest.budget() - tightest.others() - held.getAsLong();
+    }
+
+    public long budget() {
+        return tightest.budget();
+    }
+
+    /** For a refusal or an alert. */
+    public String shortage() {
+        return tightestServer + " is short of memory, with " + ((budget() - left()) >> 20) + " MiB of its budget of "
+                + (budget() >> 20) + " MiB in use";
+    }
+}

@@ -1,0 +1,33 @@
+package dev.hopmail.core.node;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** The heap that a server's members may fill between them, and what each holds. Any of them may call it at any time. */
+public final class MemoryBudget {
+    /** Kept for what passes through: young objects, log entries, snapshots' chunks and HTTP requests. */
+    private static final long WORKING_BYTES = 256 << 20;
+
+    private final long bytes;
+    private final Map<Integer, Long> byGroup = new HashMap<>();
+    private long used;
+
+    public MemoryBudget(long bytes) {
+        this.bytes = bytes;
+    }
+
+    public static MemoryBudget ofHeap(long heapBytes) {
+        return new MemoryBudget(Math.max(heapBytes / 4, (heapBytes - WORKING_BYTES) / 100 * 85));
+    }
+
+    public long bytes() {
+        return bytes;
+    }
+
+    /** Notes what one group's member holds, and gives what the others hold. */
+    public synchronized long report(int group, long held) {
+        Long before = byGroup.put(group, held);
+        used += held - (before == null ? 0 : before);
+        return used - held;
+    }
+}

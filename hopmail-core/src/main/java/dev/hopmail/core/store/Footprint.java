@@ -1,0 +1,36 @@
+package dev.hopmail.core.store;
+
+import dev.hopmail.api.Payload;
+
+/** Estimates of heap, for a server's memory budget. They err high, and include what a leader keeps beside the state. */
+public final class Footprint {
+    public static final int AGENT = 2_000;
+    /** A message, a notice or an effect, without its payload. */
+    public static final int ENTRY = 200;
+    /** An outbox's queue for one receiver. */
+    public static final int QUEUE = 700;
+    /** A value, a timer, a lane or one of its slots. */
+    public static final int ITEM = 100;
+    /** A home's record of a name, or a depot's pointer. */
+    public static final int NAME = 240;
+
+    private static final int REGION = 2 << 20;
+    private static final int ARRAY_HEADER = 16;
+
+    private Footprint() {}
+
+    public static long of(Payload payload) {
+        return payload.bytes().length
+                + padding(payload.bytes().length)
+                + 2L * payload.kind().length();
+    }
+
+    /** What the collector's regions waste around an array of that length: as much again, for one of a mebibyte. */
+    public static long padding(int length) {
+        if (length < REGION / 32) {
+            return 0;
+        }
+        long size = (long) length + ARRAY_HEADER;
+        return (size > REGION ? Math.ceilDiv(size, REGION) * REGION : REGION / (REGION / size)) - length;
+    }
+}

@@ -1,0 +1,53 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
+import dev.hopmail.client.Lane;
+import dev.hopmail.client.OpenLane;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.node.Identity;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LaneSharingTest {
+    private final Rig rig = new Rig();
+
+    private ClientNode sender(String name) {
+        return rig.cluster.connect(
+                rig.cluster.addClientMachine(), Duration.ofSeconds(30), new Identity(Identity.Role.SEND, name));
+    }
+
+    private List<Lane> open(ClientNode client, String prefix, int count) {
+        return Rig.numbered(prefix, count).stream().map(name -> client.openLane(name, "a")).toList().stream()
+                .map(rig::await)
+                .toList();
+    }
+
+    @Test
+    void aClientThatTakesEveryLaneShutsOutNoOtherAndAnAdminCanCloseThem() {
+        rig.create("a", "host-1");
+        ClientNode hog = sender("hog");
+        ClientNode other = sender("hogarth");
+        Lane abandoned = open(hog, "hog/", Limits.OUTSIDE_LANES).getFirst();
+
+        Lane kept = open(other, "hogarth/", Limits.RESERVED_LANES).getFirst();
+        assertThatThrownBy(() -> rig.await(other.openLane("hogarth/more", "a"))).hasMessageContaining("hopmail lanes");
+        assertThatThrownBy(() -> rig.await(other.closeLanes("a", "hog"))).hasMessageContaining("needs ADMIN");
+
+        rig.await(rig.client.closeLanes("a", "hog"));
+        assertThat(rig.await(hog.post(abandoned, 1, Payload.of("late"), null)).problem())
+                .isEqualTo(Problem.FENCED);
+        rig.await(other.post(kept, 1, Payload.of("hello"), null));
+        assertThat(rig.await(rig.client.lanes("a")))
+                .hasSize(Limits.RESERVED_LANES)
+                .contains(new OpenLane("hogarth/0", 1));
+        assertThat(rig.await(rig.client.audit()))
+                .anyMatch(entry ->
+                        entry.action().equals("close-lanes") && entry.detail().equals("hog"));
+    }
+}

@@ -1,0 +1,172 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.Payload;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Envelope;
+import dev.hopmail.sim.world.SimNode;
+import dev.hopmail.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Mail that an operator takes back either was saved already, or never is, whatever copies are still on their way. */
+class RecallTest {
+    private final Rig rig = Rig.brisk();
+    private final List<Envelope> delayed = new ArrayList<>();
+
+    @BeforeEach
+    void createTheSender() {
+        rig.create("s", "host-1");
+        for (String text : List.of("one", "two", "three")) {
+            rig.on("send " + text, (turn, _) -> turn.send("r", text));
+        }
+    }
+
+    private void send(String text) {
+        rig.await(rig.sender.ask("s", "send " + text));
+        rig.runSeconds(0.2);
+    }
+
+    private Runnable delayMail() {
+        return rig.drop(frame -> Rig.carries(frame, Body.Mail.class) && delayed.add((Envelope) frame));
+    }
+
+    private void recall(boolean discard) {
+        rig.await(rig.client.recall("s", null, discard));
+        rig.until(() -> rig.inspect("s").outbox() == 0);
+    }
+
+    private void deliverTheDelayedCopies(int group) {
+        assertThat(delayed).isNotEmpty();
+        int source = rig.depotOf("host-1");
+        SimNode thread = rig.leaderOf(source).members().get(source).thread();
+        ClusterMap.Server target =
+                rig.cluster.founding().server(rig.leaderOf(group).machine().name());
+        thread.execute(() -> {
+            Link link = thread.connect(target.name(), target.address(), group);
+            delayed.forEach(link::send);
+            thread.schedule(50 * World.MILLI, link::close);
+        });
+        rig.runSeconds(2);
+    }
+
+    private List<String> returned() {
+        rig.runSeconds(1);
+        return rig.diary("s").stream()
+                .filter(line -> line.startsWith("returned"))
+                .toList();
+    }
+
+    @Test
+    void whatWasSavedStaysAndOnlyTheRestReturns() {
+        rig.create("r", "host-3");
+        Runnable acknowledge = rig.drop(frame -> Rig.carries(frame, Body.Response.class));
+        send("one");
+        Runnable resume = delayMail();
+        send("two");
+        recall(false);
+        acknowledge.run();
+        resume.run();
+
+        deliverTheDelayedCopies(rig.depotOf("host-3"));
+        rig.until(() -> rig.inspect("r").lanes() == 0);
+        deliverTheDelayedCopies(rig.depotOf("host-3"));
+        send("three");
+
+        assertThat(returned()).containsExactly("returned two");
+        assertThat(rig.awaitDiary("r", 2)).containsExactly("one", "three");
+        assertThat(rig.await(rig.client.audit()))
+                .anyMatch(entry ->
+                        entry.action().equals("recall") && entry.detail().equals("2 messages, to all"));
+    }
+
+    @Test
+    void aSenderNeverVouchesForMailThatItsReceiverHasBarred() {
+        rig.create("r", "host-3");
+        Runnable resume = delayMail();
+        send("one");
+        Runnable answer = rig.drop(frame -> Rig.carries(frame, Body.Barred.class));
+        rig.await(rig.client.recall("s", "r", false));
+        rig.runSeconds(1);
+        resume.run();
+        deliverTheDelayedCopies(rig.depotOf("host-3"));
+        send("two");
+        rig.runSeconds(5);
+        assertThat(rig.diary("r")).isEmpty();
+        answer.run();
+
+        assertThat(rig.awaitDiary("r", 1)).containsExactly("two");
+        assertThat(returned()).containsExactly("returned one");
+    }
+
+    @Test
+    void discardedMailNeverReachesAnAgentThatIsCreatedLater() {
+        Runnable resume = delayMail();
+        send("one");
+        recall(true);
+        resume.run();
+        rig.create("r", "host-3");
+
+        deliverTheDelayedCopies(rig.depotOf("host-3"));
+        send("two");
+
+        assertThat(rig.awaitDiary("r", 1)).containsExactly("two");
+        assertThat(returned()).isEmpty();
+    }
+
+    @Test
+    void aRecalledCreationCreatesNothing() {
+        rig.on("create", (turn, _) -> turn.create("r", Rig.TYPE, "host-3", "one"));
+        Runnable resume = delayMail();
+        rig.await(rig.sender.ask("s", "create"));
+        rig.runSeconds(0.2);
+        recall(false);
+        resume.run();
+
+        deliverTheDelayedCopies(rig.home());
+
+        assertThat(returned()).containsExactly("returned one");
+        assertThatThrownBy(() -> rig.inspect("r")).hasMessageContaining("no agent is named r");
+    }
+
+    @Test
+    void theOrderOutlastsAHopAndAChangeOfLeaderAndLetsARetiringAgentEnd() {
+        send("one");
+        Runnable ask = rig.drop(frame -> Rig.carries(frame, Body.Bar.class));
+        rig.await(rig.client.recall("s", "r", true));
+        rig.move("s", "host-5");
+        rig.await(rig.client.retire("s"));
+        rig.leaderOf(rig.depotOf("host-5")).machine().kill();
+        rig.runSeconds(3);
+        ask.run();
+
+        rig.until(() -> rig.copies() == 0);
+    }
+
+    @Test
+    void anOrderAboutNoMailIsRefused() {
+        send("one");
+        assertThatThrownBy(() -> rig.await(rig.client.recall("s", "typo", false)))
+                .hasMessageContaining("no mail waits in the outbox of s for typo");
+    }
+
+    @Test
+    void purgingNeedsAPauseAndTellsWhoeverWaitsForAReply() {
+        assertThatThrownBy(() -> rig.await(rig.client.purge("s"))).hasMessageContaining("pause it first");
+        rig.await(rig.client.pause("s"));
+        var lane = rig.await(rig.client.openLane("ops/n", "s"));
+        rig.await(rig.client.post(lane, 1, Payload.of("dropped"), null));
+        rig.await(rig.client.purge("s"));
+        rig.send("s", "kept");
+        rig.await(rig.client.resume("s"));
+
+        assertThat(rig.awaitDiary("s", 1)).containsExactly("kept");
+        assertThatThrownBy(() -> rig.await(rig.client.awaitReply(lane, 1))).hasMessageContaining("took no effect");
+    }
+}
