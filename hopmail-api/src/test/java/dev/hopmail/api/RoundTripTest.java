@@ -212,6 +212,18 @@ class RoundTripTest {
                         "key[0].milliamps is the Integer 2000",
                         new ValueType<List<Scaled>>() {},
                         List.of(new Scaled(2))),
+                refused(
+                        "key.content is",
+                        new ValueType<Box<Optional<Optional<Long>>>>() {},
+                        new Box<>(Optional.empty())),
+                refused(
+                        "key has a comparator",
+                        new ValueType<Map<String, Long>>() {},
+                        new TreeMap<>(String.CASE_INSENSITIVE_ORDER)),
+                refused(
+                        "key has a comparator",
+                        new ValueType<Set<String>>() {},
+                        new TreeSet<>(String.CASE_INSENSITIVE_ORDER)),
                 refused("key.secret", new ValueType<Masked>() {}, new Masked("pin")),
                 refused("key.content is null", new ValueType<Box<Optional<Long>>>() {}, new Box<>(null)),
                 refused("key.content is", new ValueType<Box<Collection<Long>>>() {}, new Box<>(Set.of(1L))),

@@ -231,19 +231,20 @@ final class Difference {
         return unmatched.isEmpty() ? matches : read;
     }
 
+    // A comparator also decides which keys are the same, whatever the declared type.
     private static boolean losesOrder(Object written, Object read) {
-        return (read instanceof SortedSet || read instanceof SortedMap || read instanceof PriorityQueue)
-                && !comparator(written).equals(comparator(read));
+        return !Objects.equals(comparator(written), comparator(read));
     }
 
-    private static Comparator<?> comparator(Object sorted) {
-        Comparator<?> own = switch (sorted) {
+    /** Null unless it is sorted in other than its natural order. */
+    static @Nullable Comparator<?> comparator(Object container) {
+        Comparator<?> own = switch (container) {
             case SortedSet<?> set -> set.comparator();
             case SortedMap<?, ?> map -> map.comparator();
             case PriorityQueue<?> queue -> queue.comparator();
             default -> null;
         };
-        return own == null ? Comparator.<String>naturalOrder() : own;
+        return Comparator.naturalOrder().equals(own) ? null : own;
     }
 
     private static String changed(@Nullable Object written, @Nullable Object read) {

@@ -99,13 +99,14 @@ final class ExactTypes {
                     : orNull(value -> value.getClass() == raw && all(Arrays.asList((Object[]) value), element));
         } else if (raw == List.class || raw == Set.class) {
             Predicate<@Nullable Object> element = test(type.getContentType());
-            return orNull(value -> Kinds.inJdk(value.getClass()) && all((Collection<?>) value, element));
+            return orNull(value -> isPlainContainer(value) && all((Collection<?>) value, element));
         } else if (raw == Map.class) {
             return map(type);
         } else if (raw == Optional.class) {
             Predicate<@Nullable Object> content = test(type.getContentType());
             return value -> value instanceof Optional<?> optional
-                    && (optional.isEmpty() || (!(optional.get() instanceof Optional) && content.test(optional.get())));
+                    && !type.getContentType().isReferenceType()
+                    && content.test(optional.orElse(null));
         } else if (Kinds.inJdk(raw) || isAnnotated(raw)) {
             // Some types, and any with a reader of its own, read null as something else.
             return _ -> false;
@@ -139,10 +140,15 @@ final class ExactTypes {
                 : value -> raw == String.class && value instanceof String text && isPlainKey(text);
         Predicate<@Nullable Object> content = test(type.getContentType());
         return orNull(value -> value instanceof Map<?, ?> map
-                && Kinds.inJdk(map.getClass())
-                && !(map instanceof IdentityHashMap)
+                && isPlainContainer(map)
                 && all(map.keySet(), key)
                 && all(map.values(), content));
+    }
+
+    private static boolean isPlainContainer(Object container) {
+        return Kinds.inJdk(container.getClass())
+                && !(container instanceof IdentityHashMap)
+                && Difference.comparator(container) == null;
     }
 
     private static boolean isPlainKey(String key) {
