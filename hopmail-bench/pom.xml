@@ -15,10 +15,5 @@
       <artifactId>hopmail-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.tomlj</groupId>
-      <artifactId>tomlj</artifactId>
-      <version>2.2.0</version>
-    </dependency>
   </dependencies>
 </project>

@@ -1,6 +1,6 @@
 package dev.hopmail.bench.workload;
 
-import java.util.ArrayList;
+import dev.hopmail.runtime.cluster.TomlTable;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -9,39 +9,30 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.tomlj.Toml;
-import org.tomlj.TomlArray;
-import org.tomlj.TomlTable;
+import tools.jackson.databind.JsonNode;
 
-/** One TOML table, read key by key. Every complaint names the file, the line and the key. */
+/** The values of one of a workload's tables. Every complaint names the file, the line and the key. */
 final class Section {
-    private final String file;
     private final String title;
-    private final int line;
     private final TomlTable table;
     private final Set<String> known = new LinkedHashSet<>();
 
-    Section(String file, String title, int line, TomlTable table) {
-        this.file = file;
+    Section(String title, TomlTable table) {
         this.title = title;
-        this.line = line;
         this.table = table;
     }
 
-    @Nullable
-    Object raw(String key) {
+    JsonNode raw(String key) {
         known.add(key);
-        return table.get(List.of(key));
+        return table.values().path(key);
     }
 
     boolean has(String key) {
-        return raw(key) != null;
+        return !raw(key).isMissingNode();
     }
 
     IllegalArgumentException bad(String key, String cause) {
-        var position = table.inputPositionOf(List.of(key));
-        return new IllegalArgumentException(
-                file + " line " + (position == null ? line : position.line()) + ": " + title + key + ": " + cause);
+        return table.problem(key, title + key + ": " + cause);
     }
 
     void require(boolean holds, String key, String cause) {
@@ -52,10 +43,10 @@ final class Section {
 
     /** Reads a string, and blames this key for the parser's complaint. */
     <T> T text(String key, String absent, Function<String, T> parser) {
-        if (!(Objects.requireNonNullElse(raw(key), absent) instanceof String text)) {
+        if (has(key) && !raw(key).isString()) {
             throw bad(key, "must be a string in quotes" + (absent.isEmpty() ? "" : ", such as \"" + absent + "\""));
         }
-        return parsed(key, text, parser);
+        return parsed(key, has(key) ? raw(key).asString() : absent, parser);
     }
 
     private <T> T parsed(String key, String text, Function<String, T> parser) {
@@ -78,17 +69,19 @@ final class Section {
     }
 
     long integer(String key, long absent, long least, long most) {
-        if (!(Objects.requireNonNullElse(raw(key), absent) instanceof Long value)) {
+        if (has(key) && !(raw(key).isIntegralNumber() && raw(key).canConvertToLong())) {
             throw bad(key, "must be a whole number, without quotes");
         }
+        long value = has(key) ? raw(key).asLong() : absent;
         require(value >= least && value <= most, key, "must be from " + least + " to " + most + ", not " + value);
         return value;
     }
 
     Real number(String key, double absent, double least, double most) {
-        if (!(Objects.requireNonNullElse(raw(key), absent) instanceof Number number)) {
+        if (has(key) && !raw(key).isNumber()) {
             throw bad(key, "must be a number, without quotes");
         }
+        Number number = has(key) ? raw(key).numberValue() : Double.valueOf(absent);
         double value = number.doubleValue();
         require(value >= least && value <= most, key, "must be from " + least + " to " + most + ", not " + number);
         return Real.of(value);
@@ -99,19 +92,18 @@ final class Section {
     }
 
     boolean flag(String key) {
-        Object value = Objects.requireNonNullElse(raw(key), false);
-        require(value instanceof Boolean, key, "must be true or false");
-        return value.equals(true);
+        require(!has(key) || raw(key).isBoolean(), key, "must be true or false");
+        return has(key) && raw(key).asBoolean();
     }
 
     Mix mix(String key, String absent, Function<String, Long> parser) {
-        if (!(raw(key) instanceof TomlTable weights)) {
+        if (!raw(key).isObject()) {
             return new Mix(List.of(new Mix.Part(text(key, absent, parser), Real.of(1))));
         }
         Map<Long, Double> byValue = new TreeMap<>();
-        for (Map.Entry<String, Object> entry : weights.entrySet()) {
+        for (Map.Entry<String, JsonNode> entry : raw(key).properties()) {
             long value = parsed(key, entry.getKey(), parser);
-            double weight = entry.getValue() instanceof Number number ? number.doubleValue() : -1;
+            double weight = entry.getValue().isNumber() ? entry.getValue().numberValue().doubleValue() : -1;
             require(
                     weight >= 0 && weight < 1e18,
                     key,
@@ -130,32 +122,15 @@ final class Section {
 
     /** The tables of a {@code [[key]]}, or one empty table if there are none and {@code atLeastOne}. */
     List<Section> sections(String key, boolean atLeastOne) {
-        List<Section> sections = new ArrayList<>();
         String name = "[[" + key + "]] ";
-        if (has(key)) {
-            if (!(raw(key) instanceof TomlArray array)) {
-                throw bad(key, "must be written as " + name + "with double brackets");
-            }
-            for (int i = 0; i < array.size(); i++) {
-                if (!(array.get(i) instanceof TomlTable element)) {
-                    throw bad(key, "must be written as " + name + "tables");
-                }
-                sections.add(new Section(
-                        file,
-                        name,
-                        Objects.requireNonNull(array.inputPositionOf(i)).line(),
-                        element));
-            }
-        }
-        if (sections.isEmpty() && atLeastOne) {
-            sections.add(new Section(file, "default " + name, line, Toml.parse("")));
-        }
-        return sections;
+        require(!has(key) || raw(key).isArray(), key, "must be written as " + name + "with double brackets");
+        List<Section> sections = table.tables(key).stream().map(each -> new Section(name, each)).toList();
+        return sections.isEmpty() && atLeastOne ? List.of(new Section("default " + name, table.empty())) : sections;
     }
 
     /** Refuses any key that was not asked for. */
     void finish() {
-        for (String key : table.keySet()) {
+        for (String key : table.values().propertyNames()) {
             require(known.contains(key), key, "unknown key; the keys here are " + String.join(", ", known));
         }
     }

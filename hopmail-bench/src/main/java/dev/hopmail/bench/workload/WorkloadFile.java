@@ -3,6 +3,8 @@ package dev.hopmail.bench.workload;
 import dev.hopmail.api.Limits;
 import dev.hopmail.bench.workload.Event.Action;
 import dev.hopmail.bench.workload.Expect.Bound;
+import dev.hopmail.runtime.cluster.TomlTable;
+import tools.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -17,10 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.tomlj.Toml;
-import org.tomlj.TomlArray;
-import org.tomlj.TomlParseError;
-import org.tomlj.TomlParseResult;
 
 /** Reads a workload file. Anything wrong with it throws {@link IllegalArgumentException}, with the line and the cause. */
 public final class WorkloadFile {
@@ -60,13 +58,7 @@ public final class WorkloadFile {
     }
 
     public static Workload parse(String file, String text) {
-        TomlParseResult toml = Toml.parse(text.startsWith("\uFEFF") ? text.substring(1) : text);
-        if (toml.hasErrors()) {
-            TomlParseError error = toml.errors().getFirst();
-            throw new IllegalArgumentException(
-                    file + " line " + error.position().line() + ": " + error.getMessage());
-        }
-        return new WorkloadFile(new Section(file, "", 1, toml)).workload();
+        return new WorkloadFile(new Section("", TomlTable.parse(Path.of(file), file + " line ", text))).workload();
     }
 
     private Workload workload() {
@@ -94,15 +86,15 @@ public final class WorkloadFile {
     }
 
     private List<Integer> regions() {
-        if (!(top.raw("regions") instanceof TomlArray list)) {
+        if (!top.raw("regions").isArray()) {
             int count = (int) top.integer("regions", 1, 1, hosts);
             return IntStream.range(0, count)
                     .mapToObj(i -> hosts / count + (i < hosts % count ? 1 : 0))
                     .toList();
         }
         List<Integer> sizes = new ArrayList<>();
-        for (Object element : list.toList()) {
-            long size = element instanceof Long count ? count : 0;
+        for (JsonNode element : top.raw("regions")) {
+            long size = element.isIntegralNumber() && element.canConvertToLong() ? element.asLong() : 0;
             top.require(size >= 1 && size <= hosts, "regions", "each region needs from 1 to " + hosts + " hosts");
             sizes.add((int) size);
         }
@@ -119,7 +111,7 @@ public final class WorkloadFile {
                 table.mix("state", "4KiB", Units::size),
                 (int) Math.min(table.text("dirty", "64B", Units::size), STATE_BYTES),
                 fixedSelector(table, "where"),
-                "never".equals(table.raw("hop")) ? 0 : table.span("hop", 30_000_000),
+                table.raw("hop").isString() && table.raw("hop").asString().equals("never") ? 0 : table.span("hop", 30_000_000),
                 table.share("local", 0.8),
                 table.mix("work", "0ms", Units::time),
                 table.share("breaker", 0));

@@ -19,14 +19,18 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.dataformat.toml.TomlMapper;
 
 /** One table of a TOML file, read key by key. Each complaint is an {@link IllegalArgumentException} with a line. */
-final class TomlTable {
+public final class TomlTable {
     private final Path file;
+    /** What a complaint says before its line's number. */
+    private final String place;
+
     private final List<String> lines;
     private final JsonNode node;
     /** Where its keys begin, counting from 0. */
     private final int start;
 
-    private TomlTable(Path file, List<String> lines, JsonNode node, int start) {
+    private TomlTable(Path file, String place, List<String> lines, JsonNode node, int start) {
+        this.place = place;
         this.file = file;
         this.lines = lines;
         this.node = node;
@@ -43,14 +47,19 @@ final class TomlTable {
 
     /** Parses text, naming it after {@code file} in complaints. */
     static TomlTable parse(Path file, String saved) {
+        return parse(file, file + ":", saved);
+    }
+
+    /** Its complaints begin with {@code place} and the line's number. */
+    public static TomlTable parse(Path file, String place, String saved) {
         String text = saved.replaceFirst("^\uFEFF", "");
         try {
             return new TomlTable(
-                    file, text.lines().toList(), TomlMapper.shared().readTree(text), 0);
+                    file, place, text.lines().toList(), TomlMapper.shared().readTree(text), 0);
         } catch (JacksonException e) {
             int number = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
             throw new IllegalArgumentException(
-                    file + ":" + TomlSyntax.explain(text, number, e.getOriginalMessage()), e);
+                    place + TomlSyntax.explain(text, number, e.getOriginalMessage()), e);
         }
     }
 
@@ -67,6 +76,16 @@ final class TomlTable {
             }
         }
         return this;
+    }
+
+    /** Its keys and their values, unchecked. */
+    public JsonNode values() {
+        return node;
+    }
+
+    /** A table with no keys, whose complaints point here. */
+    public TomlTable empty() {
+        return new TomlTable(file, place, List.of(), TomlMapper.shared().createObjectNode(), start);
     }
 
     boolean has(String key) {
@@ -110,7 +129,7 @@ final class TomlTable {
     }
 
     /** The tables headed {@code [[key]]}. */
-    List<TomlTable> tables(String key) {
+    public List<TomlTable> tables(String key) {
         JsonNode value = node.path(key);
         if (has(key) && !(value.isArray() && value.valueStream().allMatch(JsonNode::isObject))) {
             throw problem(key, "each " + key + " must be a table headed [[" + key + "]]");
@@ -121,7 +140,7 @@ final class TomlTable {
                 .toArray();
         return IntStream.range(0, value.size())
                 .mapToObj(
-                        i -> new TomlTable(file, lines, value.get(i), i < headings.length ? headings[i] : lineOf(key)))
+                        i -> new TomlTable(file, place, lines, value.get(i), i < headings.length ? headings[i] : lineOf(key)))
                 .toList();
     }
 
@@ -168,13 +187,13 @@ final class TomlTable {
 
     private JsonNode required(String key) {
         if (!has(key)) {
-            throw new IllegalArgumentException(file + ":" + (start + 1) + ": this table needs a value for " + key);
+            throw new IllegalArgumentException(place + (start + 1) + ": this table needs a value for " + key);
         }
         return node.get(key);
     }
 
-    IllegalArgumentException problem(String key, String what) {
-        return new IllegalArgumentException(file + ":" + (lineOf(key) + 1) + ": " + what);
+    public IllegalArgumentException problem(String key, String what) {
+        return new IllegalArgumentException(place + (lineOf(key) + 1) + ": " + what);
     }
 
     /** Jackson's tree keeps no positions, so this looks for the key's first mention from the table's start. */
