@@ -4,12 +4,15 @@ package dev.hopmail.core.flow;
  * What a group lets each other group have on the way to it.
  *
  * @param mailBytes of unanswered mail
+ * @param hops the parcels on the way at which a hop must wait. New, rescued and drained agents have nowhere to wait.
  * @param largestParcel the footprint of the largest agent that it has memory for
  */
-public record Grant(int mailBytes, int parcels, long largestParcel) {
+public record Grant(int mailBytes, int hops, long largestParcel) {
     public static final Grant NONE = new Grant(0, 0, Long.MAX_VALUE);
 
-    private static final int PARCELS = 512;
+    /** The most parcels of any kind. */
+    public static final int PARCELS = 512;
+
     private static final int MAIL_BYTES_IN_ALL = 128 << 20;
 
     /** What a group that is keeping up grants, in a cluster of that many. */
@@ -17,12 +20,12 @@ public record Grant(int mailBytes, int parcels, long largestParcel) {
         return new Grant(Math.clamp(MAIL_BYTES_IN_ALL / groups, 1 << 20, 8 << 20), PARCELS, Long.MAX_VALUE);
     }
 
-    /** Slows arrivals, to a trickle at most. With none at all, busy depots would each wait for the others to take an agent. */
-    public Grant withParcels(int most) {
-        return new Grant(mailBytes, Math.clamp(most, 1, parcels), largestParcel);
+    /** Slows hops, to a trickle at most. With none at all, busy depots would each wait for the others to take an agent. */
+    public Grant withHops(int most) {
+        return new Grant(mailBytes, Math.clamp(most, 1, hops), largestParcel);
     }
 
     public Grant withLargestParcel(long footprint) {
-        return new Grant(mailBytes, parcels, footprint);
+        return new Grant(mailBytes, hops, footprint);
     }
 }

@@ -1,6 +1,7 @@
 package dev.hopmail.core.parcel;
 
 import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Observer;
 import java.util.HashMap;
@@ -60,8 +61,14 @@ public final class Shipper {
         Debt debt = debts.get(target);
         return debt == null
                 || debt.parcels == 0
-                || (debt.parcels < context.grantFrom(target).parcels()
+                || (debt.parcels < Grant.PARCELS
                         && (bulky(weight) ? debt.bulky < CREDIT_BULKY : debt.smallBytes < CREDIT_SMALL_BYTES));
+    }
+
+    /** Whether that depot would take one more agent that only asked to go there. */
+    public boolean welcomesHop(int target) {
+        Debt debt = debts.get(target);
+        return debt == null || debt.parcels < Math.max(1, context.grantFrom(target).hops());
     }
 
     private boolean bulky(long weight) {

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -51,14 +52,19 @@ final class Fleet {
     /** Creates the teams, and runs until their load begins. */
     void start() {
         zero = world.now() + SETUP_NANOS;
-        ClientNode client = cluster.connect(cluster.addClientMachine(), Duration.ofMinutes(1));
-        teams.values().stream()
-                .flatMap(team -> IntStream.range(0, team.size)
-                        .mapToObj(i ->
-                                client.create(team.agent(i), Talker.TYPE, team.hosts.get(i % team.hosts.size()), null)))
-                .toList()
-                .forEach(created -> world.await(created, SETUP_NANOS));
+        teams.values().forEach(team -> create(team, SETUP_NANOS));
         runTo(0);
+    }
+
+    /** Fails unless the whole team exists within that time. */
+    void create(Team team, long withinNanos) {
+        ClientNode client = cluster.connect(cluster.addClientMachine(), Duration.ofMinutes(1));
+        world.await(
+                CompletableFuture.allOf(IntStream.range(0, team.size)
+                        .mapToObj(i ->
+                                client.create(team.agent(i), Talker.TYPE, team.hosts.get(i % team.hosts.size()), null))
+                        .toArray(CompletableFuture<?>[]::new)),
+                withinNanos);
     }
 
     long now() {

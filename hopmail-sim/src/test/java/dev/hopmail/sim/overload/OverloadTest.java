@@ -145,6 +145,23 @@ class OverloadTest {
         assertThat(agents).as("agents in the slow depot, of 600").isLessThan(300);
     }
 
+    /** Holding these back would not leave them running elsewhere, as it does an agent that hops. */
+    @Test
+    void aDepotThatIsBehindStillTakesNewAndRescuedAgents() {
+        Fleet fleet = new Fleet(3);
+        everyone(fleet).rate(0, 3 * PEAK).rate(30, 0);
+        fleet.start();
+        fleet.runTo(4);
+
+        fleet.create(fleet.team("new", 400, List.of("host-1")), 5 * World.SECOND);
+
+        fleet.hosts.subList(0, 2).forEach(host -> fleet.cluster.host(host).machine().kill());
+        fleet.world.runFor(8 * World.SECOND);
+        assertThat(fleet.cluster.leader(fleet.depotOf("host-1")).orElseThrow().service().agents())
+                .as("agents in the district that has no host")
+                .isZero();
+    }
+
     /** Every message goes round a ring through all three depots, so each depot waits for the next. */
     @Test
     void ringsOfAgentsKeepTurning() {

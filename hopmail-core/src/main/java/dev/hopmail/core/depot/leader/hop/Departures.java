@@ -77,7 +77,7 @@ public final class Departures {
             delay.held(now);
             return false;
         }
-        if (!hasCredit(agent, host)) {
+        if (!shipper.welcomesHop(host.depot()) || !hasCredit(agent, host)) {
             return false;
         }
         // The brake that ends a chase: the chain grows no longer until the home has caught up.

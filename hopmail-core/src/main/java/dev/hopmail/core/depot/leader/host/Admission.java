@@ -91,7 +91,7 @@ public final class Admission {
     /** Even before it swells, since the hops that have gathered meanwhile would all arrive at once. */
     public Grant grant(Grant usual) {
         int share = agentsThen / 8 / context.topology().depots().size();
-        return behind() ? usual.withParcels(swelling() ? 1 : share) : usual;
+        return behind() ? usual.withHops(swelling() ? 1 : share) : usual;
     }
 
     public void addAlerts(List<DepotStatus.Alert> alerts) {
