@@ -49,8 +49,18 @@ Agents in a depot six times slower, after 20 s:
 The first guess, that the signal alone was at fault, was wrong. The brake at first held new agents and rescued ones too: on a very busy
 machine the bench could not create 200,000 agents. It now holds only hops that were asked for.
 
-Still open: the timers' window starts at its largest, so the first second of a tenfold burst applies few messages (185, then 3,126, then
-11,558). Overloaded chains keep about nine tenths of the 5,600 a second that they sustain.
+The slow depot could still tip over. Probes need no credit, and those for mail that had queued for a second came to outnumber its letters.
+Five runs each, with the depot 4 to 8 times slower for 15 s:
+
+| Change | Runs with an election | Messages applied |
+|---|---|---|
+| None | 2 | 13,921 to 22,342 |
+| The timers' least window cut from 256 to 32 KiB | 1 | 14,778 to 24,656 |
+| 4 checks a tick in place of 64, which would slow recovery from real losses | 0 | 17,602 to 24,534 |
+| **Chosen:** a probe waits four times the channel's usual delay, from 1 to 8 s | 0 | 17,749 to 22,739 |
+
+At `fc99eae` the first second of a tenfold burst applied few messages (185, then 3,126, then 11,558), as the timers' window began at its
+largest. Overloaded chains keep about nine tenths of the 5,600 a second that they sustain.
 
 ## The model
 

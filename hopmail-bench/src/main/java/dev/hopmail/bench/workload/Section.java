@@ -4,11 +4,9 @@ import dev.hopmail.runtime.cluster.TomlTable;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The values of one of a workload's tables. Every complaint names the file, the line and the key. */
@@ -103,7 +101,8 @@ final class Section {
         Map<Long, Double> byValue = new TreeMap<>();
         for (Map.Entry<String, JsonNode> entry : raw(key).properties()) {
             long value = parsed(key, entry.getKey(), parser);
-            double weight = entry.getValue().isNumber() ? entry.getValue().numberValue().doubleValue() : -1;
+            double weight =
+                    entry.getValue().isNumber() ? entry.getValue().numberValue().doubleValue() : -1;
             require(
                     weight >= 0 && weight < 1e18,
                     key,
@@ -124,7 +123,8 @@ final class Section {
     List<Section> sections(String key, boolean atLeastOne) {
         String name = "[[" + key + "]] ";
         require(!has(key) || raw(key).isArray(), key, "must be written as " + name + "with double brackets");
-        List<Section> sections = table.tables(key).stream().map(each -> new Section(name, each)).toList();
+        List<Section> sections =
+                table.tables(key).stream().map(each -> new Section(name, each)).toList();
         return sections.isEmpty() && atLeastOne ? List.of(new Section("default " + name, table.empty())) : sections;
     }
 

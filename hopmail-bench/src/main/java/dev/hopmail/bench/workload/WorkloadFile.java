@@ -4,7 +4,6 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.bench.workload.Event.Action;
 import dev.hopmail.bench.workload.Expect.Bound;
 import dev.hopmail.runtime.cluster.TomlTable;
-import tools.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
 
 /** Reads a workload file. Anything wrong with it throws {@link IllegalArgumentException}, with the line and the cause. */
 public final class WorkloadFile {
@@ -111,7 +111,9 @@ public final class WorkloadFile {
                 table.mix("state", "4KiB", Units::size),
                 (int) Math.min(table.text("dirty", "64B", Units::size), STATE_BYTES),
                 fixedSelector(table, "where"),
-                table.raw("hop").isString() && table.raw("hop").asString().equals("never") ? 0 : table.span("hop", 30_000_000),
+                table.raw("hop").isString() && table.raw("hop").asString().equals("never")
+                        ? 0
+                        : table.span("hop", 30_000_000),
                 table.share("local", 0.8),
                 table.mix("work", "0ms", Units::time),
                 table.share("breaker", 0));

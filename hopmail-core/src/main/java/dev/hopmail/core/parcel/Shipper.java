@@ -68,7 +68,8 @@ public final class Shipper {
     /** Whether that depot would take one more agent that only asked to go there. */
     public boolean welcomesHop(int target) {
         Debt debt = debts.get(target);
-        return debt == null || debt.parcels < Math.max(1, context.grantFrom(target).hops());
+        return debt == null
+                || debt.parcels < Math.max(1, context.grantFrom(target).hops());
     }
 
     private boolean bulky(long weight) {

@@ -58,8 +58,7 @@ public final class TomlTable {
                     file, place, text.lines().toList(), TomlMapper.shared().readTree(text), 0);
         } catch (JacksonException e) {
             int number = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
-            throw new IllegalArgumentException(
-                    place + TomlSyntax.explain(text, number, e.getOriginalMessage()), e);
+            throw new IllegalArgumentException(place + TomlSyntax.explain(text, number, e.getOriginalMessage()), e);
         }
     }
 
@@ -139,8 +138,8 @@ public final class TomlTable {
                 .filter(i -> heading.matcher(lines.get(i)).matches())
                 .toArray();
         return IntStream.range(0, value.size())
-                .mapToObj(
-                        i -> new TomlTable(file, place, lines, value.get(i), i < headings.length ? headings[i] : lineOf(key)))
+                .mapToObj(i -> new TomlTable(
+                        file, place, lines, value.get(i), i < headings.length ? headings[i] : lineOf(key)))
                 .toList();
     }
 

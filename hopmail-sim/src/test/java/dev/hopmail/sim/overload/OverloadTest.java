@@ -155,9 +155,15 @@ class OverloadTest {
 
         fleet.create(fleet.team("new", 400, List.of("host-1")), 5 * World.SECOND);
 
-        fleet.hosts.subList(0, 2).forEach(host -> fleet.cluster.host(host).machine().kill());
+        fleet.hosts
+                .subList(0, 2)
+                .forEach(host -> fleet.cluster.host(host).machine().kill());
         fleet.world.runFor(8 * World.SECOND);
-        assertThat(fleet.cluster.leader(fleet.depotOf("host-1")).orElseThrow().service().agents())
+        assertThat(fleet.cluster
+                        .leader(fleet.depotOf("host-1"))
+                        .orElseThrow()
+                        .service()
+                        .agents())
                 .as("agents in the district that has no host")
                 .isZero();
     }

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
  */
 final class Backstop {
     private static final long PATIENCE_NANOS = 1_000_000_000;
+    private static final long MOST_PATIENCE_NANOS = 8_000_000_000L;
     private static final int CHECKS_PER_TICK = 64;
     private static final int MOST_CHECKS_BETWEEN_PROBES = 16;
     // After any change of leader, since mail to others may have been forwarded to the old one, or answered by way of
@@ -47,15 +48,23 @@ final class Backstop {
         firstChannel = (firstChannel + 1) % Math.max(1, channels.size());
         for (int i = 0; i < channels.size(); i++) {
             Channel channel = channels.get((firstChannel + i) % channels.size());
-            check(channel.unanswered, now, alert && channel.connected(), _ -> {});
+            check(channel.unanswered, now, alert && channel.connected(), patience(channel), _ -> {});
             if (!channel.connected()) {
-                check(channel.waiting, now, false, reroute);
+                check(channel.waiting, now, false, PATIENCE_NANOS, reroute);
             }
         }
     }
 
-    private void check(TransmissionList list, long now, boolean alert, Consumer<Transmission> afterwards) {
-        long patience = alert ? ALERT_PATIENCE_NANOS : PATIENCE_NANOS;
+    /** Probes need no credit, so those for mail that is only queued would swamp the slow depot where it waits. */
+    private static long patience(Channel channel) {
+        return channel.connected()
+                ? Math.clamp(4 * channel.usualDelayNanos(), PATIENCE_NANOS, MOST_PATIENCE_NANOS)
+                : PATIENCE_NANOS;
+    }
+
+    private void check(
+            TransmissionList list, long now, boolean alert, long usualPatience, Consumer<Transmission> afterwards) {
+        long patience = alert ? ALERT_PATIENCE_NANOS : usualPatience;
         for (Transmission oldest = list.first();
                 oldest != null && budget > 0 && now - oldest.checkedAt >= patience;
                 oldest = list.first()) {

@@ -27,6 +27,7 @@ final class Channel {
     final DelayWindow window;
 
     private long unansweredBytes;
+    private long usualDelayNanos;
     private boolean connected;
     private long disconnectedAt;
     private long idleAt;
@@ -79,6 +80,16 @@ final class Channel {
     /** Whether to ask where that receiver is. The answer leaves a hint that serves all its senders. */
     boolean shouldLookUp(String receiver) {
         return lookedUp.add(receiver);
+    }
+
+    void answeredAfter(long delayNanos) {
+        window.sample(delayNanos);
+        usualDelayNanos += (delayNanos - usualDelayNanos) / 8;
+    }
+
+    /** How long its answers have lately taken. */
+    long usualDelayNanos() {
+        return usualDelayNanos;
     }
 
     boolean hasCredit() {

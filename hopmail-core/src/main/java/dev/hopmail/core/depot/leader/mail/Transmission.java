@@ -126,7 +126,7 @@ public final class Transmission implements ReceiverQueue.Tracker {
             }
         }
         if (timedSeq != 0 && timedSeq <= seq && channel != null) {
-            channel.window.sample(now - timedAt);
+            channel.answeredAfter(now - timedAt);
             timedSeq = 0;
         }
         acknowledgedSeq = seq;
