@@ -51,7 +51,8 @@ final class SteppedEventLoop extends AbstractScheduledEventExecutor implements I
 
     /** Waits up to that long for the sockets, and then does what is ready. */
     void step(long mostNanos) {
-        long now = getCurrentTimeNanos();
+        // Netty asks for delays by this clock, not by its own, which starts at zero. Mixed, every wait is zero.
+        long now = System.nanoTime();
         wait.nanos = mostNanos <= 0 ? 0 : Math.min(mostNanos, delayNanos(now, mostNanos));
         wait.deadline = now + wait.nanos;
         poller.run(wait);
