@@ -5,12 +5,15 @@ import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Diagnosis;
 import dev.hopmail.client.Failure;
+import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Location;
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,7 +42,15 @@ public final class InspectCommand extends AgentCommand {
         Diagnosis found = client.diagnose(agent).join();
         DiagnosisText diagnosis = DiagnosisText.of(found);
         Map<String, JsonNode> state = new TreeMap<>();
-        stored.join().values().forEach((key, bytes) -> state.put(key, Json.of(bytes)));
+        try {
+            stored.join().values().forEach((key, bytes) -> state.put(key, Json.of(bytes)));
+        } catch (CompletionException e) {
+            // The agent that has filled its servers' memory is the very one that an operator needs to see.
+            if (!(e.getCause() instanceof HopmailException refusal && refusal.problem() == Problem.CONFLICT)) {
+                throw e;
+            }
+            output.progress("Its state is not shown: " + refusal.getMessage());
+        }
         output.print(new Inspection(info, diagnosis, state), () -> {
             summary(info);
             if (diagnosis.failure() != null) {

@@ -81,6 +81,34 @@ class ApiTest {
     }
 
     @Test
+    void anAdminClearsLanesAnOutboxAndAMailbox() {
+        String lane = admin.meter("stuck");
+        String agent = "/v1/agents/stuck";
+        admin.call("PUT", lane + "/1", "{'kind':'Wait','value':{}}").expect(201);
+        admin.get(agent + "/state").expect(200);
+        admin.post(agent + "/recall", "{'receiver':'typo'}").expect(409, "conflict");
+        admin.post(agent + "/recall", "{'receiver':'nobody','discard':true}").expect(204);
+
+        admin.post(agent + "/pause", "").expect(204);
+        admin.call("PUT", lane + "/2", NOTE).expect(201);
+        admin.post(agent + "/purge", "").expect(204);
+        assertThat(admin.get(agent).at("/mailbox")).isEqualTo("0");
+
+        assertThat(admin.get(agent + "/lanes").at("/lanes")).isEqualTo("[{\"sender\":\"admin\",\"last\":2}]");
+        admin.post(agent + "/close-lanes", "{'sender':'admin'}").expect(204);
+        assertThat(admin.get(agent + "/lanes").at("/lanes")).isEqualTo("[]");
+    }
+
+    @Test
+    void aLargeStateArrivesWhole() {
+        String text = "x".repeat(3 << 20);
+        admin.call("PUT", admin.meter("large") + "/1", "{'kind':'Note','value':'" + text + "'}")
+                .expect(201);
+        assertThat(admin.get("/v1/agents/large/state").expect(200).at("/values/last/value"))
+                .isEqualTo(text);
+    }
+
+    @Test
     void aBatchFailsIfAnyOfItDoes() {
         String lane = admin.meter("batched");
         admin.post(lane, "{'first':1,'messages':[" + NOTE + "," + NOTE + "]}").expect(200);

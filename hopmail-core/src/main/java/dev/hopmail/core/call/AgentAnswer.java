@@ -55,4 +55,14 @@ public sealed interface AgentAnswer extends Answer {
 
     @Tag(47)
     record OpenLanes(List<OpenLane> lanes) implements AgentAnswer {}
+
+    /** In place of a {@link State}: a copy of it waits at that location's depot. */
+    @Tag(48)
+    record LargeState(Location location, long copy, int pages, long bytes) implements AgentAnswer {}
+
+    @Tag(49)
+    record Page(List<Part> parts) implements AgentAnswer {}
+
+    /** Some bytes of a value of that length. */
+    record Part(String key, int length, int offset, byte[] bytes) {}
 }

@@ -45,4 +45,8 @@ public sealed interface ServerRequest extends Request {
     /** Of any member: the events that it has recorded lately. */
     @Tag(7)
     record GetEvents() implements ServerRequest {}
+
+    /** Of the leader that answered with {@link AgentAnswer.LargeState}. */
+    @Tag(15)
+    record ReadPage(long copy, int index) implements ServerRequest {}
 }

@@ -40,6 +40,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -111,10 +112,7 @@ public final class ClientNode implements Node, Client {
     }
 
     private <A extends Answer> CompletableFuture<A> ask(String agent, AgentRequest.Op op, Class<A> type) {
-        // Large reads take turns.
-        long patienceNanos = op instanceof AgentRequest.Look ? Long.MAX_VALUE : 0;
-        return submit(() -> calls.start(calls.toAgent(Limits.checkName("an agent's", agent), op)
-                        .outlasting(Problem.OVERLOADED, patienceNanos)))
+        return submit(() -> calls.start(calls.toAgent(Limits.checkName("an agent's", agent), op)))
                 .thenApply(type::cast);
     }
 
@@ -264,14 +262,18 @@ public final class ClientNode implements Node, Client {
 
     @Override
     public CompletableFuture<AgentState> read(String agent) {
-        return ask(agent, new AgentRequest.Look(AgentRequest.View.SETTLED_STATE), AgentAnswer.State.class)
-                .thenApply(AgentAnswer.State::state);
+        return state(agent, true, _ -> {});
+    }
+
+    /** As {@link #read} or {@link #peek}. {@code beforeLarge} hears a large state's size before it is fetched, and may throw. */
+    public CompletableFuture<AgentState> state(String agent, boolean settled, LongConsumer beforeLarge) {
+        AgentRequest.View view = settled ? AgentRequest.View.SETTLED_STATE : AgentRequest.View.STATE;
+        return submit(() -> new StateReader(calls, Limits.checkName("an agent's", agent), view, beforeLarge).read());
     }
 
     @Override
     public CompletableFuture<AgentState> peek(String agent) {
-        return ask(agent, new AgentRequest.Look(AgentRequest.View.STATE), AgentAnswer.State.class)
-                .thenApply(AgentAnswer.State::state);
+        return state(agent, false, _ -> {});
     }
 
     @Override

@@ -61,18 +61,6 @@ public final class Member<R> implements Node, GroupContext<R> {
             ReplicatedLog.Factory logs,
             Function<GroupContext<R>, Service<R>> services,
             Observer observer,
-            Tuning tuning) {
-        this(env, group, server, topology, logs, services, observer, tuning, new MemoryBudget(16L << 30));
-    }
-
-    public Member(
-            Env env,
-            int group,
-            String server,
-            Topology topology,
-            ReplicatedLog.Factory logs,
-            Function<GroupContext<R>, Service<R>> services,
-            Observer observer,
             Tuning tuning,
             MemoryBudget memory) {
         this.env = env;

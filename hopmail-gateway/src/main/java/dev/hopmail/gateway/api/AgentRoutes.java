@@ -1,5 +1,6 @@
 package dev.hopmail.gateway.api;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
@@ -8,6 +9,7 @@ import dev.hopmail.client.Client;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.gateway.http.Fields;
+import dev.hopmail.gateway.http.Json;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,7 +41,15 @@ final class AgentRoutes {
 
     record Page(List<AgentView> agents, @Nullable String next) {}
 
-    record State(Location location, Map<String, Object> values) {}
+    record State(Location location, Map<String, Value> values) {}
+
+    /** Converted as it is written out, so that a large state is never in memory twice. */
+    record Value(byte[] bytes, boolean base64) {
+        @JsonValue
+        Map<String, Object> json() {
+            return base64 ? Payloads.raw(bytes) : Payloads.value(bytes);
+        }
+    }
 
     private AgentRoutes() {}
 
@@ -81,12 +91,13 @@ final class AgentRoutes {
 
     private static void state(Call call) {
         boolean base64 = call.queryFlag("base64", false);
-        Client client = call.client();
-        AgentState state =
-                (call.queryFlag("wait", true) ? client.read(call.agent()) : client.peek(call.agent())).join();
-        Map<String, Object> values = new TreeMap<>();
-        state.values().forEach((key, bytes) -> values.put(key, base64 ? Payloads.raw(bytes) : Payloads.value(bytes)));
-        call.answer(new State(state.location(), values));
+        AgentState state = call.client()
+                .state(call.agent(), call.queryFlag("wait", true), call.share()::cover)
+                .join();
+        Map<String, Value> values = new TreeMap<>();
+        state.values().forEach((key, bytes) -> values.put(key, new Value(bytes, base64)));
+        Json.MAPPER.writeValue(
+                call.context().contentType("application/json").outputStream(), new State(state.location(), values));
     }
 
     private static void move(Call call) {

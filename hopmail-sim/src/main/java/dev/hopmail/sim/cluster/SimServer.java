@@ -15,6 +15,7 @@ import dev.hopmail.core.log.Raft;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.MemoryBudget;
 import dev.hopmail.core.roster.Members;
 import dev.hopmail.core.roster.Roster;
 import dev.hopmail.core.roster.ServerSupervisor;
@@ -46,6 +47,7 @@ public final class SimServer {
     private final ClusterMap seed;
     private final SortedMap<Integer, Running> running = new TreeMap<>();
     private Folder folder;
+    private long memoryBytes = 16L << 30;
     private @Nullable ServerSupervisor steward;
 
     SimServer(SimCluster cluster, ClusterMap.Server server, ClusterMap seed) {
@@ -62,6 +64,11 @@ public final class SimServer {
 
     public Folder folder() {
         return folder;
+    }
+
+    /** Its memory budget from its next start. */
+    public void memory(long bytes) {
+        memoryBytes = bytes;
     }
 
     /** Only while it is down. */
@@ -103,6 +110,8 @@ public final class SimServer {
     private final class Crew implements Members {
         private final SimProcess process;
 
+        private final MemoryBudget memory = new MemoryBudget(memoryBytes);
+
         Crew(SimProcess process) {
             this.process = process;
         }
@@ -135,7 +144,8 @@ public final class SimServer {
                         return made.getFirst();
                     },
                     cluster.observer(),
-                    cluster.shape().tuning());
+                    cluster.shape().tuning(),
+                    memory);
             running.put(group.id(), new Running(thread, member, made.getFirst()));
             thread.run(member);
         }
@@ -153,6 +163,7 @@ public final class SimServer {
         @Override
         public void stop(int group) {
             process.stopNode(group);
+            memory.report(group, 0);
             tally(Objects.requireNonNull(running.remove(group)));
             deleteStrays();
         }

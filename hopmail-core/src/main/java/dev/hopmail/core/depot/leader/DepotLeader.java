@@ -34,6 +34,7 @@ import dev.hopmail.core.depot.leader.query.AgentScan;
 import dev.hopmail.core.depot.leader.query.AlertEvents;
 import dev.hopmail.core.depot.leader.query.Census;
 import dev.hopmail.core.depot.leader.query.Inquiries;
+import dev.hopmail.core.depot.leader.query.StateCopies;
 import dev.hopmail.core.depot.state.DepotEvents;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
@@ -83,6 +84,7 @@ public final class DepotLeader implements DepotEvents {
     private final Admission admission;
     private final MemoryGuard memory;
     private final HeldTurns heldTurns;
+    private final StateCopies copies;
     private final HostSessions hosts;
     private final Shipper shipper;
     private final Reports reports;
@@ -106,6 +108,7 @@ public final class DepotLeader implements DepotEvents {
         desk = new Desk(context);
         router = new Router(context, state, this::deliver, this::fromGroup);
         memory = new MemoryGuard(context);
+        copies = new StateCopies(context);
         heldTurns = new HeldTurns(context, state, memory);
         roomRequests = new RoomRequests(context, router, memory);
         admission = new Admission(context, state);
@@ -118,7 +121,7 @@ public final class DepotLeader implements DepotEvents {
         departures = new Departures(context, hosts, reports, shipper);
         rescue = new Rescue(context, uplinks, hosts, departures);
         releases = new Releases(context, departures::goBack);
-        inquiries = new Inquiries(context, router, desk, departures, memory);
+        inquiries = new Inquiries(context, router, desk, departures, memory, copies);
         sweeper = new Sweeper(context, state, router, reports::retired);
         alertEvents = new AlertEvents(context);
         recalls = new Recalls(context, router);
@@ -163,6 +166,7 @@ public final class DepotLeader implements DepotEvents {
                         () -> link.send(
                                 CallFrame.Return.of(id, new ServerAnswer.Agents(page.describeAll(context.group()))))));
             }
+            case ServerRequest.ReadPage page -> link.send(CallFrame.Return.of(id, copies.page(page)));
             case ServerRequest.GetAudit _ ->
                 context.confirm(
                         () -> link.send(CallFrame.Return.of(id, new ServerAnswer.Audit(List.copyOf(state.audit)))));
@@ -306,6 +310,7 @@ public final class DepotLeader implements DepotEvents {
         rescue.tick();
         admission.tick();
         heldTurns.tick();
+        copies.tick();
         // Sweeping frees room, so it goes on under overload, but slowly.
         if (!admission.behind() || ticks % 8 == 0) {
             sweeper.tick();

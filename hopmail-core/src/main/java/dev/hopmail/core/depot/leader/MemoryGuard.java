@@ -5,7 +5,6 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.Headroom;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what may come into a depot, by its members' memory budgets. While memory is short, each agent has a small
@@ -14,18 +13,12 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryGuard {
     private static final long LEAST_ALLOWANCE = 4 << 10;
     private static final long ANY_PARCEL = 256 << 20;
-    private static final long LARGE_READ_BYTES = 1 << 20;
-    // 32 MiB a second. A read is encoded on the leader's thread, where all of the district's mail waits for it.
-    private static final long READ_NANOS_PER_BYTE = 30;
 
-    private final GroupContext<?> context;
     private final Headroom headroom;
-    private long nextReadAt;
 
     MemoryGuard(GroupContext<?> context) {
-        this.context = context;
+
         this.headroom = context.headroom();
-        this.nextReadAt = context.env().nanos();
     }
 
     public boolean isShort() {
@@ -57,22 +50,5 @@ public final class MemoryGuard {
 
     public ServerAnswer.Refused refusal(String what) {
         return new ServerAnswer.Refused(Problem.OVERLOADED, what + " must wait: " + headroom.shortage());
-    }
-
-    /** Lets a read of an agent's state go ahead, or says why not. */
-    public ServerAnswer.@Nullable Refused admitRead(Resident agent) {
-        long bytes = agent.memory.bytes();
-        long now = context.env().nanos();
-        if (bytes < LARGE_READ_BYTES) {
-            return null;
-        } else if (2 * agent.memory.footprint() > headroom.left()) {
-            return new ServerAnswer.Refused(
-                    Problem.CONFLICT,
-                    "the state of " + agent.name + " is too large to copy now: " + headroom.shortage());
-        } else if (now - nextReadAt < 0) {
-            return new ServerAnswer.Refused(Problem.OVERLOADED, "its depot is busy with other large reads");
-        }
-        nextReadAt = now + bytes * READ_NANOS_PER_BYTE;
-        return null;
     }
 }

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.query;
 
-import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Location;
 import dev.hopmail.client.OpenLane;
 import dev.hopmail.client.Problem;
@@ -40,10 +39,17 @@ public final class Inquiries {
     private final Router router;
     private final Desk desk;
     private final MemoryGuard memory;
+    private final StateCopies copies;
     private final Departures departures;
 
     public Inquiries(
-            GroupContext<DepotRecord> context, Router router, Desk desk, Departures departures, MemoryGuard memory) {
+            GroupContext<DepotRecord> context,
+            Router router,
+            Desk desk,
+            Departures departures,
+            MemoryGuard memory,
+            StateCopies copies) {
+        this.copies = copies;
         this.memory = memory;
         this.context = context;
         this.router = router;
@@ -198,12 +204,7 @@ public final class Inquiries {
                         .map(lane -> new OpenLane(lane.getKey(), lane.getValue().last()))
                         .toList());
             case DIAGNOSIS -> new AgentAnswer.Diagnosed(Diagnoses.of(agent));
-            case STATE, SETTLED_STATE -> {
-                Answer refusal = memory.admitRead(agent);
-                yield refusal != null
-                        ? refusal
-                        : new AgentAnswer.State(new AgentState(location, agent.memory.values()));
-            }
+            case STATE, SETTLED_STATE -> copies.read(agent, location);
         };
     }
 

@@ -1,0 +1,69 @@
+package dev.hopmail.core.client;
+
+import dev.hopmail.client.AgentState;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.AgentAnswer;
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.ServerRequest;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+
+/** One read of an agent's state, which comes in pages if it is large. */
+final class StateReader {
+    private static final int ATTEMPTS = 3;
+
+    private final Calls calls;
+    private final String agent;
+    private final AgentRequest.View view;
+    private final LongConsumer beforeLarge;
+
+    StateReader(Calls calls, String agent, AgentRequest.View view, LongConsumer beforeLarge) {
+        this.calls = calls;
+        this.agent = agent;
+        this.view = view;
+        this.beforeLarge = beforeLarge;
+    }
+
+    CompletableFuture<AgentState> read() {
+        return read(1);
+    }
+
+    private CompletableFuture<AgentState> read(int attempt) {
+        return calls.start(calls.toAgent(agent, new AgentRequest.Look(view))
+                        .outlasting(Problem.OVERLOADED, Long.MAX_VALUE))
+                .thenCompose(answer -> {
+                    if (answer instanceof AgentAnswer.LargeState large) {
+                        beforeLarge.accept(large.bytes());
+                        return pagesFrom(0, large, new TreeMap<>(), attempt);
+                    }
+                    return CompletableFuture.completedFuture(((AgentAnswer.State) answer).state());
+                });
+    }
+
+    private CompletableFuture<AgentState> pagesFrom(
+            int index, AgentAnswer.LargeState large, Map<String, byte[]> values, int attempt) {
+        if (index == large.pages()) {
+            return CompletableFuture.completedFuture(new AgentState(large.location(), values));
+        }
+        return calls.start(calls.to(
+                        new Attempt.Leader(large.location().depot()), new ServerRequest.ReadPage(large.copy(), index)))
+                .handle((answer, thrown) -> {
+                    if (answer instanceof AgentAnswer.Page page) {
+                        page.parts().forEach(part -> place(part, values));
+                        return pagesFrom(index + 1, large, values, attempt);
+                    }
+                    // The copy went with its leader.
+                    return Calls.cause(thrown).problem() == Problem.TOO_OLD && attempt < ATTEMPTS
+                            ? read(attempt + 1)
+                            : CompletableFuture.<AgentState>failedFuture(thrown);
+                })
+                .thenCompose(rest -> rest);
+    }
+
+    private static void place(AgentAnswer.Part part, Map<String, byte[]> values) {
+        byte[] value = values.computeIfAbsent(part.key(), _ -> new byte[part.length()]);
+        System.arraycopy(part.bytes(), 0, value, part.offset(), part.bytes().length);
+    }
+}
