@@ -36,3 +36,5 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Connectors](connectors.md) |
 | | [Binding an effect to its host](bound-effects.md) |
 | | [The gateway](gateway.md) |
+| | [When a client repeats a call](client-repeats.md) |
+| | [Naming a failure, and remembering trouble](skips-and-events.md) |

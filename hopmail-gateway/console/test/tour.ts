@@ -126,6 +126,11 @@ async function showsWhatAnAgentWaitsFor(): Promise<void> {
   await act("Send", { Kind: "Wait" }, "Handled, with no reply");
   await see("nobody", card("Outbox"));
   await see("next-year", card("Timers"));
+  await act("Send", { Kind: "Trip" }, "Handled, with no reply");
+  await see('"open"', card("Effects"));
+  await see("503", card("Effects"));
+  await act("Withdraw");
+  await button("Withdraw").waitFor({ state: "detached" });
 }
 
 async function neverOffersToCancelWhatWasSent(): Promise<void> {

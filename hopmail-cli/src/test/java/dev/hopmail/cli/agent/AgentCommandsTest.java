@@ -109,11 +109,13 @@ class AgentCommandsTest {
         assertThat(shown.get(4)).contains("failed again");
 
         assertThat(shown.get(1)).contains("Fail {", "Scribe.onMessage");
-        assertThat(cli.fails("status")).contains("NEED OF ATTENTION");
+        Cli.Run status = cli.run("status");
+        assertThat(status.exit()).isEqualTo(1);
+        assertThat(status.out()).contains("poisoned").doesNotContain("is healthy");
         assertThat(cli.ok("events", "poisoned"))
                 .containsPattern("paused +poisoned")
                 .doesNotContain("\u001b", "\u202e");
-        assertThat(cli.fails("retry", "--prefix", "poisoned")).contains("0 of 1 passed");
+        assertThat(cli.fails("retry", "--prefix", "poisoned")).contains("1 did not pass");
 
         String id = cli.json("inspect", "poisoned").at("/diagnosis/failure/id").asString();
         cli.ok("skip", "poisoned", id);

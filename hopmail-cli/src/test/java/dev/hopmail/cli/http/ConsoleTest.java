@@ -3,8 +3,11 @@ package dev.hopmail.cli.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.hopmail.runtime.Jvm;
 import java.io.BufferedReader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,13 +21,21 @@ class ConsoleTest {
     private static final Path SOURCES = Path.of("../hopmail-gateway/console");
     private static final String HOSTILE_NAME = "<img src=x onerror=alert(1)> é/50%";
 
+    private static HttpServer busyBreaker;
     private static Grid grid;
     private static Process console;
     private static String link;
 
     @BeforeAll
     static void start(@TempDir Path home) throws Exception {
-        grid = new Grid(home, Map.of()).deployMeter();
+        busyBreaker =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    exchange.sendResponseHeaders(503, -1);
+                    exchange.close();
+                });
+        busyBreaker.start();
+        String url = "http://127.0.0.1:" + busyBreaker.getAddress().getPort();
+        grid = new Grid(home, Map.of("breakers.url", url, "breakers.stores_ids", "true")).deployMeter();
         console = new ProcessBuilder(Jvm.command(
                         Jvm.Profile.LARGE_HOST,
                         List.of("console", "--dir", grid.folder.path().toString())))
@@ -36,6 +47,7 @@ class ConsoleTest {
 
     @AfterAll
     static void stop() {
+        busyBreaker.stop(0);
         console.destroy();
         grid.close();
     }

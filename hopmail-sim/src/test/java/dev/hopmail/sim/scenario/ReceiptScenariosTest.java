@@ -10,8 +10,14 @@ import dev.hopmail.client.Receipt;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.Capacity;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -136,5 +142,52 @@ class ReceiptScenariosTest {
 
         rig.await(receipts.getLast());
         assertThat(rig.await(receipts.getLast()).status()).isEqualTo(Receipt.Status.SAVED);
+    }
+
+    @Test
+    void aReceiptIsTrueWhenItsRefusalIsSlowAndTheMailboxHasSinceFoundRoom() {
+        Lane lane = open();
+        fillMailbox();
+        rig.await(rig.client.resume("a"));
+        rig.until(() -> rig.await(rig.client.diagnose("a")).failure() != null);
+        SimMachine far = rig.cluster.addClientMachine();
+        ClientNode client = rig.cluster.connect(far, Duration.ofSeconds(30));
+        rig.await(client.locate("a"));
+        rig.await(client.locate("a"));
+        List<SimMachine> servers =
+                rig.cluster.servers().stream().map(SimServer::machine).toList();
+        Runnable mend = rig.network.partition(servers, List.of(far), false);
+
+        CompletableFuture<Receipt> receipt = client.post(lane, 1, Payload.of("once"), null);
+        rig.runSeconds(0.1);
+        rig.await(rig.client.skip(
+                "a", rig.await(rig.client.diagnose("a")).failure().id()));
+        rig.runSeconds(0.6);
+        mend.run();
+
+        Receipt.Status told = rig.await(receipt).status();
+        rig.runSeconds(3);
+        boolean saved = rig.await(rig.client.openLane("ops/lane", "a")).last() == 1;
+        assertThat(told).isEqualTo(saved ? Receipt.Status.SAVED : Receipt.Status.REFUSED);
+    }
+
+    @Test
+    void aBurstFarPastASlowDepotsCapacityIsSentOnce() {
+        List<String> agents = Rig.numbered("a", 80);
+        agents.forEach(agent -> rig.create(agent, "host-1"));
+        open();
+        int depot = rig.depotOf("host-1");
+        for (SimServer server : rig.cluster.servers()) {
+            ((SimNode) server.members().get(depot).member().env()).limit(new Capacity(100_000, 0));
+        }
+
+        var receipts = agents.stream()
+                .flatMap(agent -> Rig.numbered("m", 250).stream().map(text -> rig.sender.send(agent, text)))
+                .toList();
+        receipts.forEach(rig::await);
+
+        assertThat(receipts).allMatch(receipt -> receipt.join().acknowledged());
+        assertThat(count(AgentRequest.Post.class) + count(AgentRequest.Offer.class))
+                .isLessThan(receipts.size() * 105L / 100);
     }
 }

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Diagnosis;
 import dev.hopmail.client.Failure;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.AuditEntry;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -131,5 +133,15 @@ class SkipScenariosTest {
         rig.await(rig.client.retry("a"));
 
         assertThat(rig.diary("a")).containsExactly("bad 1");
+    }
+
+    @Test
+    void aLateCopyOfARefusedOrderIsRefusedToo() {
+        var retry = new AgentRequest.ToAgent("a", 0, new AgentRequest.Command(AgentRequest.Verb.RETRY, "", 7));
+        assertThat(refusal(rig.client.call(rig.home(), retry))).isEqualTo(Problem.CONFLICT);
+        rig.await(rig.client.pause("a"));
+
+        assertThat(refusal(rig.client.call(rig.home(), retry))).isEqualTo(Problem.CONFLICT);
+        assertThat(rig.inspect("a").phase()).isEqualTo(AgentInfo.Phase.PAUSED);
     }
 }
