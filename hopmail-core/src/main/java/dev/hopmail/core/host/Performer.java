@@ -189,13 +189,20 @@ final class Performer {
         report(order, known);
     }
 
-    private void report(DepotFrame.Perform order, Ended known) {
-        Connector connector = connectors.get(order.effect().connector());
+    private boolean repeatable(DepotFrame.Perform order) {
+        Action.Act effect = order.effect();
+        Connector connector = connectors.get(effect.connector());
+        if (effect.atMostOnce()) {
+            return false;
+        } else if (connector != null && suits(connector, order)) {
+            return effect.read() || connector.storesIds();
+        }
         // An effect that names no host may find its connector on the agent's next one.
-        boolean repeatable = !order.effect().atMostOnce()
-                && (connector == null || !suits(connector, order)
-                        ? order.host().isEmpty() && !order.effect().predatesBinding()
-                        : order.effect().read() || connector.storesIds());
+        return order.host().isEmpty() && !effect.predatesBinding();
+    }
+
+    private void report(DepotFrame.Perform order, Ended known) {
+        boolean repeatable = repeatable(order);
         Ending ending = known.ending();
         if (repeatable && ending.result() == Result.REFUSED && known.incarnation() != order.incarnation()) {
             // The device may have rejected that attempt only for its old incarnation.

@@ -84,18 +84,19 @@ public final class Devices implements AutoCloseable {
     private synchronized int react(boolean storesIds, String host, JsonNode body, long incarnation) {
         String id = body.path("id").asString();
         String agent = body.path("agent").asString();
+        List<String> key = List.of(host, id);
         Reaction reaction;
         int status;
-        if (storesIds && firstAnswers.containsKey(List.of(host, id))) {
+        if (storesIds && firstAnswers.containsKey(key)) {
             reaction = Reaction.REPEATED;
-            status = firstAnswers.get(List.of(host, id));
+            status = firstAnswers.get(key);
         } else if (storesIds && incarnation < incarnations.merge(List.of(host, agent), incarnation, Math::max)) {
             reaction = Reaction.FENCED;
             status = 412;
         } else {
             reaction = random.nextDouble() < REFUSED_SHARE ? Reaction.REFUSED : Reaction.ACTED;
             status = reaction == Reaction.ACTED ? 204 : 422;
-            firstAnswers.put(List.of(host, id), status);
+            firstAnswers.put(key, status);
         }
         if (reaction == Reaction.ACTED) {
             acted.add(id);
