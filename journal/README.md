@@ -27,6 +27,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Links that a server's groups share](shared-links.md) |
 | | [Why a slow machine fell behind](backlog.md) |
 | | [The transport](transport.md) |
+| | [Large frames on narrow lines](fragments.md) |
 | | [Scale](scale.md) |
 | **Checking** | [The simulator](simulator.md) |
 | | [Seeing overload in the simulator](finite-capacity.md) |

@@ -41,8 +41,9 @@ final class Parts {
         } else if (type == Instant.class) {
             return codec(
                     (out, value) -> {
-                        out.writeLong(((Instant) value).getEpochSecond());
-                        out.writeInt(((Instant) value).getNano());
+                        Instant instant = (Instant) value;
+                        out.writeLong(instant.getEpochSecond());
+                        out.writeInt(instant.getNano());
                     },
                     Parts::readInstant);
         } else if (type == Integer.class) {
