@@ -5,6 +5,7 @@ public enum Fault {
     LINK_BREAK,
     BAD_WEATHER,
     NARROW_LINE,
+    LONG_LINE,
     PARTITION,
     ONE_WAY_PARTITION,
     LEADER_CUT_OFF,

@@ -71,6 +71,9 @@ public final class Nemesis {
             case BAD_WEATHER -> this::badWeather;
             case NARROW_LINE ->
                 () -> repairs.later(network.bandwidth(List.of(anyMachine()), dice.anyScale(200_000, 20_000_000)));
+            case LONG_LINE ->
+                () -> repairs.later(network.lengthen(
+                        dice.pick(cluster.servers()).machine(), dice.anyScale(10 * World.MILLI, 150 * World.MILLI)));
             case PARTITION -> () -> partition(true);
             case ONE_WAY_PARTITION -> () -> partition(false);
             case LEADER_CUT_OFF -> this::cutOffLeader;
