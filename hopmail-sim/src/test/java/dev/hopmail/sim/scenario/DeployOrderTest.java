@@ -1,0 +1,44 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DeployOrderTest {
+    @Test
+    void aHostHearsOfADeployBeforeItGetsAnAgentWithoutWaitingForItsNextBeat() throws NoSuchAlgorithmException {
+        Rig rig = new Rig();
+        rig.create("earlier", "host-1");
+        byte[] jar = {1};
+        String digest =
+                HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
+        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.PutPiece(digest, 0, jar)));
+        rig.runSeconds(1);
+        List<String> seen = new ArrayList<>();
+        rig.drop(frame -> {
+            if (frame instanceof DepotFrame.Redistricted update
+                    && update.district().bundle() == 1) {
+                seen.add("bundle");
+            } else if (frame instanceof DepotFrame.Load) {
+                seen.add("agent");
+            }
+            return frame instanceof HostFrame.Beat;
+        });
+
+        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Deploy(digest, 1, "app.jar", List.of("New"))));
+        rig.runSeconds(0.3);
+        rig.create("later", "host-1");
+        rig.until(() -> seen.contains("agent"));
+
+        assertThat(seen).startsWith("bundle");
+    }
+}
