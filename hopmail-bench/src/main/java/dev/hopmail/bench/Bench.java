@@ -3,7 +3,7 @@ package dev.hopmail.bench;
 import dev.hopmail.bench.crew.Participant;
 import dev.hopmail.bench.crew.Seating;
 import dev.hopmail.bench.deploy.Deployment;
-import dev.hopmail.bench.report.Report;
+import dev.hopmail.bench.report.BenchReport;
 import java.io.IOException;
 import java.util.function.Consumer;
 
@@ -12,7 +12,7 @@ public final class Bench {
     private Bench() {}
 
     /** Leads a run. Whatever goes wrong once it has begun is in the report. */
-    public static Report lead(Deployment deployment, Seating seating, Consumer<String> progress)
+    public static BenchReport lead(Deployment deployment, Seating seating, Consumer<String> progress)
             throws IOException, InterruptedException {
         return with(deployment, seating, participant -> new Coordinator(participant, progress).run());
     }

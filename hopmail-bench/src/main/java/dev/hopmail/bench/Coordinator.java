@@ -6,27 +6,27 @@ import dev.hopmail.bench.agent.Naming;
 import dev.hopmail.bench.agent.Noticeboard;
 import dev.hopmail.bench.breaker.Breaker;
 import dev.hopmail.bench.breaker.BreakerServer;
+import dev.hopmail.bench.check.CheckResults;
 import dev.hopmail.bench.check.Inquiry;
 import dev.hopmail.bench.check.Rows;
-import dev.hopmail.bench.check.Tally;
 import dev.hopmail.bench.crew.Clients;
-import dev.hopmail.bench.crew.Crew;
 import dev.hopmail.bench.crew.Participant;
+import dev.hopmail.bench.crew.Participants;
 import dev.hopmail.bench.crew.Reply;
 import dev.hopmail.bench.crew.Task;
 import dev.hopmail.bench.deploy.Deployment;
 import dev.hopmail.bench.event.BreakerRoute;
 import dev.hopmail.bench.event.Director;
 import dev.hopmail.bench.event.Occurrence;
-import dev.hopmail.bench.event.Stage;
+import dev.hopmail.bench.event.RunContext;
 import dev.hopmail.bench.outside.Locator;
 import dev.hopmail.bench.outside.Outsiders;
+import dev.hopmail.bench.report.BenchReport;
 import dev.hopmail.bench.report.Bounds;
-import dev.hopmail.bench.report.Evidence;
-import dev.hopmail.bench.report.Report;
 import dev.hopmail.bench.report.ReportText;
 import dev.hopmail.bench.report.Reporter;
-import dev.hopmail.bench.watch.Census;
+import dev.hopmail.bench.report.RunEvidence;
+import dev.hopmail.bench.watch.AgentPositions;
 import dev.hopmail.bench.watch.ClockSync;
 import dev.hopmail.bench.watch.Gauges;
 import dev.hopmail.bench.watch.Groups;
@@ -68,7 +68,7 @@ final class Coordinator {
     private final Participant participant;
     private final Deployment deployment;
     private final Workload workload;
-    private final Crew crew;
+    private final Participants crew;
     private final Noticeboard board;
     private final Consumer<String> progress;
     private final List<String> problems = new CopyOnWriteArrayList<>();
@@ -81,7 +81,7 @@ final class Coordinator {
 
     private final Breaker breaker = new Breaker();
     private final BreakerRoute breakerRoute = new BreakerRoute();
-    private final Census census;
+    private final AgentPositions census;
     private final Gauges gauges;
     private final ClockSync clocks;
     private final List<Occurrence> occurrences;
@@ -96,14 +96,14 @@ final class Coordinator {
         workload = deployment.workload();
         crew = participant.crew();
         board = participant.board();
-        census = new Census(deployment, crew);
+        census = new AgentPositions(deployment, crew);
         gauges = new Gauges(deployment, crew);
         clocks = new ClockSync(deployment, crew);
         occurrences = Occurrence.of(workload);
     }
 
-    Report run() throws InterruptedException {
-        Evidence evidence = null;
+    BenchReport run() throws InterruptedException {
+        RunEvidence evidence = null;
         try (jobs;
                 events) {
             evidence = gatherEvidence();
@@ -113,7 +113,7 @@ final class Coordinator {
             }
         }
         stopWaitingForTrouble();
-        Report report = Reporter.report(deployment, List.copyOf(problems), evidence);
+        BenchReport report = Reporter.report(deployment, List.copyOf(problems), evidence);
         List<CompletableFuture<Boolean>> told = deployment.everyone().stream()
                 .map(index -> crew.ask(index, new Task.Finish(report.status()))
                         .orTimeout(5, TimeUnit.SECONDS)
@@ -168,14 +168,14 @@ final class Coordinator {
         phaseStart = now;
     }
 
-    private Evidence gatherEvidence() throws IOException, InterruptedException {
+    private RunEvidence gatherEvidence() throws IOException, InterruptedException {
         startProcesses();
         endPhase("start");
 
         Duration wholeRun = Duration.ofNanos(1_000 * (workload.warmup() + workload.duration() + workload.settle()))
                 .plus(GATHERING);
         Groups groups = new Groups(participant.admins(0, Duration.ofSeconds(1)).get(0), deployment.map());
-        Stage stage = new Stage(
+        RunContext stage = new RunContext(
                 deployment,
                 crew,
                 board,
@@ -191,7 +191,7 @@ final class Coordinator {
         Period counted = applyLoad(stage, locator);
         endPhase("load");
 
-        Settling settling = new Settling(stage);
+        QuietWait settling = new QuietWait(stage);
         boolean quiet = settling.await();
         endPhase("settle");
 
@@ -200,10 +200,10 @@ final class Coordinator {
         crew.ask(deployment.checkers(), new Task.ReadStates(quiet ? 30_000 : 10_000), Reply.Done.class, LONG_TASK);
         endPhase("read");
 
-        Tally tally = check(stage, Bounds.inquiry(workload, occurrences, quiet, settling.deadline(), readAt));
+        CheckResults tally = check(stage, Bounds.inquiry(workload, occurrences, quiet, settling.deadline(), readAt));
         List<String> remarks = settling.report(tally);
         endPhase("check");
-        return new Evidence(
+        return new RunEvidence(
                 workload,
                 board.zero(),
                 tally,
@@ -273,7 +273,7 @@ final class Coordinator {
     /** What the servers had counted at each end of the measured period. */
     private record Period(Groups.Counts atZero, Groups.Counts atEnd) {}
 
-    private Period applyLoad(Stage stage, Locator locator) throws InterruptedException {
+    private Period applyLoad(RunContext stage, Locator locator) throws InterruptedException {
         clocks.begin(Clocks.trueMicros() + SECOND / 4 + WAKE_MICROS * workload.agents() + workload.warmup());
         Receipt woken = Futures.await(
                 "waking the agents",
@@ -328,8 +328,8 @@ final class Coordinator {
             board.sleepUntil(second * SECOND);
             sample();
             census.refresh();
-            Census.Interval interval = census.takeInterval();
-            Report.Latency latency = Report.Latency.of(interval.latency());
+            AgentPositions.Interval interval = census.takeInterval();
+            BenchReport.Latency latency = BenchReport.Latency.of(interval.latency());
             Gauges.Use use = gauges.latest();
             if (second * SECOND > -workload.warmup()
                     && (second * SECOND <= workload.duration() || latency.count() > 0)) {
@@ -350,7 +350,7 @@ final class Coordinator {
         }
     }
 
-    private Tally check(Stage stage, Inquiry inquiry) throws InterruptedException {
+    private CheckResults check(RunContext stage, Inquiry inquiry) throws InterruptedException {
         crew.ask(deployment.everyone(), new Task.Halt(), Reply.Done.class, LONG_TASK);
         Rows rows = new Rows(deployment.buckets(), participant.courier());
         for (Breaker.Operation operation : breaker.operations()) {
@@ -365,7 +365,7 @@ final class Coordinator {
         stage.outsiders().handOverRows();
         participant.courier().awaitDelivery();
         crew.ask(deployment.tracers(), new Task.HandOverRows(), Reply.Done.class, LONG_TASK);
-        Tally tally = new Tally();
+        CheckResults tally = new CheckResults();
         crew.ask(deployment.checkers(), new Task.Check(inquiry), Reply.Findings.class, LONG_TASK)
                 .forEach(found -> tally.merge(found.tally()));
         return tally;

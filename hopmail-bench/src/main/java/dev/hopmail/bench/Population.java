@@ -1,10 +1,10 @@
 package dev.hopmail.bench;
 
 import dev.hopmail.bench.agent.BenchAgent;
+import dev.hopmail.bench.agent.LoadSchedule;
 import dev.hopmail.bench.agent.Naming;
-import dev.hopmail.bench.agent.Script;
 import dev.hopmail.bench.crew.Clients;
-import dev.hopmail.bench.watch.Census;
+import dev.hopmail.bench.watch.AgentPositions;
 import dev.hopmail.bench.wire.Futures;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -19,7 +19,7 @@ final class Population {
     private Population() {}
 
     /** Returns once every agent has committed all its state. */
-    static void create(Script script, Clients clients, Census census) throws InterruptedException {
+    static void create(LoadSchedule script, Clients clients, AgentPositions census) throws InterruptedException {
         int[] hosts = script.startingHosts();
         Semaphore room = new Semaphore(IN_FLIGHT);
         AtomicReference<@Nullable String> failure = new AtomicReference<>();

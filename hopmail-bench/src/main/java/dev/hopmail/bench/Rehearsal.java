@@ -1,9 +1,9 @@
 package dev.hopmail.bench;
 
 import dev.hopmail.bench.crew.Seating;
-import dev.hopmail.bench.deploy.Choices;
 import dev.hopmail.bench.deploy.Deployment;
-import dev.hopmail.bench.report.Report;
+import dev.hopmail.bench.deploy.DeploymentChoices;
+import dev.hopmail.bench.report.BenchReport;
 import dev.hopmail.bench.workload.Workload;
 import dev.hopmail.bench.workload.WorkloadFile;
 import dev.hopmail.runtime.StartCache;
@@ -71,7 +71,7 @@ public final class Rehearsal {
         try {
             double scale = Math.min(1, Runtime.getRuntime().availableProcessors() / CORES_FOR_FULL_RATE);
             Workload workload = WorkloadFile.parse("the rehearsal", WORKLOAD).adjusted(1, scale);
-            Choices choices = new Choices(
+            DeploymentChoices choices = new DeploymentChoices(
                     0,
                     0,
                     0,
@@ -81,7 +81,7 @@ public final class Rehearsal {
                     StartCache.HOST.recordInto(recordings),
                     List.of(),
                     false);
-            Report report = Bench.lead(
+            BenchReport report = Bench.lead(
                     Deployment.local(workload, choices), new Seating(0, null, recordings, null, false, true), _ -> {});
             if (!report.problems().isEmpty()) {
                 throw new IOException(

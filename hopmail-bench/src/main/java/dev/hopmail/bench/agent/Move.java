@@ -38,7 +38,7 @@ final class Move {
     private static final long SKEW_MICROS = 5_000;
 
     private final Surroundings world;
-    private final Script script;
+    private final LoadSchedule script;
     private final Turn turn;
     private final int self;
     private final long skew;
@@ -91,14 +91,14 @@ final class Move {
     }
 
     void apply(Payload payload) {
-        Letter letter = Letter.open(payload);
+        BenchLetter letter = BenchLetter.open(payload);
         AgentGroup group = script.group(self);
-        long id = Letter.id(letter.sender(), letter.seq());
-        control.hash = Dice.fold(control.hash, id);
+        long id = BenchLetter.id(letter.sender(), letter.seq());
+        control.hash = KeyedRandom.fold(control.hash, id);
         control.applied++;
         Pages.patch(turn, Pages.Smudge.of(control.hash, script.stateBytes(self), group.dirty()));
 
-        Dice dice = new Dice(letter.luck());
+        KeyedRandom dice = new KeyedRandom(letter.luck());
         block(group.work().at(dice.share()));
         boolean breaker = dice.share() < group.breaker().value();
         if (breaker) {
@@ -125,21 +125,21 @@ final class Move {
         }
     }
 
-    private void answer(Letter letter, Dice dice) {
+    private void answer(BenchLetter letter, KeyedRandom dice) {
         Traffic stream = script.workload().traffic().get(letter.stream());
         double draw = dice.share() - stream.reply().value();
         if (draw < stream.relay().value()) {
             long now = world.now();
             if (now < script.workload().duration()) {
                 int receiver = draw < 0 ? letter.sender() : script.pick(letter.stream(), self, dice);
-                send(new Script.Send(letter.stream(), receiver, dice.next()), now);
+                send(new LoadSchedule.Send(letter.stream(), receiver, dice.next()), now);
             }
         }
     }
 
     /** Returns the message's size. */
-    private int send(Script.Send send, long due) {
-        Letter letter = new Letter(send.stream(), self, ++control.sent, due, send.luck());
+    private int send(LoadSchedule.Send send, long due) {
+        BenchLetter letter = new BenchLetter(send.stream(), self, ++control.sent, due, send.luck());
         Payload payload = script.seal(letter, send.receiver());
         turn.send(script.name(send.receiver()), payload);
         note.sent(letter, send.receiver());
@@ -189,7 +189,7 @@ final class Move {
         if (cause == Arrival.Cause.DRAINED && !script.where(self).contains(here())) {
             // The product's drain knows nothing of the group's hosts.
             long now = world.now();
-            hop(now, among(script.where(self), script.dice(Dice.Purpose.HOP_PLACE, self, now)));
+            hop(now, among(script.where(self), script.dice(KeyedRandom.Purpose.HOP_PLACE, self, now)));
         }
         if (script.hasWrongClocks()) {
             // The timer was set by the last host's clock.
@@ -270,7 +270,7 @@ final class Move {
 
     /** The host for the hop due at that time, or -1 if there is no choice. */
     private int destination(long due) {
-        Dice dice = script.dice(Dice.Purpose.HOP_PLACE, self, due);
+        KeyedRandom dice = script.dice(KeyedRandom.Purpose.HOP_PLACE, self, due);
         Cue.Rally rally = rally(due);
         if (rally != null && !rally.hosts().stream().allMatch(world::draining)) {
             return among(rally.hosts().size(), rally.hosts()::get, dice);
@@ -280,11 +280,11 @@ final class Move {
         return near >= 0 ? near : among(script.where(self), dice);
     }
 
-    private int among(Range hosts, Dice dice) {
+    private int among(Range hosts, KeyedRandom dice) {
         return among(hosts.size(), i -> hosts.start() + i, dice);
     }
 
-    private int among(int count, IntFunction<Integer> hosts, Dice dice) {
+    private int among(int count, IntFunction<Integer> hosts, KeyedRandom dice) {
         int here = here();
         IntPredicate open = host -> host != here && !world.draining(host);
         for (int tries = 0; tries < 8 && count > 0; tries++) {

@@ -41,16 +41,16 @@ public final class Note {
 
     private final Out out = new Out(48);
 
-    void applied(Letter letter, boolean breaker, boolean intact) {
+    void applied(BenchLetter letter, boolean breaker, boolean intact) {
         message(APPLIED, letter, letter.sender());
         out.writeByte((breaker ? 1 : 0) | (intact ? 0 : 2));
     }
 
-    void sent(Letter letter, int receiver) {
+    void sent(BenchLetter letter, int receiver) {
         message(SENT, letter, receiver);
     }
 
-    private void message(int tag, Letter letter, int other) {
+    private void message(int tag, BenchLetter letter, int other) {
         out.writeByte(tag);
         out.writeInt(letter.stream());
         out.writeInt(other);

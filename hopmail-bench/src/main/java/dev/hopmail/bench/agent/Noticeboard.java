@@ -40,7 +40,7 @@ public final class Noticeboard implements Surroundings {
     private static final VarHandle LONGS = MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private final MappedByteBuffer file;
-    private final Script script;
+    private final LoadSchedule script;
     private final int drainingAt;
 
     private Noticeboard(Path path) {
@@ -51,7 +51,7 @@ public final class Noticeboard implements Surroundings {
         }
         byte[] workload = new byte[file.getInt(Long.BYTES)];
         file.get(WORKLOAD_AT, workload);
-        script = new Script(Codec.of(Workload.class).decode(workload));
+        script = new LoadSchedule(Codec.of(Workload.class).decode(workload));
         drainingAt = WORKLOAD_AT + workload.length;
     }
 
@@ -85,7 +85,7 @@ public final class Noticeboard implements Surroundings {
     }
 
     @Override
-    public Script script() {
+    public LoadSchedule script() {
         return script;
     }
 

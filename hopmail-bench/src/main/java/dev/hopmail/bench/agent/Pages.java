@@ -20,7 +20,7 @@ public final class Pages {
     /** What one turn rewrites. It follows from the running hash, so it shows every message that came before. */
     public record Smudge(int offset, byte[] bytes) {
         public static Smudge of(long hash, int stateBytes, int dirty) {
-            Dice dice = new Dice(hash);
+            KeyedRandom dice = new KeyedRandom(hash);
             int length = Math.min(dirty, stateBytes);
             return new Smudge(dice.below(stateBytes - length + 1), dice.fill(new byte[length], 0));
         }
@@ -32,12 +32,12 @@ public final class Pages {
         return Math.ceilDiv(stateBytes, PAGE_BYTES);
     }
 
-    private static byte[] fresh(Script script, int agent, int stateBytes, int page) {
+    private static byte[] fresh(LoadSchedule script, int agent, int stateBytes, int page) {
         byte[] bytes = new byte[Math.min(PAGE_BYTES, stateBytes - page * PAGE_BYTES)];
-        return script.dice(Dice.Purpose.STATE, agent, page).fill(bytes, 0);
+        return script.dice(KeyedRandom.Purpose.STATE, agent, page).fill(bytes, 0);
     }
 
-    static void create(Turn turn, Script script, int agent, int stateBytes, int page) {
+    static void create(Turn turn, LoadSchedule script, int agent, int stateBytes, int page) {
         turn.set(KEYS.get(page), fresh(script, agent, stateBytes, page));
     }
 
@@ -55,7 +55,7 @@ public final class Pages {
     }
 
     /** All the bytes that an agent starts with. */
-    public static byte[] initial(Script script, int agent) {
+    public static byte[] initial(LoadSchedule script, int agent) {
         int stateBytes = script.stateBytes(agent);
         ByteBuffer all = ByteBuffer.allocate(stateBytes);
         for (int page = 0; page < count(stateBytes); page++) {

@@ -2,7 +2,7 @@ package dev.hopmail.bench.agent;
 
 /** All that a bench agent knows from outside its turn. */
 public interface Surroundings {
-    Script script();
+    LoadSchedule script();
 
     /** This machine's true wall clock at time zero, in microseconds. */
     long zero();

@@ -1,7 +1,7 @@
 package dev.hopmail.bench.breaker;
 
 import dev.hopmail.api.Connector;
-import dev.hopmail.bench.wire.Caller;
+import dev.hopmail.bench.wire.TaskCaller;
 import dev.hopmail.core.cluster.Names;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -17,13 +17,13 @@ public final class BreakerConnector implements Connector {
     private static final int TIMEOUT_MILLIS = 2_000;
 
     private final String host;
-    private final Caller<BreakerServer.Call, Result> caller;
+    private final TaskCaller<BreakerServer.Call, Result> caller;
 
     /** Connects to the setting {@code address} on first use. The setting {@code host} names the host that runs this. */
     public BreakerConnector(Map<String, String> settings) {
         host = settings.getOrDefault("host", "");
         String address = Names.checkAddress(settings.getOrDefault("address", ""));
-        caller = new Caller<>(BreakerServer.Call.class, Result.class, "the breaker", () -> {
+        caller = new TaskCaller<>(BreakerServer.Call.class, Result.class, "the breaker", () -> {
             Socket socket = new Socket();
             socket.connect(new InetSocketAddress(Names.hostOf(address), Names.portOf(address)), TIMEOUT_MILLIS);
             return socket;

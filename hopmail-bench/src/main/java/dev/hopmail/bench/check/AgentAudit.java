@@ -1,13 +1,13 @@
 package dev.hopmail.bench.check;
 
 import dev.hopmail.api.Arrival;
+import dev.hopmail.bench.agent.BenchLetter;
 import dev.hopmail.bench.agent.Control;
-import dev.hopmail.bench.agent.Dice;
-import dev.hopmail.bench.agent.Letter;
+import dev.hopmail.bench.agent.KeyedRandom;
+import dev.hopmail.bench.agent.LoadSchedule;
 import dev.hopmail.bench.agent.Naming;
 import dev.hopmail.bench.agent.Note;
 import dev.hopmail.bench.agent.Pages;
-import dev.hopmail.bench.agent.Script;
 import dev.hopmail.bench.workload.Timing;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.codec.In;
@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Replays one agent's committed turns, and compares them with what was sent to it, the breaker's record and its state. */
 final class AgentAudit implements Note.Reader {
-    private final Script script;
+    private final LoadSchedule script;
     private final Inquiry inquiry;
-    private final Tally tally;
+    private final CheckResults tally;
     private final Stopwatch stopwatch;
     private final Travels travels;
     private final int agent;
@@ -54,7 +54,13 @@ final class AgentAudit implements Note.Reader {
     private long settledIncarnation;
     private int settledHost;
 
-    AgentAudit(Script script, Inquiry inquiry, Tally tally, int agent, Dossier dossier, @Nullable FinalState state) {
+    AgentAudit(
+            LoadSchedule script,
+            Inquiry inquiry,
+            CheckResults tally,
+            int agent,
+            Dossier dossier,
+            @Nullable FinalState state) {
         this.script = script;
         this.inquiry = inquiry;
         this.tally = tally;
@@ -67,7 +73,7 @@ final class AgentAudit implements Note.Reader {
         dirty = script.group(agent).dirty();
         for (int i = 0; i < dossier.sent.size(); i++) {
             In row = dossier.open(dossier.sent.get(i));
-            sent.add(Letter.id(row.readInt(), row.readInt()));
+            sent.add(BenchLetter.id(row.readInt(), row.readInt()));
         }
         sent.sortDistinct();
         places = new int[sent.size()];
@@ -83,13 +89,13 @@ final class AgentAudit implements Note.Reader {
             checkUnsent(state.control());
         }
         if (travels.underWay()) {
-            report(Violation.OUTSTANDING, () -> "a hop never ended");
+            report(BenchViolation.OUTSTANDING, () -> "a hop never ended");
         }
         travels.finish();
         tally.add(Figure.APPLIED, 0, applied);
     }
 
-    private void report(Violation violation, Supplier<String> what) {
+    private void report(BenchViolation violation, Supplier<String> what) {
         tally.violation(violation, () -> script.name(agent) + ": " + what.get());
     }
 
@@ -121,11 +127,11 @@ final class AgentAudit implements Note.Reader {
 
     private void advance(long newTurn, long newIncarnation, int newHost) {
         if (newTurn != turn + 1) {
-            report(Violation.FORKED, () -> "turn " + newTurn + " follows turn " + turn);
+            report(BenchViolation.FORKED, () -> "turn " + newTurn + " follows turn " + turn);
         }
         if (newIncarnation < incarnation || (newIncarnation == incarnation && newHost != host && host >= 0)) {
             report(
-                    Violation.FENCED,
+                    BenchViolation.FENCED,
                     () -> "turn " + newTurn + " ran as incarnation " + newIncarnation + " on " + Naming.host(newHost)
                             + ", after incarnation " + incarnation + " on " + Naming.host(host));
         }
@@ -147,18 +153,18 @@ final class AgentAudit implements Note.Reader {
             same = one.readByte() == other.readByte();
         }
         if (!same || one.hasMore() || other.hasMore()) {
-            report(Violation.FORKED, () -> "turn " + turn + " was committed in two versions");
+            report(BenchViolation.FORKED, () -> "turn " + turn + " was committed in two versions");
         }
         return repeatTime;
     }
 
     @Override
     public void applied(int stream, int sender, int seq, long due, boolean breaker, boolean intact) {
-        long id = Letter.id(sender, seq);
+        long id = BenchLetter.id(sender, seq);
         applied++;
         // A system that never went quiet may have run more turns since its state was read.
         if (state != null && applied <= state.control().applied) {
-            hash = Dice.fold(hash, id);
+            hash = KeyedRandom.fold(hash, id);
             Pages.Smudge smudge = Pages.Smudge.of(hash, bytes.length, dirty);
             System.arraycopy(smudge.bytes(), 0, bytes, smudge.offset(), smudge.bytes().length);
         }
@@ -168,17 +174,17 @@ final class AgentAudit implements Note.Reader {
         int index = sent.indexOf(id);
         if (index < 0) {
 
-            report(Violation.STRAY, () -> message(id) + " is in no record of sends to it");
+            report(BenchViolation.STRAY, () -> message(id) + " is in no record of sends to it");
         } else if (places[index] != 0) {
-            report(Violation.DOUBLED, () -> message(id) + " was applied again in turn " + turn);
+            report(BenchViolation.DOUBLED, () -> message(id) + " was applied again in turn " + turn);
         } else {
             places[index] = applied;
             stopwatch.message(stream, sender, agent, due, time);
             if (!intact) {
-                report(Violation.DAMAGED, () -> message(id));
+                report(BenchViolation.DAMAGED, () -> message(id));
             }
             if (time > inquiry.settledBy()) {
-                report(Violation.OUTSTANDING, () -> message(id) + " was applied only after settle");
+                report(BenchViolation.OUTSTANDING, () -> message(id) + " was applied only after settle");
             }
         }
     }
@@ -211,9 +217,9 @@ final class AgentAudit implements Note.Reader {
                 continue;
             }
             if (places[i] < places[i - 1]) {
-                report(Violation.REORDERED, () -> message(id) + " was applied before " + message(before));
+                report(BenchViolation.REORDERED, () -> message(id) + " was applied before " + message(before));
             } else if (places[i - 1] == 0 && !inquiry.quiet()) {
-                report(Violation.REORDERED, () -> message(id) + " was applied without " + message(before));
+                report(BenchViolation.REORDERED, () -> message(id) + " was applied without " + message(before));
             }
         }
     }
@@ -225,12 +231,12 @@ final class AgentAudit implements Note.Reader {
         for (int i = 0; i < dossier.sent.size(); i++) {
             In row = dossier.open(dossier.sent.get(i));
             int sender = row.readInt();
-            long id = Letter.id(sender, row.readInt());
+            long id = BenchLetter.id(sender, row.readInt());
             int index = sent.indexOf(id);
             if (places[index] == 0) {
                 places[index] = -1;
                 report(
-                        inquiry.quiet() ? Violation.LOST : Violation.OUTSTANDING,
+                        inquiry.quiet() ? BenchViolation.LOST : BenchViolation.OUTSTANDING,
                         () -> message(id) + " was never applied");
                 stopwatch.message(row.readInt(), sender, agent, row.readLong(), Timing.ENDLESS);
             }
@@ -242,17 +248,17 @@ final class AgentAudit implements Note.Reader {
         long newest = 0;
         for (int i = 0; i < dossier.operated.size(); i++) {
             In row = dossier.open(dossier.operated.get(i));
-            long id = Letter.id(row.readInt(), row.readInt());
+            long id = BenchLetter.id(row.readInt(), row.readInt());
             long actedAs = row.readLong();
             if (actedAs < newest) {
-                report(Violation.FENCED, () -> "the breaker obeyed incarnation " + actedAs + " after a later one");
+                report(BenchViolation.FENCED, () -> "the breaker obeyed incarnation " + actedAs + " after a later one");
             }
             newest = Math.max(newest, actedAs);
             Long due = breakerTurns.get(id);
             if (due == null) {
-                report(Violation.OPERATED_WITHOUT_TURN, () -> message(id));
+                report(BenchViolation.OPERATED_WITHOUT_TURN, () -> message(id));
             } else if (!operated.add(id)) {
-                report(Violation.OPERATED_TWICE, () -> message(id));
+                report(BenchViolation.OPERATED_TWICE, () -> message(id));
             } else if (due >= 0) {
                 tally.time(Figure.BREAKER_LATENCY, 0, row.readLong() - due);
             }
@@ -261,7 +267,7 @@ final class AgentAudit implements Note.Reader {
         for (long id : breakerTurns.keySet()) {
             if (!operated.contains(id)) {
                 report(
-                        inquiry.quiet() ? Violation.NOT_OPERATED : Violation.OUTSTANDING,
+                        inquiry.quiet() ? BenchViolation.NOT_OPERATED : BenchViolation.OUTSTANDING,
                         () -> "no operation for " + message(id));
             }
         }
@@ -271,14 +277,14 @@ final class AgentAudit implements Note.Reader {
         Control control = found.control();
         if (control.hash != hash || control.applied > applied || (inquiry.quiet() && control.applied < applied)) {
             report(
-                    Violation.STATE_DIFFERS,
+                    BenchViolation.STATE_DIFFERS,
                     () -> "its state holds " + control.applied + " messages with hash " + Long.toHexString(control.hash)
                             + ", but its turns give " + applied + " with " + Long.toHexString(hash));
         }
         CRC32C crc = new CRC32C();
         crc.update(bytes);
         if (crc.getValue() != found.checksum()) {
-            report(Violation.WRONG_BYTES, () -> "its pages are not what its turns wrote");
+            report(BenchViolation.WRONG_BYTES, () -> "its pages are not what its turns wrote");
         }
         Location where = found.location();
         if (inquiry.quiet()
@@ -287,7 +293,7 @@ final class AgentAudit implements Note.Reader {
                         || (where.incarnation() == settledIncarnation
                                 && !where.host().equals(Naming.host(settledHost))))) {
             report(
-                    Violation.NOT_ONE_COPY,
+                    BenchViolation.NOT_ONE_COPY,
                     () -> "it is at " + where + ", but last ran as incarnation " + settledIncarnation + " on "
                             + Naming.host(settledHost));
         }
@@ -296,8 +302,8 @@ final class AgentAudit implements Note.Reader {
     /** Messages that fell due and that the agent never got round to are infinitely late too. */
     private void checkUnsent(Control control) {
         for (long due = control.nextSend; due != Timing.ENDLESS; due = script.sendAfter(agent, due)) {
-            Script.Send send = script.sendAt(agent, due);
-            report(Violation.OUTSTANDING, () -> "a message that fell due was never sent");
+            LoadSchedule.Send send = script.sendAt(agent, due);
+            report(BenchViolation.OUTSTANDING, () -> "a message that fell due was never sent");
             stopwatch.message(send.stream(), agent, send.receiver(), due, Timing.ENDLESS);
         }
     }

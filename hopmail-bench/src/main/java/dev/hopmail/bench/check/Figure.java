@@ -1,8 +1,8 @@
 package dev.hopmail.bench.check;
 
-/** What a {@link Tally} holds. Each has a sum, a histogram of microseconds or both, for each of its indexes. */
+/** What a {@link CheckResults} holds. Each has a sum, a histogram of microseconds or both, for each of its indexes. */
 public enum Figure {
-    /** By {@link Violation}. */
+    /** By {@link BenchViolation}. */
     VIOLATIONS,
     /** All messages applied, with warm-up and probes. */
     APPLIED,

@@ -1,6 +1,6 @@
 package dev.hopmail.bench.check;
 
-import dev.hopmail.bench.agent.Script;
+import dev.hopmail.bench.agent.LoadSchedule;
 import dev.hopmail.bench.wire.Futures;
 import dev.hopmail.client.Client;
 import java.time.Duration;
@@ -20,7 +20,7 @@ public final class StateReader {
     private final Map<Integer, String> failures = new ConcurrentHashMap<>();
 
     /** Reads the agents, and gives up on the rest once no read has succeeded for {@code patience}. */
-    public StateReader(Script script, List<? extends Client> clients, int[] agents, Duration patience)
+    public StateReader(LoadSchedule script, List<? extends Client> clients, int[] agents, Duration patience)
             throws InterruptedException {
         Semaphore room = new Semaphore(KIB_IN_FLIGHT);
         long progressAt = System.nanoTime();
@@ -58,9 +58,9 @@ public final class StateReader {
     }
 
     /** In a system that is still busy, a read that fails shows only that it is behind. */
-    public void reportFailures(Script script, boolean quiet, Tally tally) {
+    public void reportFailures(LoadSchedule script, boolean quiet, CheckResults tally) {
         failures.forEach((agent, cause) -> tally.violation(
-                quiet ? Violation.NOT_ONE_COPY : Violation.OUTSTANDING,
+                quiet ? BenchViolation.NOT_ONE_COPY : BenchViolation.OUTSTANDING,
                 () -> script.name(agent) + " cannot be read: " + cause));
     }
 }

@@ -11,9 +11,9 @@ final class Stopwatch {
     private final Workload workload;
     private final List<Inquiry.Window> windows;
     private final long settledBy;
-    private final Tally tally;
+    private final CheckResults tally;
 
-    Stopwatch(Workload workload, Inquiry inquiry, Tally tally) {
+    Stopwatch(Workload workload, Inquiry inquiry, CheckResults tally) {
         this.workload = workload;
         this.windows = inquiry.windows();
         this.settledBy = inquiry.settledBy();

@@ -16,13 +16,13 @@ final class Travels {
     private record Journey(long due, int from, int to) {}
 
     private final Inquiry inquiry;
-    private final Tally tally;
+    private final CheckResults tally;
     private final int group;
     private final int groups;
     private final List<Stay> stays = new ArrayList<>();
     private @Nullable Journey journey;
 
-    Travels(Workload workload, int agent, Inquiry inquiry, Tally tally) {
+    Travels(Workload workload, int agent, Inquiry inquiry, CheckResults tally) {
         this.inquiry = inquiry;
         this.tally = tally;
         group = workload.groupOf(agent);

@@ -13,14 +13,14 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Takes each chunk of rows to the participant that checks its bucket. */
 public final class Courier implements Rows.Sink {
-    private final Crew crew;
+    private final Participants crew;
     private final List<Integer> checkers;
     private final int self;
     private final Spool spool;
     private final AtomicLong chunks = new AtomicLong();
     private final Map<Long, CompletableFuture<Reply>> unconfirmed = new ConcurrentHashMap<>();
 
-    Courier(Deployment deployment, int self, Crew crew, Spool spool) {
+    Courier(Deployment deployment, int self, Participants crew, Spool spool) {
         this.crew = crew;
         this.self = self;
         this.spool = spool;

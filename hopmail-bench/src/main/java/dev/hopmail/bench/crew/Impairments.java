@@ -1,7 +1,7 @@
 package dev.hopmail.bench.crew;
 
 import dev.hopmail.bench.agent.Naming;
-import dev.hopmail.bench.workload.Event;
+import dev.hopmail.bench.workload.WorkloadEvent;
 import dev.hopmail.runtime.fault.Impairable;
 import dev.hopmail.runtime.fault.NetworkFaults;
 import java.time.Duration;
@@ -41,7 +41,7 @@ final class Impairments {
                                 task.peers().stream().filter(matters).collect(Collectors.toSet()))));
     }
 
-    private static Runnable apply(NetworkFaults faults, Event event, Set<String> on, Set<String> peers) {
+    private static Runnable apply(NetworkFaults faults, WorkloadEvent event, Set<String> on, Set<String> peers) {
         return switch (event.action()) {
             case BLACKOUT -> faults.silence(on);
             case PARTITION -> faults.partition(on, peers);

@@ -1,14 +1,14 @@
 package dev.hopmail.bench.crew;
 
 import dev.hopmail.bench.agent.Noticeboard;
-import dev.hopmail.bench.check.Checker;
+import dev.hopmail.bench.check.CheckResults;
 import dev.hopmail.bench.check.Inquiry;
+import dev.hopmail.bench.check.RecordChecker;
 import dev.hopmail.bench.check.Rows;
 import dev.hopmail.bench.check.Spool;
 import dev.hopmail.bench.check.StateReader;
-import dev.hopmail.bench.check.Tally;
+import dev.hopmail.bench.deploy.BenchMachine;
 import dev.hopmail.bench.deploy.Deployment;
-import dev.hopmail.bench.deploy.Site;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.fault.Clocks;
@@ -40,9 +40,9 @@ public final class Participant implements AutoCloseable {
     private final ClusterFolder folder;
     private final Noticeboard board;
     private final Spool spool;
-    private final Crew crew;
+    private final Participants crew;
     private final Courier courier;
-    private final Scribe scribe;
+    private final TraceFollower scribe;
     private final Processes processes;
     private volatile @Nullable StateReader states;
     private volatile long lastTaskNanos = System.nanoTime();
@@ -55,13 +55,13 @@ public final class Participant implements AutoCloseable {
             folder = workspace.openCluster(deployment, seating.prepared());
             board = Noticeboard.create(workspace.noticeboard(), deployment.workload());
             spool = own(new Spool(workspace.spool()));
-            crew = own(new Crew(
+            crew = own(new Participants(
                     deployment,
                     seating.index(),
                     Credentials.load(folder.credentials(Deployment.PARTICIPANT.name())),
                     this::perform));
             courier = new Courier(deployment, seating.index(), crew, spool);
-            scribe = own(new Scribe(workspace.trace(), board, new Rows(deployment.buckets(), courier)));
+            scribe = own(new TraceFollower(workspace.trace(), board, new Rows(deployment.buckets(), courier)));
             processes = own(new Processes(deployment, seating, folder, workspace, board, outside));
             if (deployment.sites().size() > 1) {
                 crew.listen(seating.listenAddress(site(), site().port()));
@@ -78,7 +78,7 @@ public final class Participant implements AutoCloseable {
         return resource;
     }
 
-    private Site site() {
+    private BenchMachine site() {
         return deployment.sites().get(seating.index());
     }
 
@@ -90,7 +90,7 @@ public final class Participant implements AutoCloseable {
         return deployment;
     }
 
-    public Crew crew() {
+    public Participants crew() {
         return crew;
     }
 
@@ -173,7 +173,8 @@ public final class Participant implements AutoCloseable {
 
     private Reply check(Inquiry inquiry) {
         StateReader read = Objects.requireNonNull(states, "the states have not been read");
-        Tally tally = Checker.check(board.script(), inquiry, spool, deployment.buckets(), this::checks, read::state);
+        CheckResults tally =
+                RecordChecker.check(board.script(), inquiry, spool, deployment.buckets(), this::checks, read::state);
         read.reportFailures(board.script(), inquiry.quiet(), tally);
         return new Reply.Findings(tally.pack());
     }

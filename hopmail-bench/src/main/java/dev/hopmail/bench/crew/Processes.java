@@ -3,10 +3,10 @@ package dev.hopmail.bench.crew;
 import dev.hopmail.bench.agent.Naming;
 import dev.hopmail.bench.agent.Noticeboard;
 import dev.hopmail.bench.breaker.BreakerConnector;
-import dev.hopmail.bench.deploy.Choices;
 import dev.hopmail.bench.deploy.Deployment;
+import dev.hopmail.bench.deploy.DeploymentChoices;
 import dev.hopmail.bench.wire.Futures;
-import dev.hopmail.bench.workload.Event;
+import dev.hopmail.bench.workload.WorkloadEvent;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.runtime.cluster.ClusterFolder;
@@ -43,7 +43,7 @@ final class Processes implements AutoCloseable {
     private final Map<String, Mirror> oldDisks = new ConcurrentHashMap<>();
     private final Impairments impairments = new Impairments();
     private final Traps traps = new Traps();
-    private final Meter meter = new Meter();
+    private final ProcessMeter meter = new ProcessMeter();
 
     Processes(
             Deployment deployment,
@@ -57,7 +57,7 @@ final class Processes implements AutoCloseable {
         this.board = board;
         logs = seating.logs();
         orderly = seating.orderly();
-        Choices choices = deployment.choices();
+        DeploymentChoices choices = deployment.choices();
         List<String> tuning = choices.tuning().stream()
                 .flatMap(setting -> Stream.of("--tuning", setting))
                 .toList();
@@ -141,7 +141,7 @@ final class Processes implements AutoCloseable {
         return new Reply.Done();
     }
 
-    private synchronized void stop(List<Puppet> processes, Event.Action how) throws InterruptedException {
+    private synchronized void stop(List<Puppet> processes, WorkloadEvent.Action how) throws InterruptedException {
         processes.forEach(process -> stopped.add(process.name()));
         Futures.await(
                 "stopping processes",
@@ -155,10 +155,10 @@ final class Processes implements AutoCloseable {
                         .toList()));
     }
 
-    private void revive(List<Puppet> processes, Event.Disk disk) throws IOException {
+    private void revive(List<Puppet> processes, WorkloadEvent.Disk disk) throws IOException {
         for (Puppet process : processes) {
             // A host keeps nothing on disk.
-            if (disk != Event.Disk.INTACT && !Naming.isHost(process.name())) {
+            if (disk != WorkloadEvent.Disk.INTACT && !Naming.isHost(process.name())) {
                 replaceDisk(process.name(), disk);
             }
             process.resume();
@@ -170,13 +170,13 @@ final class Processes implements AutoCloseable {
         }
     }
 
-    private void replaceDisk(String server, Event.Disk disk) throws IOException {
-        if (disk == Event.Disk.OLD && !oldDisks.containsKey(server)) {
+    private void replaceDisk(String server, WorkloadEvent.Disk disk) throws IOException {
+        if (disk == WorkloadEvent.Disk.OLD && !oldDisks.containsKey(server)) {
             throw new IllegalStateException(
                     server + " cannot get back its disk of time zero, since it has had none yet");
         }
         Workspace.delete(folder.data(server));
-        if (disk == Event.Disk.OLD) {
+        if (disk == WorkloadEvent.Disk.OLD) {
             new Mirror(workspace.oldDisk(server), folder.data(server)).pass();
         }
     }

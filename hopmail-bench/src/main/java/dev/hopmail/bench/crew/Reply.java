@@ -1,7 +1,7 @@
 package dev.hopmail.bench.crew;
 
-import dev.hopmail.bench.check.Recorder;
-import dev.hopmail.bench.check.Tally;
+import dev.hopmail.bench.check.CheckResults;
+import dev.hopmail.bench.check.TurnRecorder;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Observer;
 import java.util.List;
@@ -15,7 +15,7 @@ public sealed interface Reply {
     record Time(long wallMicros) implements Reply {}
 
     @Tag(3)
-    record Traced(Recorder.News news) implements Reply {}
+    record Traced(TurnRecorder.News news) implements Reply {}
 
     /**
      * What a machine's processes have used so far.
@@ -37,7 +37,7 @@ public sealed interface Reply {
             implements Reply {}
 
     @Tag(5)
-    record Findings(Tally.Packed tally) implements Reply {}
+    record Findings(CheckResults.Packed tally) implements Reply {}
 
     @Tag(6)
     record Trapped(String server, Observer.Hop hop) implements Reply {}

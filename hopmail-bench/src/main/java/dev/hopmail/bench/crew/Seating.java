@@ -1,6 +1,6 @@
 package dev.hopmail.bench.crew;
 
-import dev.hopmail.bench.deploy.Site;
+import dev.hopmail.bench.deploy.BenchMachine;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ public record Seating(
         return new Seating(0, null, work, null, false, false);
     }
 
-    public InetSocketAddress listenAddress(Site site, int port) {
+    public InetSocketAddress listenAddress(BenchMachine site, int port) {
         return listenOnAll ? new InetSocketAddress(port) : new InetSocketAddress(site.address(), port);
     }
 }

@@ -1,8 +1,8 @@
 package dev.hopmail.bench.crew;
 
 import dev.hopmail.bench.check.Inquiry;
-import dev.hopmail.bench.workload.Event;
 import dev.hopmail.bench.workload.Real;
+import dev.hopmail.bench.workload.WorkloadEvent;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Observer;
@@ -64,11 +64,11 @@ public sealed interface Task {
 
     /** Kills, pauses or cuts the power of processes. */
     @Tag(20)
-    record Stop(List<String> processes, Event.Action how) implements Fault {}
+    record Stop(List<String> processes, WorkloadEvent.Action how) implements Fault {}
 
     /** Resumes or restarts processes. */
     @Tag(21)
-    record Revive(List<String> processes, Event.Disk disk) implements Fault {}
+    record Revive(List<String> processes, WorkloadEvent.Disk disk) implements Fault {}
 
     /** Copies servers' disks for a later restart. A rehearsal does most of the copying without freezing them. */
     @Tag(22)
@@ -76,7 +76,7 @@ public sealed interface Task {
 
     /** Starts a network event, or the silence of a blackout. */
     @Tag(23)
-    record Impair(int occurrence, Event event, List<String> on, List<String> peers) implements Fault {}
+    record Impair(int occurrence, WorkloadEvent event, List<String> on, List<String> peers) implements Fault {}
 
     @Tag(24)
     record Heal(int occurrence) implements Fault {}

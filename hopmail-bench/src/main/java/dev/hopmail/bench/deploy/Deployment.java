@@ -2,7 +2,7 @@ package dev.hopmail.bench.deploy;
 
 import dev.hopmail.bench.agent.BenchAgent;
 import dev.hopmail.bench.agent.Naming;
-import dev.hopmail.bench.check.Checker;
+import dev.hopmail.bench.check.RecordChecker;
 import dev.hopmail.bench.workload.Workload;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
@@ -28,7 +28,8 @@ import java.util.zip.CRC32C;
  * @param sites the machines, in the order of their participants' indexes
  * @param leaderCores how many cores are kept for depots' leaders: one for each depot, or none
  */
-public record Deployment(Workload workload, Choices choices, List<Site> sites, ClusterMap map, int leaderCores) {
+public record Deployment(
+        Workload workload, DeploymentChoices choices, List<BenchMachine> sites, ClusterMap map, int leaderCores) {
     /** The client that sends external streams and probes, and that network events can hit. */
     public static final Identity OUTSIDE = new Identity(Identity.Role.SEND, "outside");
 
@@ -45,7 +46,7 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
     private static final List<String> TYPES = List.of(BenchAgent.TYPE);
 
     /** Everything on this machine, on free loopback ports. */
-    public static Deployment local(Workload workload, Choices choices) throws IOException {
+    public static Deployment local(Workload workload, DeploymentChoices choices) throws IOException {
         // Leaders at a third of their capacity can catch up after a fault, as long as there are cores for more of them.
         int roomy = (int) Math.min(
                 Math.ceil(3 * workload.peakRate() / DEPOT_RATE),
@@ -64,7 +65,8 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
         return new Deployment(
                 workload,
                 choices,
-                List.of(new Site(Planner.LOCAL_MACHINE, 0, Site.Role.DRIVER, Names.hostOf(own), Names.portOf(own))),
+                List.of(new BenchMachine(
+                        Planner.LOCAL_MACHINE, 0, BenchMachine.Role.DRIVER, Names.hostOf(own), Names.portOf(own))),
                 map,
                 leaderCores(workload, new Topology(map).depots().size()));
     }
@@ -81,14 +83,14 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
     }
 
     /** One server on each server machine, and each region's hosts shared out among its host machines. */
-    public static Deployment across(Workload workload, Choices choices, List<Site> sites) {
+    public static Deployment across(Workload workload, DeploymentChoices choices, List<BenchMachine> sites) {
         if (choices.servers() != 0) {
             throw new IllegalArgumentException(
                     "with a machine list each server machine runs one server, so leave out --servers");
         }
         List<ClusterMap.Server> servers = new ArrayList<>();
-        for (Site site : sites) {
-            if (site.role() == Site.Role.SERVER) {
+        for (BenchMachine site : sites) {
+            if (site.role() == BenchMachine.Role.SERVER) {
                 servers.add(new ClusterMap.Server(
                         "server-" + servers.size(), site.serverAddress(0), region(site.region()), site.name()));
             }
@@ -96,8 +98,8 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
         List<ClusterMap.Host> hosts = new ArrayList<>();
         for (int region = 0; region < workload.regions().size(); region++) {
             int wanted = region;
-            List<Site> here = sites.stream()
-                    .filter(site -> site.role() == Site.Role.HOST && site.region() == wanted)
+            List<BenchMachine> here = sites.stream()
+                    .filter(site -> site.role() == BenchMachine.Role.HOST && site.region() == wanted)
                     .toList();
             if (here.isEmpty()) {
                 throw new IllegalArgumentException("the machine list has no host machine in region " + region);
@@ -113,7 +115,7 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
         return new Deployment(workload, choices, sites, Planner.plan("bench", servers, hosts, layout, TYPES), 0);
     }
 
-    private static Layout layout(Workload workload, Choices choices, int leastDepots) {
+    private static Layout layout(Workload workload, DeploymentChoices choices, int leastDepots) {
         int depots = Math.max(leastDepots, (int) Math.ceil(workload.peakRate() / DEPOT_RATE));
         int size = depots <= Math.max(3, workload.regions().size())
                 ? 0
@@ -167,8 +169,8 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
 
     /** The participant that leads the run: the first driver, or else the first host machine. */
     public int coordinator() {
-        List<Integer> drivers = withRole(Site.Role.DRIVER);
-        return (drivers.isEmpty() ? withRole(Site.Role.HOST) : drivers).getFirst();
+        List<Integer> drivers = withRole(BenchMachine.Role.DRIVER);
+        return (drivers.isEmpty() ? withRole(BenchMachine.Role.HOST) : drivers).getFirst();
     }
 
     public List<Integer> everyone() {
@@ -177,19 +179,19 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
 
     /** The participants that read servers' traces. */
     public List<Integer> tracers() {
-        return sites.size() == 1 ? everyone() : withRole(Site.Role.SERVER);
+        return sites.size() == 1 ? everyone() : withRole(BenchMachine.Role.SERVER);
     }
 
     /** The participants among which the record is split. */
     public List<Integer> checkers() {
-        return sites.size() == 1 ? everyone() : withRole(Site.Role.HOST);
+        return sites.size() == 1 ? everyone() : withRole(BenchMachine.Role.HOST);
     }
 
     public int buckets() {
-        return Checker.buckets(workload, checkers().size());
+        return RecordChecker.buckets(workload, checkers().size());
     }
 
-    private List<Integer> withRole(Site.Role role) {
+    private List<Integer> withRole(BenchMachine.Role role) {
         return everyone().stream()
                 .filter(index -> sites.get(index).role() == role)
                 .toList();
@@ -200,7 +202,7 @@ public record Deployment(Workload workload, Choices choices, List<Site> sites, C
         CRC32C crc = new CRC32C();
         crc.update(Codec.of(Workload.class).encode(workload));
         crc.update(Codec.of(ClusterMap.class).encode(map));
-        crc.update(Codec.of(Choices.class).encode(choices));
+        crc.update(Codec.of(DeploymentChoices.class).encode(choices));
         return crc.getValue();
     }
 

@@ -1,14 +1,14 @@
 package dev.hopmail.bench.event;
 
 import dev.hopmail.bench.agent.Cue;
-import dev.hopmail.bench.agent.Dice;
+import dev.hopmail.bench.agent.KeyedRandom;
 import dev.hopmail.bench.agent.Naming;
 import dev.hopmail.bench.crew.Reply;
 import dev.hopmail.bench.crew.Task;
 import dev.hopmail.bench.wire.Futures;
-import dev.hopmail.bench.workload.Event;
 import dev.hopmail.bench.workload.Range;
 import dev.hopmail.bench.workload.Real;
+import dev.hopmail.bench.workload.WorkloadEvent;
 import dev.hopmail.client.Sender;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
@@ -39,13 +39,13 @@ final class Actions {
         void run() throws InterruptedException;
     }
 
-    private final Stage stage;
+    private final RunContext stage;
     private final Roll roll;
     private final BreakerRoute breaker;
     private final List<Occurrence> all;
     private final Sender cues;
 
-    Actions(Stage stage, Roll roll, BreakerRoute breaker, List<Occurrence> all) {
+    Actions(RunContext stage, Roll roll, BreakerRoute breaker, List<Occurrence> all) {
         this.stage = stage;
         this.roll = roll;
         this.breaker = breaker;
@@ -54,7 +54,7 @@ final class Actions {
     }
 
     /** Does the action to the occurrence's target. Its ending is run after the occurrence has been marked as ended. */
-    Ending begin(Occurrence occurrence, Dice dice) throws InterruptedException {
+    Ending begin(Occurrence occurrence, KeyedRandom dice) throws InterruptedException {
         return switch (occurrence.event().action()) {
             case KILL, BLACKOUT, PAUSE -> stop(occurrence);
             case PARTITION, ONE_WAY, LINK ->
@@ -75,10 +75,10 @@ final class Actions {
     }
 
     private Ending stop(Occurrence occurrence) throws InterruptedException {
-        Event event = occurrence.event();
+        WorkloadEvent event = occurrence.event();
         List<String> victims = roll.stop(occurrence.target().processes());
         stage.groups().setStopped(victims, true);
-        Ending silence = event.action() == Event.Action.BLACKOUT ? impair(occurrence, victims) : () -> {};
+        Ending silence = event.action() == WorkloadEvent.Action.BLACKOUT ? impair(occurrence, victims) : () -> {};
         stage.crew().tell(roll.participantsOf(victims), new Task.Stop(victims, event.action()));
         if (occurrence.destroys()) {
             return () -> replace(victims);
@@ -92,7 +92,7 @@ final class Actions {
     }
 
     private void replace(List<String> lost) throws InterruptedException {
-        for (String server : new Target(lost, "").servers()) {
+        for (String server : new EventTarget(lost, "").servers()) {
             ClusterMap.Server spare;
             try {
                 spare = roll.spareFor(server);
@@ -119,7 +119,7 @@ final class Actions {
     }
 
     private Ending impair(Occurrence occurrence, List<String> on) throws InterruptedException {
-        boolean blackout = occurrence.event().action() == Event.Action.BLACKOUT;
+        boolean blackout = occurrence.event().action() == WorkloadEvent.Action.BLACKOUT;
         Task.Impair impair = new Task.Impair(
                 occurrence.number(), occurrence.event(), on, blackout ? List.of() : roll.peers(occurrence.event(), on));
         // Only servers talk to hosts, so nobody else need know that hosts have gone silent.
@@ -136,11 +136,11 @@ final class Actions {
 
     /** Gives each of the occurrence's processes the sum of the slow disks and wrong clocks now in force on it. */
     private synchronized void afflict(Occurrence changed) throws InterruptedException {
-        Map<String, List<Event>> causes = new HashMap<>();
+        Map<String, List<WorkloadEvent>> causes = new HashMap<>();
         for (Occurrence other : all) {
             if (other.inForce()
-                    && (other.event().action() == Event.Action.SLOW_DISK
-                            || other.event().action() == Event.Action.CLOCK)) {
+                    && (other.event().action() == WorkloadEvent.Action.SLOW_DISK
+                            || other.event().action() == WorkloadEvent.Action.CLOCK)) {
                 other.target()
                         .processes()
                         .forEach(name -> causes.computeIfAbsent(name, _ -> new ArrayList<>())
@@ -150,21 +150,25 @@ final class Actions {
         var alike = changed.target().processes().stream()
                 .collect(Collectors.groupingBy(name -> causes.getOrDefault(name, List.of())));
         for (var entry : alike.entrySet()) {
-            List<Event> events = entry.getKey();
+            List<WorkloadEvent> events = entry.getKey();
             stage.crew()
                     .tell(
                             roll.participantsOf(entry.getValue()),
                             new Task.Afflict(
                                     entry.getValue(),
-                                    events.stream().mapToLong(Event::delay).sum(),
-                                    events.stream().mapToLong(Event::skew).sum(),
+                                    events.stream()
+                                            .mapToLong(WorkloadEvent::delay)
+                                            .sum(),
+                                    events.stream()
+                                            .mapToLong(WorkloadEvent::skew)
+                                            .sum(),
                                     Real.of(events.stream()
                                                     .mapToDouble(event ->
                                                             1 + event.drift().value())
                                                     .reduce(1, (a, b) -> a * b)
                                             - 1)));
         }
-        if (changed.event().action() == Event.Action.CLOCK) {
+        if (changed.event().action() == WorkloadEvent.Action.CLOCK) {
             // Their timers were set by the clock as it was. Woken, they set them again, and the load keeps its
             // schedule.
             stage.census().refresh();
@@ -183,7 +187,7 @@ final class Actions {
     private void drain(Occurrence occurrence, boolean draining) throws InterruptedException {
         BitSet hosts = occurrence.target().hosts();
         for (Occurrence other : all) {
-            if (!draining && other.inForce() && other.event().action() == Event.Action.DRAIN) {
+            if (!draining && other.inForce() && other.event().action() == WorkloadEvent.Action.DRAIN) {
                 hosts.andNot(other.target().hosts());
             }
         }
@@ -200,8 +204,8 @@ final class Actions {
         }
     }
 
-    private void rally(Occurrence occurrence, Dice dice) {
-        Event event = occurrence.event();
+    private void rally(Occurrence occurrence, KeyedRandom dice) {
+        WorkloadEvent event = occurrence.event();
         Range group = stage.workload().groups().get(event.group()).agents();
         List<Integer> hosts = occurrence.target().hosts().stream().boxed().toList();
         long until = occurrence.landed() + event.timing().length();

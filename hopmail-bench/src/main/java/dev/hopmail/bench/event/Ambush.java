@@ -1,6 +1,6 @@
 package dev.hopmail.bench.event;
 
-import dev.hopmail.bench.agent.Dice;
+import dev.hopmail.bench.agent.KeyedRandom;
 import dev.hopmail.bench.agent.Naming;
 import dev.hopmail.bench.crew.Reply;
 import dev.hopmail.bench.crew.Task;
@@ -30,19 +30,19 @@ final class Ambush {
 
     /** Lands the event. {@code traveller} is the agent that is hopping. */
     interface Blow {
-        void land(Target target, int traveller) throws InterruptedException;
+        void land(EventTarget target, int traveller) throws InterruptedException;
     }
 
-    private final Stage stage;
+    private final RunContext stage;
     private final Chooser chooser;
 
-    Ambush(Stage stage, Chooser chooser) {
+    Ambush(RunContext stage, Chooser chooser) {
         this.stage = stage;
         this.chooser = chooser;
     }
 
     /** One at a time, since a server has one trap. */
-    synchronized void spring(Occurrence occurrence, Dice dice, Blow blow) throws InterruptedException {
+    synchronized void spring(Occurrence occurrence, KeyedRandom dice, Blow blow) throws InterruptedException {
         Selector.Kind end = occurrence.event().on().kind();
         List<HopStep> steps = end.betweenDistricts() ? BETWEEN_DISTRICTS : ANY_HOP;
         HopStep step = steps.get(dice.below(steps.size()));
@@ -76,7 +76,7 @@ final class Ambush {
         }
     }
 
-    private Target endOf(Reply.Trapped trapped, HopStep step, Selector.Kind end) throws InterruptedException {
+    private EventTarget endOf(Reply.Trapped trapped, HopStep step, Selector.Kind end) throws InterruptedException {
         Observer.Hop hop = trapped.hop();
         boolean heldAtSource = step.compareTo(HopStep.COMMITTED) <= 0;
         String process = switch (end) {
@@ -85,7 +85,7 @@ final class Ambush {
             case HOP_SOURCE_DEPOT -> heldAtSource ? trapped.server() : chooser.leaderOf(hop.fromDepot());
             default -> heldAtSource ? chooser.leaderOf(hop.toDepot()) : trapped.server();
         };
-        return new Target(
+        return new EventTarget(
                 List.of(process),
                 hop.agent() + " from " + hop.fromHost() + " to " + hop.toHost() + ", at " + Units.word(step));
     }

@@ -3,7 +3,7 @@ package dev.hopmail.bench.event;
 import dev.hopmail.bench.breaker.BreakerServer;
 import dev.hopmail.bench.crew.Task;
 import dev.hopmail.bench.deploy.Deployment;
-import dev.hopmail.bench.workload.Event;
+import dev.hopmail.bench.workload.WorkloadEvent;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,7 +15,7 @@ public final class BreakerRoute implements BreakerServer.Route {
     /** Linux's least wait before it sends a lost packet again. */
     private static final long RETRANSMIT_MICROS = 200_000;
 
-    private record Rule(Event event, Set<String> hosts) {}
+    private record Rule(WorkloadEvent event, Set<String> hosts) {}
 
     private final Map<Integer, Rule> rules = new ConcurrentHashMap<>();
 
@@ -34,12 +34,12 @@ public final class BreakerRoute implements BreakerServer.Route {
         RandomGenerator random = ThreadLocalRandom.current();
         long micros = 0;
         for (Rule rule : rules.values()) {
-            Event event = rule.event();
+            WorkloadEvent event = rule.event();
             if (!rule.hosts().contains(host)) {
                 continue;
             }
-            if (event.action() == Event.Action.PARTITION
-                    || (event.action() == Event.Action.ONE_WAY && toBreaker)
+            if (event.action() == WorkloadEvent.Action.PARTITION
+                    || (event.action() == WorkloadEvent.Action.ONE_WAY && toBreaker)
                     || event.loss().value() == 1) {
                 return -1;
             }

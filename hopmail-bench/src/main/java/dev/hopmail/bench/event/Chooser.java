@@ -1,9 +1,9 @@
 package dev.hopmail.bench.event;
 
-import dev.hopmail.bench.agent.Dice;
+import dev.hopmail.bench.agent.KeyedRandom;
 import dev.hopmail.bench.agent.Naming;
-import dev.hopmail.bench.workload.Event;
 import dev.hopmail.bench.workload.Selector;
+import dev.hopmail.bench.workload.WorkloadEvent;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,20 +11,20 @@ import java.util.List;
 
 /** Resolves selectors, other than those that wait for a hop. */
 final class Chooser {
-    private final Stage stage;
+    private final RunContext stage;
     private final Roll roll;
 
-    Chooser(Stage stage, Roll roll) {
+    Chooser(RunContext stage, Roll roll) {
         this.stage = stage;
         this.roll = roll;
     }
 
-    Target choose(Event event, Dice dice) throws InterruptedException {
+    EventTarget choose(WorkloadEvent event, KeyedRandom dice) throws InterruptedException {
         Selector on = event.on();
         return switch (on.kind()) {
-            case ALL, HOST, REGION, SERVERS -> new Target(roll.named(on), "");
+            case ALL, HOST, REGION, SERVERS -> new EventTarget(roll.named(on), "");
             case ANY ->
-                new Target(
+                new EventTarget(
                         dice.shuffled(runningHosts(on.range().size()))
                                 .subList(0, on.range().size()),
                         "");
@@ -56,14 +56,15 @@ final class Chooser {
         return running;
     }
 
-    private Target busiest() {
+    private EventTarget busiest() {
         int[] agents = new int[stage.workload().hosts()];
         Arrays.stream(stage.census().hosts()).forEach(host -> agents[host]++);
         String host = Collections.max(runningHosts(1), Comparator.comparingInt(name -> agents[Naming.number(name)]));
-        return new Target(List.of(host), agents[Naming.number(host)] + " agents");
+        return new EventTarget(List.of(host), agents[Naming.number(host)] + " agents");
     }
 
-    private Target members(int group, Selector.Kind kind, String whose, Dice dice) throws InterruptedException {
+    private EventTarget members(int group, Selector.Kind kind, String whose, KeyedRandom dice)
+            throws InterruptedException {
         String leader = kind == Selector.Kind.DEPOT_LEADER
                 ? leaderOf(group)
                 : stage.groups().leaders().of(group);
@@ -77,7 +78,7 @@ final class Chooser {
             case HOME_MINORITY, DEPOT_MINORITY -> (members.size() - 1) / 2;
             default -> members.size() / 2 + 1;
         };
-        return new Target(
+        return new EventTarget(
                 List.copyOf(members.subList(0, count)),
                 "group " + group + ", " + whose + (leader == null ? ", leaderless" : ""));
     }

@@ -1,10 +1,10 @@
 package dev.hopmail.bench.event;
 
-import dev.hopmail.bench.agent.Dice;
+import dev.hopmail.bench.agent.KeyedRandom;
 import dev.hopmail.bench.crew.Reply;
 import dev.hopmail.bench.crew.Task;
 import dev.hopmail.bench.watch.Groups;
-import dev.hopmail.bench.workload.Event;
+import dev.hopmail.bench.workload.WorkloadEvent;
 import dev.hopmail.core.cluster.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ public final class Director {
     private static final long REHEARSAL_MICROS = 4_000_000;
     private static final Duration COPY_WAIT = Duration.ofMinutes(5);
 
-    private final Stage stage;
+    private final RunContext stage;
     private final List<Occurrence> occurrences;
     private final Chooser chooser;
     private final Ambush ambush;
@@ -33,7 +33,7 @@ public final class Director {
     private final Consumer<String> progress;
     private final Set<Occurrence> begun = ConcurrentHashMap.newKeySet();
 
-    public Director(Stage stage, List<Occurrence> occurrences, BreakerRoute breaker, Consumer<String> progress) {
+    public Director(RunContext stage, List<Occurrence> occurrences, BreakerRoute breaker, Consumer<String> progress) {
         this.stage = stage;
         this.occurrences = occurrences;
         this.progress = progress;
@@ -49,8 +49,8 @@ public final class Director {
 
         if (occurrences.stream()
                 .map(Occurrence::event)
-                .anyMatch(event ->
-                        event.disk() == Event.Disk.OLD && event.on().kind().maySelectServers())) {
+                .anyMatch(event -> event.disk() == WorkloadEvent.Disk.OLD
+                        && event.on().kind().maySelectServers())) {
             for (long time : new long[] {-REHEARSAL_MICROS, 0}) {
                 stage.board().sleepUntil(time);
                 stage.crew()
@@ -61,8 +61,8 @@ public final class Director {
 
     /** Returns once the occurrence has ended. */
     public void play(Occurrence occurrence) throws InterruptedException {
-        Event event = occurrence.event();
-        Dice dice = stage.script().dice(Dice.Purpose.EVENT, occurrence.number(), 0);
+        WorkloadEvent event = occurrence.event();
+        KeyedRandom dice = stage.script().dice(KeyedRandom.Purpose.EVENT, occurrence.number(), 0);
         stage.board().sleepUntil(occurrence.start());
         // Asking can take a while if a server is in trouble, so an event that needs no answer does not wait for one.
         Groups.Leaders before = event.on().kind().maySelectServers()
@@ -96,9 +96,9 @@ public final class Director {
         }
     }
 
-    private Actions.Ending land(Occurrence occurrence, Target target, int traveller, Dice dice)
+    private Actions.Ending land(Occurrence occurrence, EventTarget target, int traveller, KeyedRandom dice)
             throws InterruptedException {
-        Event.Action action = occurrence.event().action();
+        WorkloadEvent.Action action = occurrence.event().action();
         int[] hosts = stage.census().hosts();
         Groups.Leaders leaders = stage.groups().leaders();
         long now = stage.board().now();

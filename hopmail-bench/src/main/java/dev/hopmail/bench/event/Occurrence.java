@@ -1,10 +1,10 @@
 package dev.hopmail.bench.event;
 
 import dev.hopmail.bench.check.Inquiry;
-import dev.hopmail.bench.check.Recorder;
-import dev.hopmail.bench.workload.Event;
+import dev.hopmail.bench.check.TurnRecorder;
 import dev.hopmail.bench.workload.Timing;
 import dev.hopmail.bench.workload.Workload;
+import dev.hopmail.bench.workload.WorkloadEvent;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -14,15 +14,15 @@ import java.util.stream.IntStream;
 /** One occurrence of an event. Its own thread writes it, and any may read it. */
 public final class Occurrence {
     private final int number;
-    private final Event event;
+    private final WorkloadEvent event;
     private final long start;
     private final BitSet hit = new BitSet();
-    private volatile Target target = new Target(List.of(), "it never landed");
+    private volatile EventTarget target = new EventTarget(List.of(), "it never landed");
     private volatile BitSet hosts = new BitSet();
     private volatile long landed = Timing.ENDLESS;
     private volatile long ended = Timing.ENDLESS;
 
-    private Occurrence(int number, Event event, long start) {
+    private Occurrence(int number, WorkloadEvent event, long start) {
         this.number = number;
         this.event = event;
         this.start = start;
@@ -43,7 +43,7 @@ public final class Occurrence {
         return number;
     }
 
-    public Event event() {
+    public WorkloadEvent event() {
         return event;
     }
 
@@ -60,7 +60,7 @@ public final class Occurrence {
         return ended;
     }
 
-    public Target target() {
+    public EventTarget target() {
         return target;
     }
 
@@ -73,7 +73,7 @@ public final class Occurrence {
         return event.action().stops() && event.timing().length() == Timing.ENDLESS;
     }
 
-    void land(Target found, long time) {
+    void land(EventTarget found, long time) {
         target = found;
         hosts = found.hosts();
         landed = time;
@@ -97,7 +97,7 @@ public final class Occurrence {
         hit.or(agents);
     }
 
-    synchronized void saw(Recorder.Landing landing) {
+    synchronized void saw(TurnRecorder.Landing landing) {
         if (landing.time() < ended && hosts.get(landing.host())) {
             hit.set(landing.agent());
         }

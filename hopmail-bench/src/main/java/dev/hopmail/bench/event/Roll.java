@@ -1,11 +1,11 @@
 package dev.hopmail.bench.event;
 
 import dev.hopmail.bench.agent.Naming;
+import dev.hopmail.bench.deploy.BenchMachine;
 import dev.hopmail.bench.deploy.Deployment;
-import dev.hopmail.bench.deploy.Site;
-import dev.hopmail.bench.workload.Event;
 import dev.hopmail.bench.workload.Range;
 import dev.hopmail.bench.workload.Selector;
+import dev.hopmail.bench.workload.WorkloadEvent;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.runtime.cluster.Ports;
 import java.io.IOException;
@@ -30,7 +30,8 @@ final class Roll {
 
     Roll(Deployment deployment) {
         this.deployment = deployment;
-        List<String> machines = deployment.sites().stream().map(Site::name).toList();
+        List<String> machines =
+                deployment.sites().stream().map(BenchMachine::name).toList();
         deployment.map().hosts().forEach(host -> participants.put(host.name(), machines.indexOf(host.machine())));
         deployment
                 .map()
@@ -65,7 +66,7 @@ final class Roll {
     }
 
     /** The other end of a network event. {@link Deployment#OUTSIDE} stands for the breaker too. */
-    synchronized List<String> peers(Event event, List<String> on) {
+    synchronized List<String> peers(WorkloadEvent event, List<String> on) {
         Selector peer = event.peer();
         if (peer != null && peer.kind() != Selector.Kind.ALL) {
             return named(peer);

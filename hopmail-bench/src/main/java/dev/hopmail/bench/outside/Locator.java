@@ -1,8 +1,8 @@
 package dev.hopmail.bench.outside;
 
-import dev.hopmail.bench.agent.Dice;
+import dev.hopmail.bench.agent.KeyedRandom;
+import dev.hopmail.bench.agent.LoadSchedule;
 import dev.hopmail.bench.agent.Noticeboard;
-import dev.hopmail.bench.agent.Script;
 import dev.hopmail.bench.check.Histograms;
 import dev.hopmail.bench.crew.Participant;
 import dev.hopmail.bench.wire.Futures;
@@ -36,8 +36,8 @@ public final class Locator {
     }
 
     public void play() throws InterruptedException {
-        Script script = board.script();
-        Dice dice = script.dice(Dice.Purpose.LOCATE, 0, 0);
+        LoadSchedule script = board.script();
+        KeyedRandom dice = script.dice(KeyedRandom.Purpose.LOCATE, 0, 0);
         for (int i = 0; i < latencies.length(); i++) {
             int lookup = i;
             board.sleepUntil(due(lookup));

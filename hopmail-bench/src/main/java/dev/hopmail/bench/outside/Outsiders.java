@@ -1,9 +1,9 @@
 package dev.hopmail.bench.outside;
 
-import dev.hopmail.bench.agent.Dice;
-import dev.hopmail.bench.agent.Letter;
+import dev.hopmail.bench.agent.BenchLetter;
+import dev.hopmail.bench.agent.KeyedRandom;
+import dev.hopmail.bench.agent.LoadSchedule;
 import dev.hopmail.bench.agent.Noticeboard;
-import dev.hopmail.bench.agent.Script;
 import dev.hopmail.bench.check.Rows;
 import dev.hopmail.bench.crew.Clients;
 import dev.hopmail.bench.crew.Participant;
@@ -34,7 +34,7 @@ public final class Outsiders {
         }
 
         synchronized void send(int stream, int receiver, long due, long luck) {
-            Letter letter = new Letter(stream, number, ++sent, due, luck);
+            BenchLetter letter = new BenchLetter(stream, number, ++sent, due, luck);
             boolean probe = stream >= script.workload().traffic().size();
             synchronized (rows) {
                 rows.sent(receiver, number, sent, stream, due);
@@ -48,7 +48,7 @@ public final class Outsiders {
     }
 
     private final Noticeboard board;
-    private final Script script;
+    private final LoadSchedule script;
     private final Clients clients;
     private final Rows rows;
     private final Map<Integer, Voice> voices = new ConcurrentHashMap<>();
@@ -76,7 +76,7 @@ public final class Outsiders {
                         .limit(streamIndex)
                         .mapToInt(Traffic::clients)
                         .sum();
-        Dice dice = script.dice(Dice.Purpose.EXTERNAL, streamIndex, 0);
+        KeyedRandom dice = script.dice(KeyedRandom.Purpose.EXTERNAL, streamIndex, 0);
         for (int occurrence = 0; occurrence < stream.timing().times() && stream.timerRate() > 0; occurrence++) {
             long start = stream.timing().start(occurrence);
             long end = Math.min(workload.duration(), start + stream.timing().length());
@@ -98,7 +98,7 @@ public final class Outsiders {
                         stream,
                         agent,
                         due,
-                        script.dice(Dice.Purpose.EXTERNAL, stream, agent).next()));
+                        script.dice(KeyedRandom.Purpose.EXTERNAL, stream, agent).next()));
     }
 
     public long unacknowledged() {

@@ -1,17 +1,17 @@
 package dev.hopmail.bench.report;
 
+import dev.hopmail.bench.check.CheckResults;
 import dev.hopmail.bench.check.Figure;
 import dev.hopmail.bench.check.Histograms;
 import dev.hopmail.bench.check.Inquiry;
-import dev.hopmail.bench.check.Tally;
 import dev.hopmail.bench.event.Occurrence;
 import dev.hopmail.bench.watch.Gauges;
 import dev.hopmail.bench.workload.AgentGroup;
-import dev.hopmail.bench.workload.Event;
 import dev.hopmail.bench.workload.Expect;
 import dev.hopmail.bench.workload.Traffic;
 import dev.hopmail.bench.workload.Units;
 import dev.hopmail.bench.workload.Workload;
+import dev.hopmail.bench.workload.WorkloadEvent;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -48,18 +48,18 @@ public final class Bounds {
                 readAt,
                 windows,
                 spells(occurrences, action -> action.stops() || action.cutsOff()),
-                spells(occurrences, action -> action == Event.Action.DRAIN));
+                spells(occurrences, action -> action == WorkloadEvent.Action.DRAIN));
     }
 
-    private static List<Inquiry.Spell> spells(List<Occurrence> occurrences, Predicate<Event.Action> wanted) {
+    private static List<Inquiry.Spell> spells(List<Occurrence> occurrences, Predicate<WorkloadEvent.Action> wanted) {
         return occurrences.stream()
                 .filter(occurrence -> wanted.test(occurrence.event().action()))
                 .map(Occurrence::spell)
                 .toList();
     }
 
-    static List<Report.Verdict> judge(Evidence evidence) {
-        List<Report.Verdict> verdicts = new ArrayList<>();
+    static List<BenchReport.Verdict> judge(RunEvidence evidence) {
+        List<BenchReport.Verdict> verdicts = new ArrayList<>();
         List<Expect> expects = evidence.workload().expects();
         for (int i = 0; i < expects.size(); i++) {
             Expect expect = expects.get(i);
@@ -74,7 +74,7 @@ public final class Bounds {
         return verdicts;
     }
 
-    private static Report.Verdict verdict(Expect expect, Expect.Bound bound, double limit, double measured) {
+    private static BenchReport.Verdict verdict(Expect expect, Expect.Bound bound, double limit, double measured) {
         String unit = switch (bound) {
             case P99, P999, MAX, RECOVER, DRAIN -> "ms";
             case HOST_MEMORY -> "MiB";
@@ -84,7 +84,7 @@ public final class Bounds {
         String scope = (expect.of().isEmpty() ? "all" : expect.of()) + (expect.bystanders() ? " bystanders" : "") + ", "
                 + ReportText.number(expect.from() / 1e6) + " to " + ReportText.number(expect.to() / 1e6) + " s";
         // NaN, which is nothing to measure, passes neither comparison.
-        return new Report.Verdict(
+        return new BenchReport.Verdict(
                 Units.word(bound),
                 scope,
                 limit / scale,
@@ -93,8 +93,8 @@ public final class Bounds {
                 bound == Expect.Bound.HOPS ? measured >= limit : measured <= limit);
     }
 
-    private static double measure(Evidence evidence, Expect expect, int window, Expect.Bound bound) {
-        Tally tally = evidence.tally();
+    private static double measure(RunEvidence evidence, Expect expect, int window, Expect.Bound bound) {
+        CheckResults tally = evidence.tally();
         Histogram latency = tally.histogram(Figure.WINDOW_LATENCY, window);
         Gauges.Use use = evidence.use(expect.from(), expect.to());
         int hosts = evidence.workload().hosts();
@@ -115,7 +115,7 @@ public final class Bounds {
         };
     }
 
-    private static double worst(Evidence evidence, Expect expect, Figure figure) {
+    private static double worst(RunEvidence evidence, Expect expect, Figure figure) {
         Histogram all = Histograms.empty();
         evidence.occurrences().stream()
                 .filter(occurrence -> expect.covers(occurrence.start()))

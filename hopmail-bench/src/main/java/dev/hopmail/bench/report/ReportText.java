@@ -1,6 +1,6 @@
 package dev.hopmail.bench.report;
 
-import dev.hopmail.bench.report.Report.Latency;
+import dev.hopmail.bench.report.BenchReport.Latency;
 import dev.hopmail.bench.watch.Gauges;
 import dev.hopmail.bench.workload.Units;
 import dev.hopmail.core.call.Counter;
@@ -17,10 +17,10 @@ public final class ReportText {
 
     private ReportText() {}
 
-    public static String of(Report report) {
+    public static String of(BenchReport report) {
         ReportText out = new ReportText();
         out.setup(report);
-        Report.Results results = report.results();
+        BenchReport.Results results = report.results();
         if (results != null) {
             out.load(results);
             out.latencies(results);
@@ -64,8 +64,8 @@ public final class ReportText {
         line(String.format(Locale.ROOT, "%-11s %s", label, value));
     }
 
-    private void setup(Report report) {
-        Report.Setup setup = report.deployment();
+    private void setup(BenchReport report) {
+        BenchReport.Setup setup = report.deployment();
         line("");
         item(
                 "Deployment",
@@ -82,9 +82,9 @@ public final class ReportText {
         item("Durability", setup.durability());
     }
 
-    private void load(Report.Results results) {
-        Report.Messages messages = results.messages();
-        Report.Hops hops = results.hops();
+    private void load(BenchReport.Results results) {
+        BenchReport.Messages messages = results.messages();
+        BenchReport.Hops hops = results.hops();
         item(
                 "Messages",
                 number(messages.duePerSecond()) + "/s due, " + number(messages.achievedPerSecond()) + "/s achieved, "
@@ -133,7 +133,7 @@ public final class ReportText {
         }
     }
 
-    private void strain(Report.Strain strain) {
+    private void strain(BenchReport.Strain strain) {
         item(
                 "Strain",
                 "for each message " + number(strain.repeatsPerMessage()) + " repeats, "
@@ -143,7 +143,7 @@ public final class ReportText {
                         + " links cut");
     }
 
-    private static String counter(Report.Results results, Counter counter) {
+    private static String counter(BenchReport.Results results, Counter counter) {
         return count(results.counters().getOrDefault(Units.word(counter), 0L));
     }
 
@@ -161,7 +161,7 @@ public final class ReportText {
                                 .collect(Collectors.joining(", "));
     }
 
-    private void latencies(Report.Results results) {
+    private void latencies(BenchReport.Results results) {
         line("");
         row("Latency, ms", "count", "p50", "p99", "p99.9", "max");
         row("all messages", results.latency());
@@ -186,7 +186,7 @@ public final class ReportText {
         line(String.format(Locale.ROOT, "%-20s %12s %8s %8s %8s %8s", name, count, p50, p99, p999, max));
     }
 
-    private void resources(Report.Results results, Report.Setup setup) {
+    private void resources(BenchReport.Results results, BenchReport.Setup setup) {
         Gauges.Use use = results.resources().use();
         double hosts = setup.hosts();
         item(
@@ -215,11 +215,11 @@ public final class ReportText {
                         .collect(Collectors.joining(", ")));
     }
 
-    private void events(Report.Results results) {
+    private void events(BenchReport.Results results) {
         if (!results.events().isEmpty()) {
             line("");
         }
-        for (Report.Happening event : results.events()) {
+        for (BenchReport.Happening event : results.events()) {
             StringBuilder about = new StringBuilder(
                     event.event() + ": " + event.hit() + "; " + count(event.agentsHit()) + " agents hit");
             if (event.recovery().count() > 0) {
@@ -245,14 +245,14 @@ public final class ReportText {
         }
     }
 
-    private void verdicts(Report.Results results) {
+    private void verdicts(BenchReport.Results results) {
         line("");
-        for (Report.Check check : results.checks()) {
+        for (BenchReport.Check check : results.checks()) {
             line(mark(check.holds()) + "check " + check.number() + ": " + check.promise());
             check.violations().forEach((what, count) -> line("       " + count(count) + " " + what));
         }
         results.examples().forEach(example -> line("       " + example));
-        for (Report.Verdict bound : results.bounds()) {
+        for (BenchReport.Verdict bound : results.bounds()) {
             String unit = bound.unit().isEmpty() ? "" : " " + bound.unit();
             line(mark(bound.holds()) + bound.key() + " (" + bound.scope() + "): " + number(bound.measured())
                     + (Double.isFinite(bound.measured()) ? unit : "") + ", bound " + number(bound.limit()) + unit);

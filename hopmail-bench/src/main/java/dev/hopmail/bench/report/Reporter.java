@@ -1,18 +1,18 @@
 package dev.hopmail.bench.report;
 
+import dev.hopmail.bench.check.BenchViolation;
+import dev.hopmail.bench.check.CheckResults;
 import dev.hopmail.bench.check.Figure;
 import dev.hopmail.bench.check.Histograms;
-import dev.hopmail.bench.check.Tally;
-import dev.hopmail.bench.check.Violation;
 import dev.hopmail.bench.deploy.Deployment;
 import dev.hopmail.bench.event.Occurrence;
-import dev.hopmail.bench.report.Report.Latency;
+import dev.hopmail.bench.report.BenchReport.Latency;
 import dev.hopmail.bench.watch.Gauges;
 import dev.hopmail.bench.watch.Groups;
-import dev.hopmail.bench.workload.Event;
 import dev.hopmail.bench.workload.Timing;
 import dev.hopmail.bench.workload.Units;
 import dev.hopmail.bench.workload.Workload;
+import dev.hopmail.bench.workload.WorkloadEvent;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
@@ -30,12 +30,12 @@ import org.jspecify.annotations.Nullable;
 public final class Reporter {
     private static final long SECOND = 1_000_000;
 
-    private final Evidence evidence;
+    private final RunEvidence evidence;
     private final Workload workload;
-    private final Tally tally;
+    private final CheckResults tally;
     private final double seconds;
 
-    private Reporter(Evidence evidence) {
+    private Reporter(RunEvidence evidence) {
         this.evidence = evidence;
         workload = evidence.workload();
         tally = evidence.tally();
@@ -43,12 +43,12 @@ public final class Reporter {
     }
 
     /** {@code evidence} is null for a run that was never checked. */
-    public static Report report(Deployment deployment, List<String> problems, @Nullable Evidence evidence) {
-        Report.Results results = evidence == null ? null : new Reporter(evidence).results();
+    public static BenchReport report(Deployment deployment, List<String> problems, @Nullable RunEvidence evidence) {
+        BenchReport.Results results = evidence == null ? null : new Reporter(evidence).results();
         boolean holds = results != null
-                && results.checks().stream().allMatch(Report.Check::holds)
-                && results.bounds().stream().allMatch(Report.Verdict::holds);
-        return new Report(
+                && results.checks().stream().allMatch(BenchReport.Check::holds)
+                && results.bounds().stream().allMatch(BenchReport.Verdict::holds);
+        return new BenchReport(
                 !problems.isEmpty() ? 2 : holds ? 0 : 1,
                 deployment.workload().seed(),
                 setup(deployment),
@@ -56,11 +56,11 @@ public final class Reporter {
                 results);
     }
 
-    private static Report.Setup setup(Deployment deployment) {
+    private static BenchReport.Setup setup(Deployment deployment) {
         ClusterMap map = deployment.map();
         Topology topology = new Topology(map);
         int groupSize = topology.members(ClusterMap.ROSTER).size();
-        return new Report.Setup(
+        return new BenchReport.Setup(
                 deployment.sites().size(),
                 Runtime.getRuntime().availableProcessors(),
                 deployment.leaderCores(),
@@ -77,7 +77,7 @@ public final class Reporter {
                 deployment.choices());
     }
 
-    private Report.Results results() {
+    private BenchReport.Results results() {
         Histogram all = Histograms.empty();
         Map<String, Latency> streams = new LinkedHashMap<>();
         for (int i = 0; i < workload.traffic().size(); i++) {
@@ -88,10 +88,10 @@ public final class Reporter {
         Arrays.stream(Counter.values())
                 .forEach(counter ->
                         counters.put(Units.word(counter), evidence.counts().of(counter)));
-        Report.Messages messages = messages(all.getTotalCount());
+        BenchReport.Messages messages = messages(all.getTotalCount());
         Gauges.Use use = evidence.use(0, workload.duration());
-        return new Report.Results(
-                IntStream.rangeClosed(1, Violation.CHECKS.size())
+        return new BenchReport.Results(
+                IntStream.rangeClosed(1, BenchViolation.CHECKS.size())
                         .mapToObj(this::check)
                         .toList(),
                 Stream.concat(tally.examples().stream(), evidence.remarks().stream())
@@ -107,9 +107,9 @@ public final class Reporter {
                 hops(),
                 evidence.counts().legs(),
                 counters,
-                new Report.Resources(use, messages.achievedPerSecond() / (use.serverCores() + use.hostCores())),
+                new BenchReport.Resources(use, messages.achievedPerSecond() / (use.serverCores() + use.hostCores())),
                 evidence.occurrences().stream().map(this::happening).toList(),
-                new Report.Clocks(
+                new BenchReport.Clocks(
                         evidence.clocks().widestOffset() / 1e3,
                         evidence.clocks().worstError() / 1e3),
                 evidence.phaseSeconds(),
@@ -120,19 +120,19 @@ public final class Reporter {
         return Latency.of(tally.histogram(figure, index));
     }
 
-    private Report.Check check(int number) {
+    private BenchReport.Check check(int number) {
         Map<String, Long> found = new LinkedHashMap<>();
-        for (Violation violation : Violation.values()) {
+        for (BenchViolation violation : BenchViolation.values()) {
             if (violation.check() == number && tally.count(violation) > 0) {
                 found.put(violation.what(), tally.count(violation));
             }
         }
-        return new Report.Check(number, Violation.CHECKS.get(number - 1), found.isEmpty(), found);
+        return new BenchReport.Check(number, BenchViolation.CHECKS.get(number - 1), found.isEmpty(), found);
     }
 
-    private Report.Messages messages(long due) {
+    private BenchReport.Messages messages(long due) {
         Groups.Counts counts = evidence.counts();
-        return new Report.Messages(
+        return new BenchReport.Messages(
                 due / seconds,
                 tally.sum(Figure.ACHIEVED, 0) / seconds,
                 tally.sum(Figure.APPLIED, 0),
@@ -158,10 +158,10 @@ public final class Reporter {
         return Goodput.of(series);
     }
 
-    private Report.Strain strain() {
+    private BenchReport.Strain strain() {
         Groups.Counts counts = evidence.countsUntilQuiet();
         double applied = (double) counts.of(Counter.MESSAGES_APPLIED);
-        return new Report.Strain(
+        return new BenchReport.Strain(
                 counts.of(Counter.MESSAGES_RESENT) / applied,
                 counts.of(Counter.MESSAGES_REFUSED) / applied,
                 counts.of(Counter.HOME_LOOKUPS) / applied,
@@ -170,9 +170,9 @@ public final class Reporter {
                 counts.of(Counter.LINKS_ENDED));
     }
 
-    private Report.Hops hops() {
+    private BenchReport.Hops hops() {
         Latency time = latency(Figure.HOP_TIME, 0);
-        return new Report.Hops(
+        return new BenchReport.Hops(
                 tally.sum(Figure.HOPS_DUE, 0) / seconds,
                 time.count() / seconds,
                 tally.sum(Figure.HOPS_SKIPPED, 0),
@@ -181,11 +181,11 @@ public final class Reporter {
                 time);
     }
 
-    private Report.Happening happening(Occurrence occurrence) {
+    private BenchReport.Happening happening(Occurrence occurrence) {
         Histogram drained = evidence.byOccurrence(Figure.DRAIN_TIME, occurrence, _ -> true);
-        boolean drain = occurrence.event().action() == Event.Action.DRAIN;
+        boolean drain = occurrence.event().action() == WorkloadEvent.Action.DRAIN;
         long landed = occurrence.landed();
-        return new Report.Happening(
+        return new BenchReport.Happening(
                 occurrence.event().describe(),
                 seconds(occurrence.start()),
                 seconds(landed),
@@ -206,12 +206,12 @@ public final class Reporter {
         return time == Timing.ENDLESS ? Double.POSITIVE_INFINITY : time / 1e6;
     }
 
-    private List<Report.Second> series() {
+    private List<BenchReport.Second> series() {
         int first = (int) -Math.ceilDiv(workload.warmup(), SECOND);
         return IntStream.range(first, (int) Math.ceilDiv(workload.duration(), SECOND))
                 .mapToObj(second -> {
                     Gauges.Use use = evidence.use(second * SECOND, (second + 1) * SECOND);
-                    return new Report.Second(
+                    return new BenchReport.Second(
                             second,
                             latency(Figure.SECOND_LATENCY, second - first),
                             use.serverCores(),

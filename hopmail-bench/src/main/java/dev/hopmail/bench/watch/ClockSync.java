@@ -1,6 +1,6 @@
 package dev.hopmail.bench.watch;
 
-import dev.hopmail.bench.crew.Crew;
+import dev.hopmail.bench.crew.Participants;
 import dev.hopmail.bench.crew.Reply;
 import dev.hopmail.bench.crew.Task;
 import dev.hopmail.bench.deploy.Deployment;
@@ -27,14 +27,14 @@ public final class ClockSync {
     /** The true offset is within {@code error} of {@code offset}. */
     private record Reading(long offset, long error) {}
 
-    private final Crew crew;
+    private final Participants crew;
     private final int self;
     private final List<Deque<Reading>> readings;
     private volatile @Nullable Long zero;
     private long worstError;
     private long widestOffset;
 
-    public ClockSync(Deployment deployment, Crew crew) {
+    public ClockSync(Deployment deployment, Participants crew) {
         this.crew = crew;
         self = deployment.coordinator();
         readings = deployment.everyone().stream()

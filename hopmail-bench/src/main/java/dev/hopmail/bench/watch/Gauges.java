@@ -1,6 +1,6 @@
 package dev.hopmail.bench.watch;
 
-import dev.hopmail.bench.crew.Crew;
+import dev.hopmail.bench.crew.Participants;
 import dev.hopmail.bench.crew.Reply;
 import dev.hopmail.bench.crew.Task;
 import dev.hopmail.bench.deploy.Deployment;
@@ -31,10 +31,10 @@ public final class Gauges {
     }
 
     private final Deployment deployment;
-    private final Crew crew;
+    private final Participants crew;
     private final List<Sample> samples = new CopyOnWriteArrayList<>();
 
-    public Gauges(Deployment deployment, Crew crew) {
+    public Gauges(Deployment deployment, Participants crew) {
         this.deployment = deployment;
         this.crew = crew;
     }

@@ -58,9 +58,9 @@ public final class Answerer<Q, A> implements AutoCloseable {
     private void serve(Socket socket, Door door) {
         try (socket) {
             door.admit(socket);
-            Wire wire = new Wire(socket);
+            TaskWire wire = new TaskWire(socket);
             while (true) {
-                Wire.Packet packet = wire.receive();
+                TaskWire.Packet packet = wire.receive();
                 Q question = questions.decode(packet.body());
                 Thread.startVirtualThread(() -> answer(wire, packet.call(), question));
             }
@@ -71,15 +71,15 @@ public final class Answerer<Q, A> implements AutoCloseable {
         }
     }
 
-    private void answer(Wire wire, long call, Q question) {
+    private void answer(TaskWire wire, long call, Q question) {
         try {
             try {
                 A answer = handler.answer(question);
                 if (answer != null) {
-                    wire.send(new Wire.Packet(call, answers.encode(answer), null));
+                    wire.send(new TaskWire.Packet(call, answers.encode(answer), null));
                 }
             } catch (IOException | InterruptedException | RuntimeException e) {
-                wire.send(new Wire.Packet(call, new byte[0], Futures.cause(e)));
+                wire.send(new TaskWire.Packet(call, new byte[0], Futures.cause(e)));
             }
         } catch (IOException e) {
             LOG.debug("the caller has gone", e);

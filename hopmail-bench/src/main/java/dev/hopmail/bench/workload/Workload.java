@@ -15,7 +15,7 @@ public record Workload(
         List<Integer> regions,
         List<AgentGroup> groups,
         List<Traffic> traffic,
-        List<Event> events,
+        List<WorkloadEvent> events,
         List<Expect> expects) {
 
     public int hosts() {

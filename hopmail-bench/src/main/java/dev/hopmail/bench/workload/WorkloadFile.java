@@ -1,8 +1,8 @@
 package dev.hopmail.bench.workload;
 
 import dev.hopmail.api.Limits;
-import dev.hopmail.bench.workload.Event.Action;
 import dev.hopmail.bench.workload.Expect.Bound;
+import dev.hopmail.bench.workload.WorkloadEvent.Action;
 import dev.hopmail.runtime.cluster.TomlTable;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -202,17 +202,17 @@ public final class WorkloadFile {
         return new Timing(timed, at, length, every, (int) times);
     }
 
-    private Event event(Section table) {
+    private WorkloadEvent event(Section table) {
         Action action = table.text("do", "kill", text -> Units.choice(Action.class, text));
         Selector on = selector(table, "on", "any:1");
         int group = groupIndex(table, "agents");
         int size = groups.get(group).agents().size();
-        Event event = new Event(
+        WorkloadEvent event = new WorkloadEvent(
                 action,
                 on,
                 group,
                 (int) table.integer("count", size, 1, size),
-                table.text("disk", "intact", text -> Units.choice(Event.Disk.class, text)),
+                table.text("disk", "intact", text -> Units.choice(WorkloadEvent.Disk.class, text)),
                 table.has("peer") ? fixedSelector(table, "peer") : null,
                 table.time("delay", "0ms"),
                 table.time("jitter", "0ms"),
@@ -223,7 +223,7 @@ public final class WorkloadFile {
                 timing(table));
         table.finish();
         onlyFor(table, event, "count", event.count() != size, Action.FAULT);
-        onlyFor(table, event, "disk", event.disk() != Event.Disk.INTACT, Action.KILL, Action.BLACKOUT);
+        onlyFor(table, event, "disk", event.disk() != WorkloadEvent.Disk.INTACT, Action.KILL, Action.BLACKOUT);
         onlyFor(table, event, "peer", event.peer() != null, Action.PARTITION, Action.ONE_WAY, Action.LINK);
         onlyFor(table, event, "delay", event.delay() != 0, Action.LINK, Action.SLOW_DISK);
         onlyFor(table, event, "jitter", event.jitter() != 0, Action.LINK);
@@ -238,7 +238,7 @@ public final class WorkloadFile {
         return event;
     }
 
-    private static void onlyFor(Section table, Event event, String key, boolean set, Action... actions) {
+    private static void onlyFor(Section table, WorkloadEvent event, String key, boolean set, Action... actions) {
         table.require(
                 !set || List.of(actions).contains(event.action()),
                 key,

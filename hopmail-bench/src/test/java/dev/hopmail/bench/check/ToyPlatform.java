@@ -10,8 +10,8 @@ import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
 import dev.hopmail.bench.agent.BenchAgent;
 import dev.hopmail.bench.agent.Cue;
+import dev.hopmail.bench.agent.LoadSchedule;
 import dev.hopmail.bench.agent.Naming;
-import dev.hopmail.bench.agent.Script;
 import dev.hopmail.bench.agent.Surroundings;
 import dev.hopmail.bench.workload.Workload;
 import dev.hopmail.client.AgentState;
@@ -46,7 +46,7 @@ final class ToyPlatform implements Surroundings {
     final List<Operation> operations = new ArrayList<>();
     final List<Resident> residents = new ArrayList<>();
 
-    private final Script script;
+    private final LoadSchedule script;
     private final Function<Mail, List<Mail>> post;
     private final BenchAgent code = new BenchAgent(() -> this);
     private final Queue<Step> steps =
@@ -57,7 +57,7 @@ final class ToyPlatform implements Surroundings {
     /** Runs the whole workload. {@code post} gives what is delivered in place of each message of the load. */
     ToyPlatform(Workload workload, Function<Mail, List<Mail>> post) {
         this.post = post;
-        script = new Script(workload);
+        script = new LoadSchedule(workload);
         now = -workload.warmup() - 1_000_000;
         for (int host : script.startingHosts()) {
             residents.add(new Resident(residents.size()));
@@ -80,7 +80,7 @@ final class ToyPlatform implements Surroundings {
     }
 
     @Override
-    public Script script() {
+    public LoadSchedule script() {
         return script;
     }
 

@@ -3,10 +3,10 @@ package dev.hopmail.cli.bench;
 import dev.hopmail.bench.Bench;
 import dev.hopmail.bench.Rehearsal;
 import dev.hopmail.bench.crew.Seating;
-import dev.hopmail.bench.deploy.Choices;
+import dev.hopmail.bench.deploy.BenchMachine;
 import dev.hopmail.bench.deploy.Deployment;
-import dev.hopmail.bench.deploy.Site;
-import dev.hopmail.bench.report.Report;
+import dev.hopmail.bench.deploy.DeploymentChoices;
+import dev.hopmail.bench.report.BenchReport;
 import dev.hopmail.bench.report.ReportText;
 import dev.hopmail.bench.workload.Workload;
 import dev.hopmail.bench.workload.WorkloadFile;
@@ -162,7 +162,7 @@ public final class BenchCommand implements Callable<Integer> {
         require(rateScale > 0 && rateScale < 1e6, "--rate-scale must be above 0 and below a million");
         Workload read = WorkloadFile.read(file);
         Workload workload = read.adjusted(Objects.requireNonNullElse(seed, read.seed()), rateScale);
-        Choices choices = new Choices(
+        DeploymentChoices choices = new DeploymentChoices(
                 districtSize, servers, groupSize, homes, homeServers, serverJvm, hostJvm, tuning, untilDrained);
         if (machines == null) {
             require(
@@ -171,7 +171,8 @@ public final class BenchCommand implements Callable<Integer> {
             Deployment local = Deployment.local(workload, choices);
             return shareCores ? local.sharingAllCores() : local;
         }
-        List<Site> sites = Site.read(machines, port, workload.regions().size());
+        List<BenchMachine> sites =
+                BenchMachine.read(machines, port, workload.regions().size());
         Deployment deployment = Deployment.across(workload, choices, sites);
         require(
                 prepare != null || (cluster != null && index != null),
@@ -193,7 +194,7 @@ public final class BenchCommand implements Callable<Integer> {
             // A bad path is better found before the run than after it.
             Files.writeString(json, "");
         }
-        Report report = Bench.lead(deployment, seating, this::progress);
+        BenchReport report = Bench.lead(deployment, seating, this::progress);
         command.commandLine().getOut().print(ReportText.of(report));
         command.commandLine().getOut().flush();
         if (json != null) {

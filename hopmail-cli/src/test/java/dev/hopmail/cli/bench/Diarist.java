@@ -5,7 +5,7 @@ import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Turn;
-import dev.hopmail.bench.agent.Dice;
+import dev.hopmail.bench.agent.KeyedRandom;
 import dev.hopmail.core.node.Tuning;
 import java.nio.charset.StandardCharsets;
 
@@ -16,7 +16,7 @@ public final class Diarist implements Agent {
 
     /** Enough for a parcel of several pieces. */
     static byte[] luggage() {
-        return new Dice(1).fill(new byte[3 * Tuning.DEFAULT.pieceBytes()], 0);
+        return new KeyedRandom(1).fill(new byte[3 * Tuning.DEFAULT.pieceBytes()], 0);
     }
 
     @Override

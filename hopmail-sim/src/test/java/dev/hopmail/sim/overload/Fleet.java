@@ -26,7 +26,7 @@ final class Fleet {
     private static final long SETUP_NANOS = 5 * World.SECOND;
 
     final World world = new World(1);
-    final Traffic traffic = new Traffic(this);
+    final TrafficLog traffic = new TrafficLog(this);
     final SimCluster cluster;
     final List<String> hosts = Shape.numberedHosts(6);
 

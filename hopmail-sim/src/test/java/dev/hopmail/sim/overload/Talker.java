@@ -12,7 +12,7 @@ import dev.hopmail.sim.world.Fiber;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 
-/** An agent of a {@link Team}. Each turn notes what it did, for {@link Traffic}. */
+/** An agent of a {@link Team}. Each turn notes what it did, for {@link TrafficLog}. */
 final class Talker implements Agent {
     static final String TYPE = "Talker";
 
@@ -79,7 +79,7 @@ final class Talker implements Agent {
         if (plan.due != Team.NEVER) {
             turn.setTimer("send", Duration.ofNanos(Math.max(0, plan.due - fleet.now())));
         }
-        turn.note(new Traffic.Note(sent, plan.due == Team.NEVER, "", 0, 0).encode());
+        turn.note(new TrafficLog.Note(sent, plan.due == Team.NEVER, "", 0, 0).encode());
     }
 
     @Override
@@ -98,7 +98,7 @@ final class Talker implements Agent {
             turn.send(team.agent((index + 1) % team.size), letter(team, plan.number, fleet.now(), relays - 1));
             new Plan(plan.due, plan.number + 1).save(turn);
         }
-        turn.note(new Traffic.Note(Math.min(1, relays), false, message.sender(), number, due).encode());
+        turn.note(new TrafficLog.Note(Math.min(1, relays), false, message.sender(), number, due).encode());
     }
 
     private static Payload letter(Team team, int number, long due, int relays) {

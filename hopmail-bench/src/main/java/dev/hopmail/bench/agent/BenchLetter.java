@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
  * @param seq counts the sender's messages to all receivers
  * @param luck seeds the payload and all that the receiving turn draws
  */
-public record Letter(int stream, int sender, int seq, long due, long luck) {
+public record BenchLetter(int stream, int sender, int seq, long due, long luck) {
     private static final int HEADER_BYTES = 28;
 
     /** The payload depends on the receiver too, so that the wrong one would find it damaged. */
@@ -24,12 +24,14 @@ public record Letter(int stream, int sender, int seq, long due, long luck) {
                 .putLong(due)
                 .putLong(luck);
         return new Payload(
-                "", new Dice(Dice.fold(luck, (long) receiver << 32 | payloadBytes)).fill(bytes, HEADER_BYTES));
+                "",
+                new KeyedRandom(KeyedRandom.fold(luck, (long) receiver << 32 | payloadBytes))
+                        .fill(bytes, HEADER_BYTES));
     }
 
-    static Letter open(Payload payload) {
+    static BenchLetter open(Payload payload) {
         ByteBuffer in = ByteBuffer.wrap(payload.bytes());
-        return new Letter(in.getInt(), in.getInt(), in.getInt(), in.getLong(), in.getLong());
+        return new BenchLetter(in.getInt(), in.getInt(), in.getInt(), in.getLong(), in.getLong());
     }
 
     boolean intact(int receiver, Payload payload) {

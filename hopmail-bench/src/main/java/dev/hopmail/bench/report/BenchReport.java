@@ -1,7 +1,7 @@
 package dev.hopmail.bench.report;
 
 import dev.hopmail.bench.check.Histograms;
-import dev.hopmail.bench.deploy.Choices;
+import dev.hopmail.bench.deploy.DeploymentChoices;
 import dev.hopmail.bench.watch.Gauges;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +16,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param problems why the run could not do what its file describes
  * @param results null if it never got as far as checking
  */
-public record Report(
+public record BenchReport(
         int status,
         long seed,
         Setup deployment,
@@ -36,7 +36,7 @@ public record Report(
             int agents,
             String hostProfile,
             String durability,
-            Choices choices) {}
+            DeploymentChoices choices) {}
 
     /**
      * The findings. Rates, latencies and counters are for the measured period.

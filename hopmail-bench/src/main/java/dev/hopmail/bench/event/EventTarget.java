@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param detail how they were chosen, or empty
  */
-public record Target(List<String> processes, String detail) {
+public record EventTarget(List<String> processes, String detail) {
     BitSet hosts() {
         BitSet hosts = new BitSet();
         processes.stream().filter(Naming::isHost).mapToInt(Naming::number).forEach(hosts::set);

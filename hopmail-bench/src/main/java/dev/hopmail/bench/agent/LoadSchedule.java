@@ -2,19 +2,19 @@ package dev.hopmail.bench.agent;
 
 import dev.hopmail.api.Payload;
 import dev.hopmail.bench.workload.AgentGroup;
-import dev.hopmail.bench.workload.Event;
 import dev.hopmail.bench.workload.Range;
 import dev.hopmail.bench.workload.Real;
 import dev.hopmail.bench.workload.Timing;
 import dev.hopmail.bench.workload.Traffic;
 import dev.hopmail.bench.workload.Workload;
+import dev.hopmail.bench.workload.WorkloadEvent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Every draw of a workload's load, as a function of the seed. It does not depend on when or where it is asked. */
-public final class Script {
+public final class LoadSchedule {
     /** A timer-driven message. */
     public record Send(int stream, int receiver, long luck) {}
 
@@ -27,7 +27,7 @@ public final class Script {
 
     private final Map<Integer, double[]> zipfSums = new ConcurrentHashMap<>();
 
-    public Script(Workload workload) {
+    public LoadSchedule(Workload workload) {
         this.workload = workload;
         regionOfHost = new Range[workload.hosts()];
         for (int region = 0; region < workload.regions().size(); region++) {
@@ -49,8 +49,8 @@ public final class Script {
         return workload;
     }
 
-    public Dice dice(Dice.Purpose purpose, long who, long when) {
-        return Dice.of(workload.seed(), purpose, who, when);
+    public KeyedRandom dice(KeyedRandom.Purpose purpose, long who, long when) {
+        return KeyedRandom.of(workload.seed(), purpose, who, when);
     }
 
     public String name(int agent) {
@@ -62,14 +62,16 @@ public final class Script {
     }
 
     public int stateBytes(int agent) {
-        return (int) group(agent).state().at(dice(Dice.Purpose.STATE, agent, -1).share());
+        return (int) group(agent)
+                .state()
+                .at(dice(KeyedRandom.Purpose.STATE, agent, -1).share());
     }
 
     /** Each agent's first host. */
     public int[] startingHosts() {
         int[] hosts = new int[workload.agents()];
         for (int group = 0; group < where.length; group++) {
-            List<Integer> agents = dice(Dice.Purpose.START, group, 0)
+            List<Integer> agents = dice(KeyedRandom.Purpose.START, group, 0)
                     .shuffled(workload.groups().get(group).agents().stream()
                             .boxed()
                             .toList());
@@ -105,10 +107,10 @@ public final class Script {
         double rate = agentRate[workload.groupOf(agent)];
         long due = rate > 0 ? time : Timing.ENDLESS;
         while (due < workload.duration()) {
-            due += Math.max(1, dice(Dice.Purpose.SEND, ~agent, due).gap(rate));
+            due += Math.max(1, dice(KeyedRandom.Purpose.SEND, ~agent, due).gap(rate));
             if (due < workload.duration()
                     && workload.traffic()
-                            .get(streamAt(agent, dice(Dice.Purpose.SEND, agent, due)))
+                            .get(streamAt(agent, dice(KeyedRandom.Purpose.SEND, agent, due)))
                             .timing()
                             .activeAt(due)) {
                 return due;
@@ -117,7 +119,7 @@ public final class Script {
         return Timing.ENDLESS;
     }
 
-    private int streamAt(int agent, Dice dice) {
+    private int streamAt(int agent, KeyedRandom dice) {
         int group = workload.groupOf(agent);
         double left = dice.share() * agentRate[group];
         int chosen = -1;
@@ -133,13 +135,13 @@ public final class Script {
 
     /** The message that {@link #sendAfter} found due at that time. */
     public Send sendAt(int agent, long due) {
-        Dice dice = dice(Dice.Purpose.SEND, agent, due);
+        KeyedRandom dice = dice(KeyedRandom.Purpose.SEND, agent, due);
         int stream = streamAt(agent, dice);
         return new Send(stream, pick(stream, agent, dice), dice.next());
     }
 
     /** Draws a receiver other than the sender. */
-    public int pick(int streamIndex, int sender, Dice dice) {
+    public int pick(int streamIndex, int sender, KeyedRandom dice) {
         Traffic stream = workload.traffic().get(streamIndex);
         Range agents = workload.groups().get(stream.to()).agents();
         return switch (stream.pick()) {
@@ -158,7 +160,7 @@ public final class Script {
         };
     }
 
-    private static int other(Range agents, int sender, Dice dice) {
+    private static int other(Range agents, int sender, KeyedRandom dice) {
         if (!agents.contains(sender)) {
             return dice.in(agents);
         }
@@ -175,7 +177,7 @@ public final class Script {
         return sums;
     }
 
-    private static int zipf(double[] sums, int self, Dice dice) {
+    private static int zipf(double[] sums, int self, KeyedRandom dice) {
         double own = self < 0 ? 0 : sums[self + 1] - sums[self];
         double draw = dice.share() * (sums[sums.length - 1] - own);
         int found = Arrays.binarySearch(sums, self >= 0 && draw >= sums[self] ? draw + own : draw);
@@ -185,9 +187,9 @@ public final class Script {
     }
 
     /** A message with its payload, whose size follows from its luck. */
-    public Payload seal(Letter letter, int receiver) {
+    public Payload seal(BenchLetter letter, int receiver) {
         return letter.seal(receiver, (int)
-                workload.traffic().get(letter.stream()).payload().at(new Dice(~letter.luck()).share()));
+                workload.traffic().get(letter.stream()).payload().at(new KeyedRandom(~letter.luck()).share()));
     }
 
     long firstHop(int agent) {
@@ -202,12 +204,15 @@ public final class Script {
         long mean = group(agent).hop();
         long due = time
                 + 1
-                + (long) ((least + dice(Dice.Purpose.HOP_TIME, agent, time).share()) * mean);
+                + (long) ((least
+                                + dice(KeyedRandom.Purpose.HOP_TIME, agent, time)
+                                        .share())
+                        * mean);
         return mean == 0 || due >= workload.duration() ? Timing.ENDLESS : due;
     }
 
     boolean hasWrongClocks() {
-        return workload.events().stream().anyMatch(event -> event.action() == Event.Action.CLOCK);
+        return workload.events().stream().anyMatch(event -> event.action() == WorkloadEvent.Action.CLOCK);
     }
 
     Range where(int agent) {

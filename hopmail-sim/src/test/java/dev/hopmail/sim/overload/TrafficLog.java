@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Follows the committed turns of {@link Talker}s, and checks that no message is repeated or overtaken. */
-final class Traffic implements Observer {
+final class TrafficLog implements Observer {
     /**
      * What a turn did.
      *
@@ -34,7 +34,7 @@ final class Traffic implements Observer {
     private final List<Applied> applied = new ArrayList<>();
     private long sent;
 
-    Traffic(Fleet fleet) {
+    TrafficLog(Fleet fleet) {
         this.fleet = fleet;
     }
 

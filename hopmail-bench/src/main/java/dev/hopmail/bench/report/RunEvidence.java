@@ -1,9 +1,9 @@
 package dev.hopmail.bench.report;
 
 import dev.hopmail.bench.breaker.Breaker;
+import dev.hopmail.bench.check.CheckResults;
 import dev.hopmail.bench.check.Figure;
 import dev.hopmail.bench.check.Histograms;
-import dev.hopmail.bench.check.Tally;
 import dev.hopmail.bench.event.Occurrence;
 import dev.hopmail.bench.outside.Locator;
 import dev.hopmail.bench.watch.ClockSync;
@@ -24,10 +24,10 @@ import org.HdrHistogram.Histogram;
  * @param countsUntilQuiet the same, with settling
  * @param quietAt when settling ended
  */
-public record Evidence(
+public record RunEvidence(
         Workload workload,
         long zero,
-        Tally tally,
+        CheckResults tally,
         List<Occurrence> occurrences,
         Gauges gauges,
         Groups.Counts counts,

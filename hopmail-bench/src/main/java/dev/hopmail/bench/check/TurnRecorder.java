@@ -10,7 +10,7 @@ import java.util.List;
 import org.HdrHistogram.Histogram;
 
 /** Turns committed turns into rows as they happen, and gathers the little that is needed during the run. */
-public final class Recorder implements Note.Reader {
+public final class TurnRecorder implements Note.Reader {
     /**
      * What has happened since the last news. A turn that two leaders applied counts twice.
      *
@@ -36,7 +36,7 @@ public final class Recorder implements Note.Reader {
     private int host;
     private long time;
 
-    public Recorder(Workload workload, Rows rows) {
+    public TurnRecorder(Workload workload, Rows rows) {
         this.rows = rows;
         streams = workload.traffic().size();
     }

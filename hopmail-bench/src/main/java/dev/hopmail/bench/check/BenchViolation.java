@@ -3,7 +3,7 @@ package dev.hopmail.bench.check;
 import java.util.List;
 
 /** The ways in which a run can break a promise, each under the number of its check. */
-public enum Violation {
+public enum BenchViolation {
     LOST(1, "acknowledged messages missing from their receiver"),
     DOUBLED(1, "messages applied twice"),
     STRAY(1, "messages applied by an agent that they were not sent to"),
@@ -30,7 +30,7 @@ public enum Violation {
     private final int check;
     private final String what;
 
-    Violation(int check, String what) {
+    BenchViolation(int check, String what) {
         this.check = check;
         this.what = what;
     }

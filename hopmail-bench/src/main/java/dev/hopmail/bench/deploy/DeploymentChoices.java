@@ -10,7 +10,7 @@ import java.util.List;
  * @param tuning {@code KEY=VALUE} overrides for servers and hosts
  * @param untilDrained counts {@code settle} from the last progress, not from the end of the load
  */
-public record Choices(
+public record DeploymentChoices(
         int districtSize,
         int servers,
         int groupSize,
@@ -20,9 +20,11 @@ public record Choices(
         List<String> hostJvm,
         List<String> tuning,
         boolean untilDrained) {
-    public static final Choices DEFAULT = new Choices(0, 0, 0, 0, 0, List.of(), List.of(), List.of(), false);
+    public static final DeploymentChoices DEFAULT =
+            new DeploymentChoices(0, 0, 0, 0, 0, List.of(), List.of(), List.of(), false);
 
-    public Choices withDistrictSize(int hosts) {
-        return new Choices(hosts, servers, groupSize, homes, homeServers, serverJvm, hostJvm, tuning, untilDrained);
+    public DeploymentChoices withDistrictSize(int hosts) {
+        return new DeploymentChoices(
+                hosts, servers, groupSize, homes, homeServers, serverJvm, hostJvm, tuning, untilDrained);
     }
 }

@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Adds up what this machine's processes use, across their restarts. */
-final class Meter {
+final class ProcessMeter {
     private static final int LOG_LINES = 12;
     private static final int PAGE_BYTES = 4096;
 
@@ -48,7 +48,7 @@ final class Meter {
                 life.host = Naming.isHost(process.name());
                 life.cpuMicros = Math.max(
                         life.cpuMicros,
-                        ProcessHandle.of(pid).map(Meter::cpuMicros).orElse(0L));
+                        ProcessHandle.of(pid).map(ProcessMeter::cpuMicros).orElse(0L));
                 Futures.handle(
                         process.counters(),
                         (bytes, failure) -> life.socketBytes = failure == null ? bytes.written() : 0);

@@ -1,8 +1,8 @@
 package dev.hopmail.bench.watch;
 
 import dev.hopmail.bench.check.Histograms;
-import dev.hopmail.bench.check.Recorder;
-import dev.hopmail.bench.crew.Crew;
+import dev.hopmail.bench.check.TurnRecorder;
+import dev.hopmail.bench.crew.Participants;
 import dev.hopmail.bench.crew.Reply;
 import dev.hopmail.bench.crew.Task;
 import dev.hopmail.bench.deploy.Deployment;
@@ -14,31 +14,31 @@ import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 
 /** Where each agent is, as far as the servers' traces have been read. */
-public final class Census {
+public final class AgentPositions {
     /** Turns, and the latencies of messages, since the last interval. */
     public record Interval(long turns, long landings, Histogram latency) {}
 
     private final Deployment deployment;
-    private final Crew crew;
+    private final Participants crew;
     private final int[] hosts;
     private final long[] incarnations;
     private final BitSet ready = new BitSet();
     private final BitSet done = new BitSet();
-    private final List<Consumer<Recorder.Landing>> listeners = new CopyOnWriteArrayList<>();
+    private final List<Consumer<TurnRecorder.Landing>> listeners = new CopyOnWriteArrayList<>();
     private long turns;
     private long applied;
     private long intervalTurns;
     private long landings;
     private Histogram latency = Histograms.empty();
 
-    public Census(Deployment deployment, Crew crew) {
+    public AgentPositions(Deployment deployment, Participants crew) {
         this.deployment = deployment;
         this.crew = crew;
         hosts = new int[deployment.workload().agents()];
         incarnations = new long[hosts.length];
     }
 
-    public void onLanding(Consumer<Recorder.Landing> listener) {
+    public void onLanding(Consumer<TurnRecorder.Landing> listener) {
         listeners.add(listener);
     }
 
@@ -51,7 +51,7 @@ public final class Census {
         }
     }
 
-    private synchronized void take(Recorder.News news) {
+    private synchronized void take(TurnRecorder.News news) {
         turns += news.turns();
         intervalTurns += news.turns();
         landings += news.landings().size();
@@ -60,7 +60,7 @@ public final class Census {
         latency.add(messages);
         news.ready().forEach(ready::set);
         news.done().forEach(done::set);
-        for (Recorder.Landing landing : news.landings()) {
+        for (TurnRecorder.Landing landing : news.landings()) {
             if (landing.incarnation() >= incarnations[landing.agent()]) {
                 incarnations[landing.agent()] = landing.incarnation();
                 hosts[landing.agent()] = landing.host();

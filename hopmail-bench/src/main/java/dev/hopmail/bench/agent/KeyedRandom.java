@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** Random draws that depend on nothing but their seed (SplitMix64). */
-public final class Dice {
+public final class KeyedRandom {
     private static final long STEP = 0x9E3779B97F4A7C15L;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -30,12 +30,12 @@ public final class Dice {
 
     private long state;
 
-    public Dice(long seed) {
+    public KeyedRandom(long seed) {
         state = seed;
     }
 
-    public static Dice of(long seed, Purpose purpose, long who, long when) {
-        return new Dice(fold(fold(fold(seed, purpose.ordinal()), who), when));
+    public static KeyedRandom of(long seed, Purpose purpose, long who, long when) {
+        return new KeyedRandom(fold(fold(fold(seed, purpose.ordinal()), who), when));
     }
 
     /** One step of a running hash, which depends on the order of its values. */

@@ -11,14 +11,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class ScriptTest {
-    private static Script script(String text) {
-        return new Script(WorkloadFile.parse("w.toml", text));
+class LoadScheduleTest {
+    private static LoadSchedule script(String text) {
+        return new LoadSchedule(WorkloadFile.parse("w.toml", text));
     }
 
     @Test
     void streamsFallDueAtTheirRatesAndOnlyWhileActive() {
-        Script script = script("""
+        LoadSchedule script = script("""
                 warmup = "0s"
                 duration = "20s"
                 [[traffic]]
@@ -33,7 +33,7 @@ class ScriptTest {
         int[] counts = new int[2];
         for (int agent = 0; agent < 240; agent++) {
             for (long due = script.firstSend(agent); due != Timing.ENDLESS; due = script.sendAfter(agent, due)) {
-                Script.Send send = script.sendAt(agent, due);
+                LoadSchedule.Send send = script.sendAt(agent, due);
                 counts[send.stream()]++;
                 assertThat(send.receiver()).isNotEqualTo(agent);
                 assertThat(send.stream() == 0 || (due >= 5_000_000 && due < 7_000_000))
@@ -46,9 +46,9 @@ class ScriptTest {
 
     @Test
     void zipfKeepsItsWeightsWithoutTheSender() {
-        Script script = script("[[agents]]\ncount = 4\n[[traffic]]\npick = \"zipf:1\"");
+        LoadSchedule script = script("[[agents]]\ncount = 4\n[[traffic]]\npick = \"zipf:1\"");
         int[] counts = new int[4];
-        Dice dice = new Dice(1);
+        KeyedRandom dice = new KeyedRandom(1);
         IntStream.range(0, 190_000).forEach(_ -> counts[script.pick(0, 1, dice)]++);
         assertThat(counts[0]).isCloseTo(120_000, withinPercentage(2));
         assertThat(counts[1]).isZero();
@@ -57,9 +57,9 @@ class ScriptTest {
 
     @Test
     void crewsAreBlocksOfTheirOwnGroup() {
-        Script script = script(
+        LoadSchedule script = script(
                 "[[agents]]\ncount = 3\n[[agents]]\nname = \"b\"\ncount = 8\n[[traffic]]\nfrom = \"b\"\nto = \"b\"\npick = \"crew:4\"");
-        Dice dice = new Dice(1);
+        KeyedRandom dice = new KeyedRandom(1);
         assertThat(IntStream.range(0, 100).map(_ -> script.pick(0, 8, dice)).distinct())
                 .containsExactlyInAnyOrder(7, 9, 10);
     }

@@ -15,7 +15,7 @@ import java.util.List;
  *
  * @param port the participant's; the breaker has the next, and servers those after it
  */
-public record Site(String name, int region, Role role, String address, int port) {
+public record BenchMachine(String name, int region, Role role, String address, int port) {
     /** What a machine runs. */
     public enum Role {
         SERVER,
@@ -36,8 +36,8 @@ public record Site(String name, int region, Role role, String address, int port)
      * Reads a machine list: on each line a name, a region's number, a role and perhaps an address. Anything wrong
      * throws {@link IllegalArgumentException}.
      */
-    public static List<Site> read(Path file, int port, int regions) throws IOException {
-        List<Site> sites = new ArrayList<>();
+    public static List<BenchMachine> read(Path file, int port, int regions) throws IOException {
+        List<BenchMachine> sites = new ArrayList<>();
         List<String> lines;
         try {
             lines = Files.readAllLines(file);
@@ -51,7 +51,7 @@ public record Site(String name, int region, Role role, String address, int port)
                     .strip();
             try {
                 if (!line.isEmpty()) {
-                    Site site = parse(line.split("\\s+", -1), port, regions);
+                    BenchMachine site = parse(line.split("\\s+", -1), port, regions);
                     if (sites.stream().anyMatch(other -> other.name.equals(site.name))) {
                         throw new IllegalArgumentException(site.name + " is listed twice");
                     }
@@ -64,7 +64,7 @@ public record Site(String name, int region, Role role, String address, int port)
         return sites;
     }
 
-    private static Site parse(String[] words, int port, int regions) {
+    private static BenchMachine parse(String[] words, int port, int regions) {
         if (words.length < 3 || words.length > 4) {
             throw new IllegalArgumentException(
                     "expected NAME REGION ROLE [ADDRESS[:PORT]], such as: rack1 0 server 10.0.0.1");
@@ -75,7 +75,7 @@ public record Site(String name, int region, Role role, String address, int port)
         }
         String given = words[words.length == 4 ? 3 : 0];
         String address = Names.checkAddress(given.matches(".*:\\d+") ? given : given + ":" + port);
-        return new Site(
+        return new BenchMachine(
                 Names.check("machine", words[0]),
                 Integer.parseInt(words[1]),
                 Units.choice(Role.class, words[2]),

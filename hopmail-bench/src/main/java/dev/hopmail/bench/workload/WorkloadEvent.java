@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param peer null for everything outside {@code on}
  * @param mbit 0 for no cap
  */
-public record Event(
+public record WorkloadEvent(
         Action action,
         Selector on,
         int group,

@@ -3,9 +3,9 @@ package dev.hopmail.bench.check;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.hopmail.bench.agent.BenchLetter;
 import dev.hopmail.bench.agent.Control;
-import dev.hopmail.bench.agent.Dice;
-import dev.hopmail.bench.agent.Letter;
+import dev.hopmail.bench.agent.KeyedRandom;
 import dev.hopmail.bench.agent.Naming;
 import dev.hopmail.bench.check.ToyPlatform.Committed;
 import dev.hopmail.bench.check.ToyPlatform.Mail;
@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Plants each kind of broken promise under real bench agents, and sees the checker name it and nothing else. */
-class CheckerTest {
+class RecordCheckerTest {
     private static final Workload WORKLOAD = WorkloadFile.parse("w.toml", """
             warmup = "1s"
             duration = "4s"
@@ -57,12 +57,12 @@ class CheckerTest {
                 WORKLOAD, mail -> count.incrementAndGet() == 2_000 ? tampering.apply(mail) : List.of(mail));
     }
 
-    private Tally check(ToyPlatform run, boolean quiet, Inquiry.Window... windows) throws IOException {
+    private CheckResults check(ToyPlatform run, boolean quiet, Inquiry.Window... windows) throws IOException {
         try (Spool spool = new Spool(folder.resolve("record"))) {
             Rows rows = new Rows(BUCKETS, spool);
-            Recorder recorder = new Recorder(WORKLOAD, rows);
+            TurnRecorder recorder = new TurnRecorder(WORKLOAD, rows);
             // Traces of different servers come in no order.
-            for (Committed turn : new Dice(1).shuffled(run.trace)) {
+            for (Committed turn : new KeyedRandom(1).shuffled(run.trace)) {
                 recorder.turn(
                         turn.time(),
                         run.script().name(turn.agent()),
@@ -73,7 +73,7 @@ class CheckerTest {
             }
             run.operations.forEach(it -> rows.operated(it.agent(), it.message(), it.incarnation(), it.time()));
             rows.flush();
-            return Checker.check(
+            return RecordChecker.check(
                     run.script(),
                     new Inquiry(
                             quiet,
@@ -90,12 +90,12 @@ class CheckerTest {
         }
     }
 
-    private List<Violation> violations(ToyPlatform run) throws IOException {
+    private List<BenchViolation> violations(ToyPlatform run) throws IOException {
         return violations(check(run, true));
     }
 
-    private static List<Violation> violations(Tally tally) {
-        return Arrays.stream(Violation.values())
+    private static List<BenchViolation> violations(CheckResults tally) {
+        return Arrays.stream(BenchViolation.values())
                 .filter(violation -> tally.count(violation) > 0)
                 .toList();
     }
@@ -104,7 +104,7 @@ class CheckerTest {
     void anHonestRunPassesAndIsMeasured() throws IOException {
         BitSet oneCrew = new BitSet();
         oneCrew.set(0, 4);
-        Tally tally = check(
+        CheckResults tally = check(
                 honest(),
                 true,
                 new Inquiry.Window(1_000_000, 3_000_000, Inquiry.ANY, Inquiry.ANY, new byte[0]),
@@ -125,8 +125,8 @@ class CheckerTest {
 
     @Test
     void aLossIsCaughtAndIsInfinitelyLate() throws IOException {
-        Tally tally = check(withOneMessage(_ -> List.of()), true);
-        assertThat(violations(tally)).containsExactly(Violation.LOST);
+        CheckResults tally = check(withOneMessage(_ -> List.of()), true);
+        assertThat(violations(tally)).containsExactly(BenchViolation.LOST);
         assertThat(Histograms.percentile(tally.histogram(Figure.STREAM_LATENCY, 0), 100))
                 .isInfinite();
     }
@@ -134,15 +134,15 @@ class CheckerTest {
     @Test
     void aMissingMessageIsOutstandingIfTheSystemNeverWentQuiet() throws IOException {
         assertThat(violations(check(withOneMessage(_ -> List.of()), false)))
-                .contains(Violation.OUTSTANDING)
-                .doesNotContain(Violation.LOST);
+                .contains(BenchViolation.OUTSTANDING)
+                .doesNotContain(BenchViolation.LOST);
     }
 
     @Test
     void aDoubleIsCaught() throws IOException {
         assertThat(violations(withOneMessage(mail -> List.of(mail, mail))))
-                .contains(Violation.DOUBLED)
-                .doesNotContain(Violation.LOST);
+                .contains(BenchViolation.DOUBLED)
+                .doesNotContain(BenchViolation.LOST);
     }
 
     @Test
@@ -155,14 +155,14 @@ class CheckerTest {
             held.add(mail);
             return held.size() == 2 ? held.reversed() : List.of();
         });
-        assertThat(violations(run)).containsExactly(Violation.REORDERED);
+        assertThat(violations(run)).containsExactly(BenchViolation.REORDERED);
     }
 
     @Test
     void aMessageInTheWrongAgentIsCaught() throws IOException {
         assertThat(violations(withOneMessage(
                         mail -> List.of(new Mail(mail.sender(), (mail.receiver() + 4) % 40, mail.payload())))))
-                .containsExactly(Violation.LOST, Violation.STRAY);
+                .containsExactly(BenchViolation.LOST, BenchViolation.STRAY);
     }
 
     @Test
@@ -171,14 +171,14 @@ class CheckerTest {
                     mail.payload().bytes()[100] ^= 1;
                     return List.of(mail);
                 })))
-                .containsExactly(Violation.DAMAGED);
+                .containsExactly(BenchViolation.DAMAGED);
     }
 
     @Test
     void stateThatLacksWhatItsTurnsCommittedIsCaught() throws IOException {
         ToyPlatform run = honest();
         run.residents.getFirst().values.get(Control.KEY.name())[0] ^= 1;
-        assertThat(violations(run)).containsExactly(Violation.STATE_DIFFERS);
+        assertThat(violations(run)).containsExactly(BenchViolation.STATE_DIFFERS);
     }
 
     @Test
@@ -189,7 +189,7 @@ class CheckerTest {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElseThrow()[7] ^= 1;
-        assertThat(violations(run)).containsExactly(Violation.WRONG_BYTES);
+        assertThat(violations(run)).containsExactly(BenchViolation.WRONG_BYTES);
     }
 
     @Test
@@ -199,7 +199,7 @@ class CheckerTest {
             run.trace.add(
                     new Committed(it.time() + 300_000, it.agent(), it.incarnation(), it.turn(), it.host(), it.note()));
         }
-        Tally tally = check(run, true);
+        CheckResults tally = check(run, true);
         assertThat(violations(tally)).isEmpty();
         assertThat(tally.histogram(Figure.STREAM_LATENCY, 0).getMaxValue()).isEqualTo(ToyPlatform.DELIVERY_MICROS);
     }
@@ -209,7 +209,7 @@ class CheckerTest {
         ToyPlatform run = honest();
         Committed it = run.trace.remove(run.trace.size() / 2);
         run.trace.add(new Committed(it.time(), it.agent(), it.incarnation() - 2, it.turn(), it.host(), it.note()));
-        assertThat(violations(run)).containsExactly(Violation.FENCED);
+        assertThat(violations(run)).containsExactly(BenchViolation.FENCED);
     }
 
     @Test
@@ -217,7 +217,7 @@ class CheckerTest {
         ToyPlatform run = honest();
         Committed it = run.trace.get(run.trace.size() / 2);
         run.trace.add(new Committed(it.time(), it.agent(), it.incarnation(), it.turn(), it.host() + 1, it.note()));
-        assertThat(violations(run)).contains(Violation.FORKED);
+        assertThat(violations(run)).contains(BenchViolation.FORKED);
     }
 
     @Test
@@ -227,8 +227,11 @@ class CheckerTest {
         run.operations.removeFirst();
         run.operations.add(last);
         run.operations.add(
-                new ToyPlatform.Operation(last.agent(), Letter.id(0, 1_000_000), last.incarnation(), last.time()));
+                new ToyPlatform.Operation(last.agent(), BenchLetter.id(0, 1_000_000), last.incarnation(), last.time()));
         assertThat(violations(run))
-                .containsExactly(Violation.NOT_OPERATED, Violation.OPERATED_TWICE, Violation.OPERATED_WITHOUT_TURN);
+                .containsExactly(
+                        BenchViolation.NOT_OPERATED,
+                        BenchViolation.OPERATED_TWICE,
+                        BenchViolation.OPERATED_WITHOUT_TURN);
     }
 }

@@ -1,10 +1,10 @@
 package dev.hopmail.bench.crew;
 
+import dev.hopmail.bench.deploy.BenchMachine;
 import dev.hopmail.bench.deploy.Deployment;
-import dev.hopmail.bench.deploy.Site;
 import dev.hopmail.bench.wire.Answerer;
-import dev.hopmail.bench.wire.Caller;
 import dev.hopmail.bench.wire.Futures;
+import dev.hopmail.bench.wire.TaskCaller;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -26,7 +26,7 @@ import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
 /** One participant's way to all of them. It reaches itself directly, and the others over mutual TLS. */
-public final class Crew implements AutoCloseable {
+public final class Participants implements AutoCloseable {
     private static final int DIAL_MILLIS = 3_000;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
@@ -34,12 +34,12 @@ public final class Crew implements AutoCloseable {
     private final int self;
     private final Answerer.Handler<Task, Reply> handler;
     private final SSLContext tls;
-    private final Map<Integer, Caller<Task, Reply>> callers = new ConcurrentHashMap<>();
+    private final Map<Integer, TaskCaller<Task, Reply>> callers = new ConcurrentHashMap<>();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("task").daemon().factory());
     private @Nullable Answerer<Task, Reply> answerer;
 
-    Crew(Deployment deployment, int self, Credentials credentials, Answerer.Handler<Task, Reply> handler) {
+    Participants(Deployment deployment, int self, Credentials credentials, Answerer.Handler<Task, Reply> handler) {
         this.deployment = deployment;
         this.self = self;
         this.handler = handler;
@@ -55,7 +55,7 @@ public final class Crew implements AutoCloseable {
         } catch (IOException e) {
             throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
         }
-        answerer = new Answerer<>(Task.class, Reply.class, listener, Crew::admit, handler);
+        answerer = new Answerer<>(Task.class, Reply.class, listener, Participants::admit, handler);
     }
 
     private static void admit(Socket socket) throws IOException {
@@ -67,7 +67,7 @@ public final class Crew implements AutoCloseable {
         socket.setSoTimeout(0);
     }
 
-    private Socket dial(Site site) throws IOException {
+    private Socket dial(BenchMachine site) throws IOException {
         Socket socket = tls.getSocketFactory().createSocket();
         try {
             socket.connect(new InetSocketAddress(site.address(), site.port()), DIAL_MILLIS);
@@ -81,9 +81,9 @@ public final class Crew implements AutoCloseable {
 
     public CompletableFuture<Reply> ask(int participant, Task task) {
         if (participant != self) {
-            Site site = deployment.sites().get(participant);
+            BenchMachine site = deployment.sites().get(participant);
             return callers.computeIfAbsent(
-                            participant, _ -> new Caller<>(Task.class, Reply.class, site.name(), () -> dial(site)))
+                            participant, _ -> new TaskCaller<>(Task.class, Reply.class, site.name(), () -> dial(site)))
                     .call(task);
         }
         CompletableFuture<Reply> reply = new CompletableFuture<>();
@@ -117,7 +117,7 @@ public final class Crew implements AutoCloseable {
         if (answerer != null) {
             answerer.close();
         }
-        for (Caller<Task, Reply> caller : callers.values()) {
+        for (TaskCaller<Task, Reply> caller : callers.values()) {
             caller.close();
         }
         threads.shutdownNow();

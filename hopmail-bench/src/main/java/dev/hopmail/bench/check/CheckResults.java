@@ -10,12 +10,12 @@ import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** The checker's findings. Those of threads and of machines add up, histogram by histogram. Not thread-safe. */
-public final class Tally {
+public final class CheckResults {
     /** Of each kind, so that a flood of one hides no other. */
     private static final int EXAMPLES = 4;
 
     /** A tally on the wire. */
-    public record Packed(List<Cell> cells, Map<Violation, List<String>> examples) {}
+    public record Packed(List<Cell> cells, Map<BenchViolation, List<String>> examples) {}
 
     /** One index of one figure. */
     public record Cell(Figure figure, int index, long sum, byte @Nullable [] histogram) {}
@@ -28,7 +28,7 @@ public final class Tally {
     }
 
     private final Map<Figure, List<Slot>> slots = new EnumMap<>(Figure.class);
-    private final Map<Violation, List<String>> examples = new EnumMap<>(Violation.class);
+    private final Map<BenchViolation, List<String>> examples = new EnumMap<>(BenchViolation.class);
 
     private Slot slot(Figure figure, int index) {
         List<Slot> list = slots.computeIfAbsent(figure, _ -> new ArrayList<>());
@@ -60,19 +60,19 @@ public final class Tally {
         return slot.histogram;
     }
 
-    public void violation(Violation violation, Supplier<String> example) {
+    public void violation(BenchViolation violation, Supplier<String> example) {
         keep(violation, example);
         add(Figure.VIOLATIONS, violation.ordinal(), 1);
     }
 
-    private void keep(Violation violation, Supplier<String> example) {
+    private void keep(BenchViolation violation, Supplier<String> example) {
         List<String> kept = examples.computeIfAbsent(violation, _ -> new ArrayList<>());
         if (kept.size() < EXAMPLES) {
             kept.add(example.get());
         }
     }
 
-    public long count(Violation violation) {
+    public long count(BenchViolation violation) {
         return sum(Figure.VIOLATIONS, violation.ordinal());
     }
 

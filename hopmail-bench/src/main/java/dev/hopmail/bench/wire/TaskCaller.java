@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** The calling end. It dials when it has something to ask, and again after a failure. Calls never block. */
-public final class Caller<Q, A> implements AutoCloseable {
+public final class TaskCaller<Q, A> implements AutoCloseable {
     /** Makes a connected socket. */
     public interface Dialer {
         Socket dial() throws IOException;
@@ -28,9 +28,9 @@ public final class Caller<Q, A> implements AutoCloseable {
             Thread.ofPlatform().name("call").daemon().factory());
     private final Map<Long, CompletableFuture<A>> waiting = new ConcurrentHashMap<>();
     private final AtomicLong calls = new AtomicLong();
-    private final AtomicReference<@Nullable Wire> wire = new AtomicReference<>();
+    private final AtomicReference<@Nullable TaskWire> wire = new AtomicReference<>();
 
-    public Caller(Class<Q> questions, Class<A> answers, String peer, Dialer dialer) {
+    public TaskCaller(Class<Q> questions, Class<A> answers, String peer, Dialer dialer) {
         this.questions = Codec.of(questions);
         this.answers = Codec.of(answers);
         this.peer = peer;
@@ -44,7 +44,7 @@ public final class Caller<Q, A> implements AutoCloseable {
         var _ = answer.whenComplete((_, _) -> waiting.remove(call));
         writer.execute(() -> {
             try {
-                connected().send(new Wire.Packet(call, questions.encode(question), null));
+                connected().send(new TaskWire.Packet(call, questions.encode(question), null));
             } catch (IOException | RuntimeException e) {
                 answer.completeExceptionally(new IOException(peer + " cannot be reached: " + e.getMessage(), e));
             }
@@ -52,21 +52,21 @@ public final class Caller<Q, A> implements AutoCloseable {
         return answer;
     }
 
-    private Wire connected() throws IOException {
-        Wire current = wire.get();
+    private TaskWire connected() throws IOException {
+        TaskWire current = wire.get();
         if (current != null) {
             return current;
         }
-        Wire fresh = new Wire(dialer.dial());
+        TaskWire fresh = new TaskWire(dialer.dial());
         wire.set(fresh);
         Thread.ofPlatform().name("answers").daemon().start(() -> listen(fresh));
         return fresh;
     }
 
-    private void listen(Wire from) {
+    private void listen(TaskWire from) {
         try (from) {
             while (true) {
-                Wire.Packet packet = from.receive();
+                TaskWire.Packet packet = from.receive();
                 CompletableFuture<A> answer = waiting.get(packet.call());
                 if (answer != null && packet.error() == null) {
                     answer.complete(answers.decode(packet.body()));
@@ -84,7 +84,7 @@ public final class Caller<Q, A> implements AutoCloseable {
     @Override
     public void close() throws IOException {
         writer.shutdownNow();
-        Wire current = wire.get();
+        TaskWire current = wire.get();
         if (current != null) {
             current.close();
         }

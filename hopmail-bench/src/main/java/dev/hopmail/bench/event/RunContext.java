@@ -1,21 +1,21 @@
 package dev.hopmail.bench.event;
 
+import dev.hopmail.bench.agent.LoadSchedule;
 import dev.hopmail.bench.agent.Noticeboard;
-import dev.hopmail.bench.agent.Script;
-import dev.hopmail.bench.crew.Crew;
+import dev.hopmail.bench.crew.Participants;
 import dev.hopmail.bench.deploy.Deployment;
 import dev.hopmail.bench.outside.Outsiders;
-import dev.hopmail.bench.watch.Census;
+import dev.hopmail.bench.watch.AgentPositions;
 import dev.hopmail.bench.watch.Groups;
 import dev.hopmail.bench.workload.Workload;
 import dev.hopmail.core.client.ClientNode;
 
 /** What events act through. {@code admin} is a client whose calls are retried for as long as the run lasts. */
-public record Stage(
+public record RunContext(
         Deployment deployment,
-        Crew crew,
+        Participants crew,
         Noticeboard board,
-        Census census,
+        AgentPositions census,
         Groups groups,
         Outsiders outsiders,
         ClientNode admin) {
@@ -23,7 +23,7 @@ public record Stage(
         return deployment.workload();
     }
 
-    Script script() {
+    LoadSchedule script() {
         return board.script();
     }
 

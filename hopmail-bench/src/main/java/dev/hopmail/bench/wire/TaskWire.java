@@ -12,7 +12,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A socket that carries numbered records, each behind its length. */
-final class Wire implements AutoCloseable {
+final class TaskWire implements AutoCloseable {
     private static final int MOST_BYTES = 256 << 20;
 
     /** A request, or the answer to one. A failed call has an {@code error} in place of a body. */
@@ -22,7 +22,7 @@ final class Wire implements AutoCloseable {
     private final DataInputStream in;
     private final DataOutputStream out;
 
-    Wire(Socket socket) throws IOException {
+    TaskWire(Socket socket) throws IOException {
         this.socket = socket;
         socket.setTcpNoDelay(true);
         in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));

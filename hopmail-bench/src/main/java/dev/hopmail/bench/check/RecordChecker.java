@@ -1,6 +1,6 @@
 package dev.hopmail.bench.check;
 
-import dev.hopmail.bench.agent.Script;
+import dev.hopmail.bench.agent.LoadSchedule;
 import dev.hopmail.bench.workload.Workload;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -10,11 +10,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks some buckets of a record, on all cores. */
-public final class Checker {
+public final class RecordChecker {
     private static final long MESSAGES_PER_BUCKET = 100_000;
     private static final int MOST_BUCKETS = 2_048;
 
-    private Checker() {}
+    private RecordChecker() {}
 
     /** How many buckets a workload's record is split into. */
     public static int buckets(Workload workload, int checkers) {
@@ -23,8 +23,8 @@ public final class Checker {
     }
 
     /** Checks the buckets that {@code mine} accepts. {@code states} gives null for an agent that could not be read. */
-    public static Tally check(
-            Script script,
+    public static CheckResults check(
+            LoadSchedule script,
             Inquiry inquiry,
             Spool spool,
             int buckets,
@@ -33,11 +33,11 @@ public final class Checker {
         Queue<Integer> work = new ConcurrentLinkedQueue<>(
                 IntStream.range(0, buckets).filter(mine).boxed().toList());
         int agents = script.workload().agents();
-        Tally total = new Tally();
+        CheckResults total = new CheckResults();
         IntStream.range(0, Math.min(work.size(), Runtime.getRuntime().availableProcessors()))
                 .parallel()
                 .mapToObj(_ -> {
-                    Tally tally = new Tally();
+                    CheckResults tally = new CheckResults();
                     for (Integer bucket = work.poll(); bucket != null; bucket = work.poll()) {
                         Dossier[] dossiers =
                                 Dossier.index(spool.read(bucket), buckets, Math.ceilDiv(agents - bucket, buckets));

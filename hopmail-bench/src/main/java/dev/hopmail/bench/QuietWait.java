@@ -1,9 +1,9 @@
 package dev.hopmail.bench;
 
-import dev.hopmail.bench.check.Tally;
-import dev.hopmail.bench.check.Violation;
-import dev.hopmail.bench.event.Stage;
-import dev.hopmail.bench.watch.Census;
+import dev.hopmail.bench.check.BenchViolation;
+import dev.hopmail.bench.check.CheckResults;
+import dev.hopmail.bench.event.RunContext;
+import dev.hopmail.bench.watch.AgentPositions;
 import dev.hopmail.bench.watch.Groups;
 import dev.hopmail.bench.workload.Workload;
 import dev.hopmail.core.call.DepotStatus;
@@ -13,16 +13,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Waits, after the load, until the system has nothing left to do. */
-final class Settling {
+final class QuietWait {
     private static final int ALERTS = 5;
 
-    private final Stage stage;
+    private final RunContext stage;
     private final List<String> outstanding = new ArrayList<>();
     private long deadline;
     private long residents;
     private boolean countable;
 
-    Settling(Stage stage) {
+    QuietWait(RunContext stage) {
         this.stage = stage;
         Workload workload = stage.deployment().workload();
         deadline = workload.duration() + workload.settle();
@@ -30,7 +30,7 @@ final class Settling {
 
     /** Returns whether it went quiet before the end of {@code settle}. */
     boolean await() throws InterruptedException {
-        Census census = stage.census();
+        AgentPositions census = stage.census();
         long applied = census.applied();
         for (long turns = census.turns(); ; Thread.sleep(100)) {
             if (census.applied() > applied && stage.deployment().choices().untilDrained()) {
@@ -114,14 +114,15 @@ final class Settling {
     }
 
     /** Adds what the last look found, and returns it in words. */
-    List<String> report(Tally tally) {
+    List<String> report(CheckResults tally) {
         int agents = stage.deployment().workload().agents();
         if (!outstanding.isEmpty()) {
-            tally.violation(Violation.OUTSTANDING, () -> "the system never went quiet");
+            tally.violation(BenchViolation.OUTSTANDING, () -> "the system never went quiet");
         }
         // Each agent is also read by name, so with the right total none can be in two depots.
         if (countable && residents != agents) {
-            tally.violation(Violation.NOT_ONE_COPY, () -> "the depots hold " + residents + " agents, not " + agents);
+            tally.violation(
+                    BenchViolation.NOT_ONE_COPY, () -> "the depots hold " + residents + " agents, not " + agents);
         }
         return outstanding.stream()
                 .limit(20)
