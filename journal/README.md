@@ -16,6 +16,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [An anchored mailbox](anchored-mailbox.md) |
 | **Speed** | [The baseline](baseline.md) |
 | | [Overload](overload.md) |
+| | [A server's memory budget](memory-budget.md) |
 | | [What a message costs](cost-of-a-message.md) |
 | | [Where a message waited](waiting-stages.md) |
 | | [The collector, and a cold process](collector.md) |
@@ -37,5 +38,6 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Connectors](connectors.md) |
 | | [Binding an effect to its host](bound-effects.md) |
 | | [The gateway](gateway.md) |
+| | [What one key can do](one-key.md) |
 | | [When a client repeats a call](client-repeats.md) |
 | | [Naming a failure, and remembering trouble](skips-and-events.md) |

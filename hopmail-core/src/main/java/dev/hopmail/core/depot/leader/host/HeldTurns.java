@@ -73,7 +73,7 @@ public final class HeldTurns {
             return true;
         }
         Resident receiver = fullNeighbour(turn);
-        if (receiver == null && fits(agent, growth)) {
+        if (receiver == null && fits(agent, growth, 0)) {
             if (turn.actions().size() > FEW_ACTIONS) {
                 uncommittedGrowth += growth;
                 context.afterCommit(() -> uncommittedGrowth -= growth);
@@ -124,8 +124,8 @@ public final class HeldTurns {
         return null;
     }
 
-    private boolean fits(Resident agent, long growth) {
-        if (growth + uncommittedGrowth <= context.headroom().spare()) {
+    private boolean fits(Resident agent, long growth, long margin) {
+        if (growth + uncommittedGrowth + margin <= context.headroom().spare()) {
             return true;
         }
         AgentSession stay = AgentSession.of(agent);
@@ -162,12 +162,16 @@ public final class HeldTurns {
         return hold.agent().session != null && AgentSession.of(hold.agent()).hold == hold;
     }
 
-    /** New code may do something smaller. */
+    /** New code may do something smaller. Without the margin, each flicker of room would reload every held agent. */
     private boolean mayRun(Hold hold) {
         Resident receiver = hold.receiver();
+        long margin = context.headroom().budget() / 32;
+        boolean receiverHasRoom = receiver == null
+                || receiver.session == null
+                || context.headroom().spare() > margin
+                || receiver.mailbox.footprint() < memory.allowance() / 2;
         return hold.agent().attachment != hold.attachment()
-                && (hold.bundle() != bundle()
-                        || (fits(hold.agent(), hold.growth()) && (receiver == null || memory.admits(receiver, 0))));
+                && (hold.bundle() != bundle() || (receiverHasRoom && fits(hold.agent(), hold.growth(), margin)));
     }
 
     /** A hop, a new session or an operator's resume has given it a copy, which may try for itself. */

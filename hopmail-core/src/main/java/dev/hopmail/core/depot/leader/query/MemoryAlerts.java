@@ -46,7 +46,8 @@ final class MemoryAlerts {
             String holders = largest.stream()
                     .map(holder -> "; " + holder.agent() + " has " + size(holder.footprint()) + holder.mostly())
                     .collect(Collectors.joining());
-            alerts.add(new DepotStatus.Alert(
+            // First, since it is the cause of the others.
+            alerts.addFirst(new DepotStatus.Alert(
                     "memory",
                     "group-" + context.group(),
                     context.headroom().shortage() + ", so growth waits. This depot's "
