@@ -9,6 +9,8 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Dual home and selective update](dual-home.md) |
 | | [Bounded lanes](bounded-lanes.md) |
 | | [The replicated log](replicated-log.md) |
+| | [A restart of the process alone](restart-evidence.md) |
+| | [A server that is up but slow](slow-server.md) |
 | | [The control plane](control-plane.md) |
 | **Trade-offs, measured on both sides** | [District size](district-size.md) |
 | | [Telling the home](telling-the-home.md) |

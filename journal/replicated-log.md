@@ -112,5 +112,27 @@ off. Nothing was lost, and the 20,000 seeds of earlier commits had not met it.
 
 Asking the other members for their maps' versions would not do, since a majority can all have old ones. So the roll carries the version of the
 map that last changed it, and a leader with an older map changes nothing. The version sits among the boot ids, under the empty name, which
-keeps the stored format. Two cases leave no version behind, and remain: a move that is cancelled before its first step, and one that an
-earlier release finished.
+keeps the stored format. Two cases left no version behind: a move that is cancelled before its first step, and one that an
+earlier release finished. So each term's first roll now records the leader's map too, a group with a server leaving records every new map, and a
+move is settled only once that roll has committed. Recording every map in every group would cost a roll in each whenever any host drains.
+
+## A learner with the newest entry
+
+A leader appended a learner's promotion and was cut off. Its successor's first roll reached only the learner's disk before a power cut of everything. Every
+vote was then needed: the learner refused the old leader, who refused the others, and a learner never stood. `models/membership.cpp` had checked only
+safety. With a check that someone can win, it finds a stall in 19,636 states.
+
+Any member with a log may safely stand, if it counts only its roll's voters (894,264 states with power cuts, and no violation). The code lets a learner
+do so only after a worse log has asked for its vote, so that learners do not lead in ordinary elections.
+
+## Snapshots that could not be sent
+
+A chunk ended only between items, so one agent could make it larger than a frame. Cutting chunks as they are written would have left the snapshots of 0.2.0
+unsendable, so the transfer cuts them instead, and the files are unchanged. Either end holds one whole chunk in memory, as a restore must anyway.
+
+The transfer also took 650 ms of silence for loss, and the follower dropped its draft whenever it stopped following. Now a frame without payload follows the
+pieces, and the follower answers with what it lacks. A leader puts off its own next snapshot for a transfer only while that moves at least half as fast
+as the log grows, so a hopeless one cannot fill its disk.
+
+The simulator's snapshots fitted in one pull of 64 KiB, so no agent ever changed during one: removing a copy-on-write passed 600 seeds. With the pull's size
+and pace seeded, seed 12 catches it.
