@@ -11,7 +11,8 @@ public final class DelayWindow {
     private static final long NO_SAMPLE = Long.MAX_VALUE;
 
     private final long targetNanos;
-    private long size = Long.MAX_VALUE;
+    private final long restingSize;
+private long size;
     /** The delay with no queue. */
     private long baseNanos = NO_SAMPLE;
 
@@ -21,9 +22,16 @@ public final class DelayWindow {
     private int lateIntervals;
     private @Nullable Long shrankAt;
 
-    /** {@code targetNanos} is the queueing that it allows on top of the path's own delay. */
-    public DelayWindow(long targetNanos, long now) {
-        this.targetNanos = targetNanos;
+    /**
+ * Makes a window.
+ *
+ * @param targetNanos the queueing that it allows on top of the path's own delay
+ * @param restingSize where it starts, and sinks back to while it is little used
+ */
+public DelayWindow(long targetNanos, long restingSize, long now) {
+this.targetNanos = targetNanos;
+this.restingSize = restingSize;
+this.size = restingSize;
         this.reviewAt = now;
     }
 
@@ -35,10 +43,8 @@ public final class DelayWindow {
         return shrankAt != null && now - shrankAt < nanos;
     }
 
-    /** Begins again from that size at most, since what it has learnt may no longer hold. */
-    public void restartFrom(long most) {
-        size = Math.min(size, most);
-    }
+    /** Forgets how large it has grown, since that may no longer hold. */
+public void restart() { size = Math.min(size, restingSize); }
 
     public void sample(long delayNanos) {
         leastNanos = Math.min(leastNanos, delayNanos);
@@ -61,7 +67,9 @@ public final class DelayWindow {
         // By Little's law, this is the factor that brings the delay to what is allowed.
         double factor = Math.clamp((double) allowedNanos / Math.max(1, leastNanos), 0.5, 2);
         if (lateIntervals == 0) {
-            size = (long) (size * factor);
+            // Unused, it has proved nothing, and a sudden burst would fill it before any delay could be seen.
+long proved = Math.max(Math.max(restingSize, 2 * mostUsed), size - size / 16);
+size = Math.min((long) (size * factor), proved);
         } else if (lateIntervals > 1) {
             size = (long) (Math.min(size, mostUsed) * factor);
             shrankAt = now;

@@ -39,7 +39,7 @@ final class Channel {
         this.group = group;
         this.bulk = bulk;
         long now = context.env().nanos();
-        window = new DelayWindow(TARGET_NANOS, now);
+        window = new DelayWindow(TARGET_NANOS, RESTART_BYTES, now);
         disconnectedAt = now;
         review(context, now);
     }
@@ -52,7 +52,7 @@ final class Channel {
         if (connected) {
             window.review(now, LEAST_BYTES, context.grantFrom(group).mailBytes());
         } else {
-            window.restartFrom(RESTART_BYTES);
+            window.restart();
         }
         if (waiting.size() == 0) {
             idleAt = now;
