@@ -12,7 +12,7 @@ public final class DelayWindow {
 
     private final long targetNanos;
     private final long restingSize;
-private long size;
+    private long size;
     /** The delay with no queue. */
     private long baseNanos = NO_SAMPLE;
 
@@ -23,15 +23,15 @@ private long size;
     private @Nullable Long shrankAt;
 
     /**
- * Makes a window.
- *
- * @param targetNanos the queueing that it allows on top of the path's own delay
- * @param restingSize where it starts, and sinks back to while it is little used
- */
-public DelayWindow(long targetNanos, long restingSize, long now) {
-this.targetNanos = targetNanos;
-this.restingSize = restingSize;
-this.size = restingSize;
+     * Makes a window.
+     *
+     * @param targetNanos the queueing that it allows on top of the path's own delay
+     * @param restingSize where it starts, and sinks back to while it is little used
+     */
+    public DelayWindow(long targetNanos, long restingSize, long now) {
+        this.targetNanos = targetNanos;
+        this.restingSize = restingSize;
+        this.size = restingSize;
         this.reviewAt = now;
     }
 
@@ -44,7 +44,9 @@ this.size = restingSize;
     }
 
     /** Forgets how large it has grown, since that may no longer hold. */
-public void restart() { size = Math.min(size, restingSize); }
+    public void restart() {
+        size = Math.min(size, restingSize);
+    }
 
     public void sample(long delayNanos) {
         leastNanos = Math.min(leastNanos, delayNanos);
@@ -68,8 +70,8 @@ public void restart() { size = Math.min(size, restingSize); }
         double factor = Math.clamp((double) allowedNanos / Math.max(1, leastNanos), 0.5, 2);
         if (lateIntervals == 0) {
             // Unused, it has proved nothing, and a sudden burst would fill it before any delay could be seen.
-long proved = Math.max(Math.max(restingSize, 2 * mostUsed), size - size / 16);
-size = Math.min((long) (size * factor), proved);
+            long proved = Math.max(Math.max(restingSize, 2 * mostUsed), size - size / 16);
+            size = Math.min((long) (size * factor), proved);
         } else if (lateIntervals > 1) {
             size = (long) (Math.min(size, mostUsed) * factor);
             shrankAt = now;

@@ -19,7 +19,7 @@ public final class Admission {
     private static final int TURN_BYTES_IN_ALL = 64 << 20;
     private static final int LEAST_TIMER_BYTES_IN_ALL = 256 << 10;
     private static final int RESTING_TIMER_BYTES = 256 << 10;
-private static final int MOST_PULSE_BYTES = 64 << 10;
+    private static final int MOST_PULSE_BYTES = 64 << 10;
     private static final long BEHIND_NANOS = 1_000_000_000;
     // The window of an overloaded depot grows for seconds between cuts, and agents would flow in during each lull.
     private static final long CALM_NANOS = 5_000_000_000L;
@@ -35,7 +35,8 @@ private static final int MOST_PULSE_BYTES = 64 << 10;
     public Admission(GroupContext<DepotRecord> context, DepotState state) {
         this.context = context;
         this.state = state;
-        this.timers = new DelayWindow(TARGET_NANOS, RESTING_TIMER_BYTES, context.env().nanos());
+        this.timers =
+                new DelayWindow(TARGET_NANOS, RESTING_TIMER_BYTES, context.env().nanos());
         tick();
     }
 
