@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DelayWindow {
     private static final long LEAST_INTERVAL_NANOS = 50_000_000;
+    private static final long MOST_INTERVAL_NANOS = 500_000_000;
+    // With fewer, the least delay is only jitter.
+    private static final int LEAST_SAMPLES = 4;
+    // Soon after a cut it is near the right size, and doubling would only bring the next.
+    private static final long CAUTION_NANOS = 1_000_000_000;
+    private static final double CAUTIOUS_GROWTH = 1.125;
     private static final long NO_SAMPLE = Long.MAX_VALUE;
 
     private final long targetNanos;
@@ -17,6 +23,7 @@ public final class DelayWindow {
     private long baseNanos = NO_SAMPLE;
 
     private long leastNanos = NO_SAMPLE;
+    private int samples;
     private long mostUsed;
     private long reviewAt;
     private int lateIntervals;
@@ -50,6 +57,7 @@ public final class DelayWindow {
 
     public void sample(long delayNanos) {
         leastNanos = Math.min(leastNanos, delayNanos);
+        samples++;
     }
 
     /** Notes how much is outstanding. */
@@ -60,14 +68,17 @@ public final class DelayWindow {
     /** Resizes it within those bounds, if an interval has ended. A stall brings no samples, and changes nothing. */
     public void review(long now, long least, long most) {
         size = Math.clamp(size, Math.min(least, most), most);
-        if (leastNanos == NO_SAMPLE || now - reviewAt < 0) {
+        if (samples == 0 || now - reviewAt < (samples < LEAST_SAMPLES ? MOST_INTERVAL_NANOS : 0)) {
             return;
         }
         baseNanos = Math.min(baseNanos, leastNanos);
         long allowedNanos = baseNanos + targetNanos;
         lateIntervals = leastNanos > allowedNanos ? lateIntervals + 1 : 0;
         // By Little's law, this is the factor that brings the delay to what is allowed.
-        double factor = Math.clamp((double) allowedNanos / Math.max(1, leastNanos), 0.5, 2);
+        double factor = Math.clamp(
+                (double) allowedNanos / Math.max(1, leastNanos),
+                0.5,
+                shrankWithin(CAUTION_NANOS, now) ? CAUTIOUS_GROWTH : 2);
         if (lateIntervals == 0) {
             // Unused, it has proved nothing, and a sudden burst would fill it before any delay could be seen.
             long proved = Math.max(Math.max(restingSize, 2 * mostUsed), size - size / 16);
@@ -81,7 +92,8 @@ public final class DelayWindow {
             baseNanos = leastNanos;
         }
         size = Math.clamp(size, Math.min(least, most), most);
-        reviewAt = now + Math.max(LEAST_INTERVAL_NANOS, Math.min(leastNanos, 20 * targetNanos));
+        reviewAt = now + Math.clamp(leastNanos, LEAST_INTERVAL_NANOS, MOST_INTERVAL_NANOS);
+        samples = 0;
         leastNanos = NO_SAMPLE;
         mostUsed = 0;
     }

@@ -15,7 +15,7 @@ import java.util.List;
  * waits as overdue timers, which cost nothing, and mail passes short queues.
  */
 public final class Admission {
-    private static final long TARGET_NANOS = 25_000_000;
+    private static final long TARGET_NANOS = 15_000_000;
     private static final int TURN_BYTES_IN_ALL = 64 << 20;
     private static final int LEAST_TIMER_BYTES_IN_ALL = 256 << 10;
     private static final int RESTING_TIMER_BYTES = 256 << 10;

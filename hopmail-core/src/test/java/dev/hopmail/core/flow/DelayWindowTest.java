@@ -1,0 +1,53 @@
+package dev.hopmail.core.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class DelayWindowTest {
+    private static final long MILLI = 1_000_000;
+    private static final long RESTING = 1_000;
+
+    private final DelayWindow window = new DelayWindow(20 * MILLI, RESTING, 0);
+    private long now;
+
+    /** Uses that much of the window, on a path whose delay in milliseconds depends on the amount. */
+    private void run(int millis, long demand, LongUnaryOperator delay) {
+        for (long end = now + millis * MILLI; now < end; now += 10 * MILLI) {
+            long used = Math.min(demand, window.size());
+            window.used(used);
+            window.sample(delay.applyAsLong(used) * MILLI);
+            window.review(now, 10, 1_000_000);
+        }
+    }
+
+    @Test
+    void anOverloadSettlesAtTheTargetDelay() {
+        LongUnaryOperator hundredAMillisecond = used -> Math.max(5, used / 100);
+        run(200, 1, hundredAMillisecond);
+        run(5_000, Long.MAX_VALUE, hundredAMillisecond);
+        assertThat(hundredAMillisecond.applyAsLong(window.size())).isBetween(20L, 30L);
+    }
+
+    @Test
+    void itDoesNotGrowWhileUnused() {
+        run(5_000, 10, _ -> 5);
+        assertThat(window.size()).isEqualTo(RESTING);
+    }
+
+    @Test
+    void onePauseChangesNothing() {
+        run(1_000, 10, _ -> 5);
+        run(50, 10, _ -> 300);
+        run(100, 10, _ -> 5);
+        assertThat(window.shrankWithin(Long.MAX_VALUE, now)).isFalse();
+    }
+
+    @Test
+    void aPathThatBecomesLongerIsNotThrottledForGood() {
+        run(1_000, 500, _ -> 5);
+        run(5_000, 500, _ -> 100);
+        assertThat(window.size()).isGreaterThanOrEqualTo(500);
+    }
+}
