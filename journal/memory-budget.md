@@ -27,14 +27,16 @@ These were turned down by reasoning, and not built:
   adds hundreds. Counting each pending record as 700 bytes kept it within the budget.
 - Pacing whole reads at 32 MiB a second was not enough. With 32 HTTP readers of a 60 MiB agent on 512 MiB heaps, two servers
   ran out of memory, and 31 readers timed out. With one copy read in pages, none died: one reader got the state, and 31 got 429.
+- Releasing held turns as soon as any memory was spare let the cascade creep on, and other agents' slowest answers stayed over
+  1 s. They are now released only once a 32nd of the budget is spare. The machine's load differed between the two runs.
 
 ## Measured
 
-Single runs, with three servers of 512 MiB and six hosts on one machine. Its 32 cores had a load average of 80 to 220 from other
-work, so the runs say nothing about other agents' latency.
+Single runs, with three servers of 512 MiB and six hosts on one machine. Its 32 cores had a load average of 50 to 220 from other
+work, so the runs cannot show whether other agents' p99 stays within twice its usual value.
 
 | Trial | Result |
 |---|---|
 | 40 paused agents are offered 1,200 MiB | 142 MiB saved, and the rest refused. The alert named the agents. All servers were killed, and came back with it on the same heap |
 | One agent writes to 220,000 unknown names, 10,000 a turn | Its turns waited at 180,000. `recall --discard` cleared those within 11 s, and it carried on |
-| A cascade of 2^25 messages among 1,000 agents | It all but stopped with 435,000 waiting, and no process died |
+| A cascade of 2^25 messages among 1,000 agents | It stopped with 664,000 waiting, and no process died. Other agents' slowest answer took 3.4 s while it ran at full speed, and under 30 ms once it had stopped |

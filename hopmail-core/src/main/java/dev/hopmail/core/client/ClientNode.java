@@ -268,7 +268,7 @@ public final class ClientNode implements Node, Client {
     /** As {@link #read} or {@link #peek}. {@code beforeLarge} hears a large state's size before it is fetched, and may throw. */
     public CompletableFuture<AgentState> state(String agent, boolean settled, LongConsumer beforeLarge) {
         AgentRequest.View view = settled ? AgentRequest.View.SETTLED_STATE : AgentRequest.View.STATE;
-        return submit(() -> new StateReader(calls, Limits.checkName("an agent's", agent), view, beforeLarge).read());
+        return submit(() -> new PagedRead(calls, Limits.checkName("an agent's", agent), view, beforeLarge).read());
     }
 
     @Override

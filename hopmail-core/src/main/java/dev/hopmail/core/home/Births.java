@@ -58,7 +58,8 @@ final class Births {
                             : new ServerAnswer.Refused(Problem.CONFLICT, "this creation was refused; try again"));
             return;
         }
-        if (refusal == null && host != null && shortage(wish, host) instanceof String shortage) {
+        String shortage = refusal == null && host != null ? shortage(wish, host) : null;
+        if (shortage != null) {
             refused.accept(new ServerAnswer.Refused(Problem.OVERLOADED, "new agents must wait: " + shortage));
             return;
         }

@@ -87,6 +87,25 @@ class RecallTest {
     }
 
     @Test
+    void aBarOutlastsItsLane() {
+        rig.create("r", "host-3");
+        Runnable sweep = rig.drop(frame -> Rig.carries(frame, Body.AskMark.class));
+        send("one");
+        Runnable resume = delayMail();
+        send("two");
+        recall(false);
+        resume.run();
+        assertThat(rig.inspect("r").lanes()).isOne();
+        sweep.run();
+        rig.until(() -> rig.inspect("r").lanes() == 0);
+
+        deliverTheDelayedCopies(rig.depotOf("host-3"));
+
+        assertThat(rig.diary("r")).containsExactly("one");
+        assertThat(returned()).containsExactly("returned two");
+    }
+
+    @Test
     void aSenderNeverVouchesForMailThatItsReceiverHasBarred() {
         rig.create("r", "host-3");
         Runnable resume = delayMail();

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
 /** One read of an agent's state, which comes in pages if it is large. */
-final class StateReader {
+final class PagedRead {
     private static final int ATTEMPTS = 3;
 
     private final Calls calls;
@@ -19,7 +19,7 @@ final class StateReader {
     private final AgentRequest.View view;
     private final LongConsumer beforeLarge;
 
-    StateReader(Calls calls, String agent, AgentRequest.View view, LongConsumer beforeLarge) {
+    PagedRead(Calls calls, String agent, AgentRequest.View view, LongConsumer beforeLarge) {
         this.calls = calls;
         this.agent = agent;
         this.view = view;
@@ -36,30 +36,28 @@ final class StateReader {
                 .thenCompose(answer -> {
                     if (answer instanceof AgentAnswer.LargeState large) {
                         beforeLarge.accept(large.bytes());
-                        return pagesFrom(0, large, new TreeMap<>(), attempt);
+                        // A copy is lost with its leader.
+                        return pagesFrom(0, large, new TreeMap<>())
+                                .exceptionallyCompose(
+                                        thrown -> Calls.cause(thrown).problem() == Problem.TOO_OLD && attempt < ATTEMPTS
+                                                ? read(attempt + 1)
+                                                : CompletableFuture.failedFuture(thrown));
                     }
                     return CompletableFuture.completedFuture(((AgentAnswer.State) answer).state());
                 });
     }
 
     private CompletableFuture<AgentState> pagesFrom(
-            int index, AgentAnswer.LargeState large, Map<String, byte[]> values, int attempt) {
+            int index, AgentAnswer.LargeState large, Map<String, byte[]> values) {
         if (index == large.pages()) {
             return CompletableFuture.completedFuture(new AgentState(large.location(), values));
         }
         return calls.start(calls.to(
                         new Attempt.Leader(large.location().depot()), new ServerRequest.ReadPage(large.copy(), index)))
-                .handle((answer, thrown) -> {
-                    if (answer instanceof AgentAnswer.Page page) {
-                        page.parts().forEach(part -> place(part, values));
-                        return pagesFrom(index + 1, large, values, attempt);
-                    }
-                    // The copy went with its leader.
-                    return Calls.cause(thrown).problem() == Problem.TOO_OLD && attempt < ATTEMPTS
-                            ? read(attempt + 1)
-                            : CompletableFuture.<AgentState>failedFuture(thrown);
-                })
-                .thenCompose(rest -> rest);
+                .thenCompose(page -> {
+                    ((AgentAnswer.Page) page).parts().forEach(part -> place(part, values));
+                    return pagesFrom(index + 1, large, values);
+                });
     }
 
     private static void place(AgentAnswer.Part part, Map<String, byte[]> values) {
