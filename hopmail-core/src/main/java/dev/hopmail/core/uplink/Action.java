@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** One thing that a turn did. */
 public sealed interface Action {
     /** Roughly what it adds to its turn's cost, in bytes. */
+    @SuppressWarnings("IfChainToSwitch") // Every turn passes here, so the commonest actions come first.
     default int weight() {
         if (this instanceof Send send) {
             return HostFrame.Turned.OVERHEAD + send.payload().bytes().length;

@@ -22,7 +22,7 @@ final class FlowChecks {
     private static final double MOST_REPEATS = 0.05;
 
     private final Fleet fleet;
-    private final Map<Object, Map<String, Long>> atStart = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, Map<String, Long>> atStart = new IdentityHashMap<>();
     private final long terms;
     private long mostQueuedBytes;
     private long mostUnderWay;

@@ -312,7 +312,7 @@ public final class ClientRules {
         return new ServerAnswer.Refused(Problem.OVERLOADED, "the mailbox of " + agent.name + " is full");
     }
 
-    static Answer retired(Resident agent) {
+    public static Answer retired(Resident agent) {
         return new ServerAnswer.Refused(Problem.RETIRED, agent.name + " has retired");
     }
 }

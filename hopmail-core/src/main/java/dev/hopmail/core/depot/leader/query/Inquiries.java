@@ -197,7 +197,8 @@ public final class Inquiries {
             return agent.health.isPaused() ? paused(agent) : null;
         }
         return switch (view) {
-            case LOCATION -> new AgentAnswer.Located(location);
+            // One that has ended is on no host, however long its lanes take to be swept.
+            case LOCATION -> agent.ended ? ClientRules.retired(agent) : new AgentAnswer.Located(location);
             case INFO -> new AgentAnswer.Info(Census.describe(agent, context.group(), true));
             case LANES ->
                 new AgentAnswer.OpenLanes(agent.outside.entrySet().stream()
