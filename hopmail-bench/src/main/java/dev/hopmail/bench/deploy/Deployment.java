@@ -51,7 +51,7 @@ public record Deployment(
         int roomy = (int) Math.min(
                 Math.ceil(3 * workload.peakRate() / DEPOT_RATE),
                 Runtime.getRuntime().availableProcessors() / 3.0);
-        Layout layout = layout(workload, choices, roomy);
+        Layout layout = layout(workload, choices, roomy, 3);
         int servers = choices.servers() != 0
                 ? choices.servers()
                 : Math.clamp(workload.regions().size(), layout.groupSize(), MOST_DEFAULT_SERVERS);
@@ -111,13 +111,14 @@ public record Deployment(
                 hosts.add(new ClusterMap.Host(Naming.host(hosts.size()), region(region), machine, 0, false));
             }
         }
-        Layout layout = layout(workload, choices, servers.size() - choices.homeServers());
+        Layout layout = layout(workload, choices, 1, servers.size() - choices.homeServers());
         return new Deployment(workload, choices, sites, Planner.plan("bench", servers, hosts, layout, TYPES), 0);
     }
 
-    private static Layout layout(Workload workload, DeploymentChoices choices, int leastDepots) {
+    /** The planner's default, unless the load needs more depots than that makes for so many servers. */
+    private static Layout layout(Workload workload, DeploymentChoices choices, int leastDepots, int servers) {
         int depots = Math.max(leastDepots, (int) Math.ceil(workload.peakRate() / DEPOT_RATE));
-        int size = depots <= Math.max(3, workload.regions().size())
+        int size = depots <= Math.max(servers, workload.regions().size())
                 ? 0
                 : Math.clamp(Math.round((double) workload.hosts() / depots), 1, Layout.DISTRICT_HOSTS);
         return new Layout(

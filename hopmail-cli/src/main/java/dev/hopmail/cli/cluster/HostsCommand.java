@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 public final class HostsCommand {
     private HostsCommand() {}
 
-    @Command(name = "add", description = "Add hosts, by default to the smallest district of their region.")
+    @Command(name = "add", description = "Add hosts, by default to their region's districts in turn.")
     static final class Add extends OperatorCommand {
         @Parameters(paramLabel = "NAME", arity = "1..*", description = "Names that the cluster has never had.")
         private List<String> names = List.of();

@@ -6,6 +6,7 @@ import dev.hopmail.connectors.Connectors;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Planner;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.runtime.cluster.ClusterFile;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.LocalCluster;
@@ -49,7 +50,8 @@ public final class UpCommand implements Callable<Integer> {
     @Option(
             names = "--district-size",
             paramLabel = "N",
-            description = "The most hosts that share a depot. Default: a district for each region, and three at least.")
+            description =
+                    "The most hosts that share a depot. Default: a district for each server, and for each region at least.")
     private int districtSize;
 
     @Option(names = "--group-size", paramLabel = "N", description = "3 or 5. Default: 3.")
@@ -131,9 +133,7 @@ public final class UpCommand implements Callable<Integer> {
         if (shaped) {
             ClusterMap asked = plan();
             boolean samePorts = port == 0 || asked.seeds().equals(file.map().seeds());
-            if (!samePorts
-                    || !asked.groups().equals(file.map().groups())
-                    || !asked.hosts().equals(file.map().hosts())) {
+            if (!samePorts || !shapeOf(asked).equals(shapeOf(file.map()))) {
                 throw new IllegalArgumentException(
                         here.path() + " holds a cluster of another shape or on other ports; run \"hopmail up\" "
                                 + "without those options to keep it, or choose another folder with --dir");
@@ -145,6 +145,21 @@ public final class UpCommand implements Callable<Integer> {
             Connectors.open(settings);
             here.write(new ClusterFile(file.map(), settings));
         }
+    }
+
+    /** What the options decide. The rest is the planner's choice, which may differ between releases. */
+    private List<Object> shapeOf(ClusterMap map) {
+        Topology topology = new Topology(map);
+        return List.of(
+                map.hosts().stream().map(ClusterMap.Host::region).toList(),
+                map.servers().size(),
+                topology.members(ClusterMap.ROSTER).size(),
+                topology.homes().size(),
+                districtSize == 0 ? 0 : topology.depots().size(),
+                map.groups().stream()
+                        .flatMap(group -> group.members().stream())
+                        .distinct()
+                        .count());
     }
 
     private static void describe(LocalCluster cluster, PrintWriter out) {

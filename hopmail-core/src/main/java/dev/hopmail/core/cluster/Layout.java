@@ -3,14 +3,15 @@ package dev.hopmail.core.cluster;
 /**
  * The choices that shape a new cluster. 0 asks for the default.
  *
- * @param districtSize the most hosts in a district. By default there is a district for each region and three at least,
- *     none with more than {@link #DISTRICT_HOSTS}.
+ * @param districtSize the most hosts in a district. By default there is a district for each depot server of a
+ *     region and three at least, none with more than {@link #DISTRICT_HOSTS}.
  * @param groupSize 3 or 5; by default 3
  * @param homes by default one for each server that runs homes
  * @param homeServers how many servers run only homes; by default homes share the depots' servers
  * @param spares how many servers run nothing until they replace another
+ * @param striped whether neighbouring hosts go to different districts of their region, or else to the same
  */
-public record Layout(int districtSize, int groupSize, int homes, int homeServers, int spares) {
+public record Layout(int districtSize, int groupSize, int homes, int homeServers, int spares, boolean striped) {
     public static final int DISTRICT_HOSTS = 250;
     public static final Layout DEFAULT = new Layout(0, 0, 0, 0, 0);
 
@@ -31,16 +32,21 @@ public record Layout(int districtSize, int groupSize, int homes, int homeServers
         }
     }
 
+    /** A striped layout. */
+    public Layout(int districtSize, int groupSize, int homes, int homeServers, int spares) {
+        this(districtSize, groupSize, homes, homeServers, spares, true);
+    }
+
     public Layout withDistrictSize(int hosts) {
-        return new Layout(hosts, groupSize, homes, homeServers, spares);
+        return new Layout(hosts, groupSize, homes, homeServers, spares, striped);
     }
 
     public Layout withGroupSize(int members) {
-        return new Layout(districtSize, members, homes, homeServers, spares);
+        return new Layout(districtSize, members, homes, homeServers, spares, striped);
     }
 
     public Layout withSpares(int servers) {
-        return new Layout(districtSize, groupSize, homes, homeServers, servers);
+        return new Layout(districtSize, groupSize, homes, homeServers, servers, striped);
     }
 
     /** The fewest servers that this layout can run on. */

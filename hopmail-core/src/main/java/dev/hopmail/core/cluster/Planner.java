@@ -5,11 +5,9 @@ import dev.hopmail.core.cluster.ClusterMap.Host;
 import dev.hopmail.core.cluster.ClusterMap.Kind;
 import dev.hopmail.core.cluster.ClusterMap.Server;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -94,9 +92,9 @@ public final class Planner {
         int homes = layout.homes() == 0 ? homePool.size() : layout.homes();
 
         Spreader spreader = new Spreader(List.of(), hosts);
-        List<Group> groups = new ArrayList<>();
+        List<Group> depots = new ArrayList<>();
         Map<String, Integer> depotOf = new HashMap<>();
-        List<List<Host>> districts = districts(hosts, layout.districtSize());
+        List<List<Host>> districts = Districts.of(hosts, depotPool, layout);
         Set<String> served = depotPool.stream().map(Server::region).collect(Collectors.toSet());
         // Districts that can be led from their own region choose first, and the rest even out the load.
         IntStream.range(0, districts.size())
@@ -106,7 +104,7 @@ public final class Planner {
                 .forEachOrdered(i -> {
                     List<Host> district = districts.get(i);
                     int id = 1 + homes + i;
-                    groups.add(new Group(
+                    depots.add(new Group(
                             id,
                             Kind.DEPOT,
                             spreader.choose(
@@ -115,10 +113,16 @@ public final class Planner {
                                     district.getFirst().region())));
                     district.forEach(host -> depotOf.put(host.name(), id));
                 });
-        for (int id = 1; id <= homes; id++) {
-            groups.add(new Group(id, Kind.HOME, spreader.choose(homePool, layout.groupSize(), null)));
-        }
-        groups.add(new Group(ClusterMap.ROSTER, Kind.ROSTER, spreader.choose(depotPool, layout.groupSize(), null)));
+        List<Group> homeGroups = IntStream.rangeClosed(1, homes)
+                .mapToObj(id -> new Group(id, Kind.HOME, spreader.choose(homePool, layout.groupSize(), null)))
+                .toList();
+        Group roster = new Group(ClusterMap.ROSTER, Kind.ROSTER, spreader.choose(depotPool, layout.groupSize(), null));
+        // Depots choose first, since mail stops with them and mostly does not with a home.
+        FollowerSearch search = new FollowerSearch(depotPool, spreader);
+        List<Group> groups = new ArrayList<>(search.improve(depots));
+        groups.addAll(
+                (layout.homeServers() == 0 ? search : new FollowerSearch(homePool, spreader)).improve(homeGroups));
+        groups.addAll(search.improve(List.of(roster)));
         groups.sort(Comparator.comparingInt(Group::id));
 
         List<Host> seated = hosts.stream()
@@ -147,30 +151,5 @@ public final class Planner {
         return servers.stream()
                 .filter(server -> server.region().equals(like.region()))
                 .count();
-    }
-
-    private static List<List<Host>> districts(List<Host> hosts, int districtSize) {
-        List<List<Host>> regions = List.copyOf(hosts.stream()
-                .collect(Collectors.groupingBy(Host::region, LinkedHashMap::new, Collectors.toList()))
-                .values());
-        int most = districtSize == 0 ? Layout.DISTRICT_HOSTS : districtSize;
-        int[] counts = regions.stream()
-                .mapToInt(region -> Math.ceilDiv(region.size(), most))
-                .toArray();
-        while (districtSize == 0 && Arrays.stream(counts).sum() < Math.min(3, hosts.size())) {
-            int fullest = Collections.max(
-                    IntStream.range(0, counts.length).boxed().toList(),
-                    Comparator.comparingDouble(i -> (double) regions.get(i).size() / counts[i]));
-            counts[fullest]++;
-        }
-        List<List<Host>> districts = new ArrayList<>();
-        for (int i = 0; i < counts.length; i++) {
-            int from = 0;
-            for (int size : split(regions.get(i).size(), counts[i])) {
-                districts.add(regions.get(i).subList(from, from + size));
-                from += size;
-            }
-        }
-        return districts;
     }
 }

@@ -13,11 +13,12 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses servers for groups: far apart, and so that members, leaders and their heirs are spread evenly. */
+/** Chooses servers for groups: far apart, seldom together, and so that members, leaders and their heirs are spread evenly. */
 public final class Spreader {
     private final Map<String, Integer> members = new HashMap<>();
     private final Map<String, Integer> leaders = new HashMap<>();
     private final Map<List<String>, Integer> heirs = new HashMap<>();
+    private final Map<Set<String>, Integer> pairs = new HashMap<>();
     private final Set<String> hostMachines = new HashSet<>();
 
     public Spreader(List<Group> placed, List<ClusterMap.Host> hosts) {
@@ -28,7 +29,9 @@ public final class Spreader {
     private void count(List<String> group) {
         leaders.merge(group.getFirst(), 1, Integer::sum);
         heirs.merge(group.stream().limit(2).toList(), 1, Integer::sum);
-        group.forEach(server -> members.merge(server, 1, Integer::sum));
+        for (int i = 0; i < group.size(); i++) {
+            joined(group.get(i), group.subList(0, i));
+        }
     }
 
     /** The members of a new group, led from {@code region} if the pool has a server there. */
@@ -60,16 +63,25 @@ public final class Spreader {
     public List<Server> ranked(List<Server> pool, List<Server> others) {
         return pool.stream()
                 .filter(server -> !others.contains(server))
-                .sorted(Comparator.<Server>comparingLong(server -> sharing(others, server, Server::machine))
-                        .thenComparingLong(server -> sharing(others, server, Server::region))
-                        .thenComparing(server -> hostMachines.contains(server.machine()))
+                .sorted(safestBeside(others)
+                        .thenComparingInt(server -> others.stream()
+                                .mapToInt(other -> pairs.getOrDefault(Set.of(server.name(), other.name()), 0))
+                                .sum())
                         .thenComparingInt(this::load))
                 .toList();
     }
 
-    /** Notes that a server has joined a group. */
-    public void joined(Server server) {
-        members.merge(server.name(), 1, Integer::sum);
+    /** Orders servers by how likely they are to fail together with those others, or with hosts. */
+    Comparator<Server> safestBeside(List<Server> others) {
+        return Comparator.<Server>comparingLong(server -> sharing(others, server, Server::machine))
+                .thenComparingLong(server -> sharing(others, server, Server::region))
+                .thenComparing(server -> hostMachines.contains(server.machine()));
+    }
+
+    /** Notes that a server has joined those others in a group. */
+    public void joined(String server, List<String> others) {
+        members.merge(server, 1, Integer::sum);
+        others.forEach(other -> pairs.merge(Set.of(server, other), 1, Integer::sum));
     }
 
     private int load(Server server) {

@@ -7,6 +7,7 @@ import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Host;
 import dev.hopmail.core.cluster.ClusterMap.Kind;
 import dev.hopmail.core.cluster.ClusterMap.Server;
+import dev.hopmail.core.cluster.Districts;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Spreader;
@@ -14,10 +15,11 @@ import dev.hopmail.core.cluster.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -27,14 +29,19 @@ final class HostChanges {
     private final ClusterMap map;
     private final Topology topology;
     private final Set<String> revoked;
-    private final Set<String> up;
+    /** The running servers that hold depots now. Spares and the homes' own servers get no new ones. */
+    private final List<Server> depotServers;
 
     HostChanges(Decision decision, Set<String> up) {
-        this.up = up;
         this.decision = decision;
         this.map = decision.state.map();
         this.topology = new Topology(map);
         this.revoked = Set.copyOf(map.revoked());
+        Set<String> inUse = new HashSet<>();
+        topology.depots().forEach(depot -> inUse.addAll(topology.members(depot)));
+        this.depotServers = map.servers().stream()
+                .filter(server -> inUse.contains(server.name()) && up.contains(server.name()))
+                .toList();
     }
 
     void add(List<Host> asked, boolean newDistrict) {
@@ -42,10 +49,13 @@ final class HostChanges {
         if (fresh.isEmpty()) {
             return;
         }
-        Map<String, Map<Integer, Integer>> districtSizes = new HashMap<>();
-        Consumer<Host> count = host -> districtSizes
-                .computeIfAbsent(host.region(), _ -> new TreeMap<>())
-                .merge(host.depot(), 1, Integer::sum);
+        // Each region's districts and their sizes, the one that was last given a host last.
+        Map<String, SequencedMap<Integer, Integer>> districtSizes = new HashMap<>();
+        Consumer<Host> count = host -> {
+            SequencedMap<Integer, Integer> sizes =
+                    districtSizes.computeIfAbsent(host.region(), _ -> new LinkedHashMap<>());
+            sizes.putLast(host.depot(), sizes.getOrDefault(host.depot(), 0) + 1);
+        };
         map.hosts().forEach(count);
         List<Group> depots = new ArrayList<>();
         List<Host> seated = new ArrayList<>();
@@ -53,11 +63,8 @@ final class HostChanges {
         for (Host host : fresh) {
             int depot = newDistrict ? together : host.depot();
             if (depot == 0) {
-                depot = districtSizes.getOrDefault(host.region(), Map.of()).entrySet().stream()
-                        .filter(district -> district.getValue() < Layout.DISTRICT_HOSTS)
-                        .min(Map.Entry.comparingByValue())
-                        .map(Map.Entry::getKey)
-                        .orElseGet(() -> addDepot(depots, host.region()));
+                depot = nextDistrict(
+                        host.region(), districtSizes.getOrDefault(host.region(), new LinkedHashMap<>()), depots);
             }
             seated.add(host.inDistrict(depot));
             count.accept(seated.getLast());
@@ -66,6 +73,22 @@ final class HostChanges {
         depots.forEach(
                 depot -> decision.audit("add district", depot.label(), "on " + String.join(", ", depot.members())));
         decision.audit("add hosts", Names.summary(fresh.stream().map(Host::name).toList()), "");
+    }
+
+    /** A region's districts take turns, so that neighbours who join together do not share a leader. */
+    private int nextDistrict(String region, SequencedMap<Integer, Integer> sizes, List<Group> added) {
+        int hosts = 1 + sizes.values().stream().mapToInt(Integer::intValue).sum();
+        boolean wantsMore =
+                sizes.size() < Districts.wanted(region, hosts, depotServers) && depotServers.size() >= groupSize();
+        return sizes.entrySet().stream()
+                .filter(district -> !wantsMore && district.getValue() < Layout.DISTRICT_HOSTS)
+                .findFirst()
+                .map(Map.Entry::getKey)
+                .orElseGet(() -> addDepot(added, region));
+    }
+
+    private int groupSize() {
+        return topology.members(ClusterMap.ROSTER).size();
     }
 
     private boolean isNew(Host host) {
@@ -83,24 +106,18 @@ final class HostChanges {
         return true;
     }
 
-    /** Places a depot on the servers that run depots now, so that spares and the homes' own servers stay as they are. */
     private int addDepot(List<Group> added, String region) {
         List<Group> groups =
                 Stream.concat(map.groups().stream(), added.stream()).toList();
-        Set<String> inUse = new HashSet<>();
-        groups.stream().filter(group -> group.kind() == Kind.DEPOT).forEach(group -> inUse.addAll(group.members()));
-        List<Server> pool = map.servers().stream()
-                .filter(server -> inUse.contains(server.name()) && up.contains(server.name()))
-                .toList();
-        int size = topology.members(ClusterMap.ROSTER).size();
-        if (pool.size() < size) {
+        int size = groupSize();
+        if (depotServers.size() < size) {
             // A log is founded only by all of its members together.
             throw new HopmailException(
                     Problem.CONFLICT,
-                    "a new district needs " + size + " running depot servers, and there are " + pool.size());
+                    "a new district needs " + size + " running depot servers, and there are " + depotServers.size());
         }
         int id = groups.stream().mapToInt(Group::id).max().orElseThrow() + 1;
-        added.add(new Group(id, Kind.DEPOT, new Spreader(groups, map.hosts()).choose(pool, size, region)));
+        added.add(new Group(id, Kind.DEPOT, new Spreader(groups, map.hosts()).choose(depotServers, size, region)));
         return id;
     }
 

@@ -26,7 +26,7 @@ public sealed interface RosterRequest extends Request {
     record RemoveServer(String name, String heir) implements RosterRequest {}
 
     /**
-     * Adds hosts. One whose depot is 0 goes to the smallest district of its region, or to a new one if none has room.
+     * Adds hosts. One whose depot is 0 goes to its region's next district in turn, or to a new one if none has room.
      *
      * @param newDistrict puts them all in a new district instead
      */

@@ -68,7 +68,7 @@ final class ServerChanges {
                                 Problem.CONFLICT,
                                 "no other running server can take " + name + "'s place in " + group.label()
                                         + "; add one with: hopmail servers add"));
-                spreader.joined(heir);
+                spreader.joined(heir.name(), others.stream().map(Server::name).toList());
                 moved.add(moved(group, old, heir));
             }
         }

@@ -14,6 +14,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlannerTest {
     private static ClusterMap local(List<Integer> regions, int servers, Layout layout) {
@@ -60,11 +62,70 @@ class PlannerTest {
         assertThat(districtSizes(local(List.of(1, 9), 3, Layout.DEFAULT))).containsExactly(1, 5, 4);
         assertThat(districtSizes(local(List.of(2), 3, Layout.DEFAULT))).containsExactly(1, 1);
         assertThat(districtSizes(local(List.of(2, 2, 2, 251), 3, Layout.DEFAULT)))
-                .containsExactly(2, 2, 2, 126, 125);
+                .containsExactly(2, 2, 2, 84, 84, 83);
         assertThat(districtSizes(local(List.of(2, 2), 3, Layout.DEFAULT.withDistrictSize(1))))
                 .containsExactly(1, 1, 1, 1);
         assertThat(districtSizes(local(List.of(6), 3, Layout.DEFAULT.withDistrictSize(6))))
                 .containsExactly(6);
+    }
+
+    private static Map<String, Long> hostsLed(ClusterMap map) {
+        Topology topology = new Topology(map);
+        return map.hosts().stream()
+                .collect(Collectors.groupingBy(
+                        host -> topology.members(host.depot()).getFirst(), Collectors.counting()));
+    }
+
+    /** Each pair of servers, once for each of those groups that has both. */
+    private static List<Set<String>> pairs(ClusterMap map, Set<Kind> kinds) {
+        return map.groups().stream()
+                .filter(group -> kinds.contains(group.kind()))
+                .map(Group::members)
+                .flatMap(m ->
+                        Stream.of(Set.of(m.get(0), m.get(1)), Set.of(m.get(0), m.get(2)), Set.of(m.get(1), m.get(2))))
+                .toList();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 4", "5, 20", "8, 20"})
+    void everyServerLeadsOneDistrictAndNeighboursShareNone(int serverMachines, int hostMachines) {
+        ClusterMap map = across(fleet(5, serverMachines, hostMachines), Layout.DEFAULT);
+
+        assertThat(districtSizes(map)).hasSize(5 * serverMachines);
+        assertThat(hostsLed(map)).hasSize(5 * serverMachines);
+        assertThat(map.hosts().subList(10, 10 + serverMachines))
+                .extracting(ClusterMap.Host::depot)
+                .doesNotHaveDuplicates();
+        assertThat(pairs(map, Set.of(Kind.DEPOT))).doesNotHaveDuplicates();
+        assertThat(map.groups().stream()
+                        .filter(group -> group.kind() == Kind.DEPOT)
+                        .flatMap(group -> group.members().stream())
+                        .collect(Collectors.groupingBy(name -> name, Collectors.counting()))
+                        .values())
+                .containsOnly(3L);
+    }
+
+    @Test
+    void regionsWithoutServersAreSharedEvenly() {
+        ClusterMap map = local(List.of(200, 200, 200, 200, 200), 3, Layout.DEFAULT);
+
+        assertThat(hostsLed(map).values()).hasSize(3).allMatch(hosts -> hosts >= 332 && hosts <= 334);
+    }
+
+    @Test
+    void noTwoOfSevenServersShareTwoDepots() {
+        assertThat(pairs(local(List.of(1, 1, 1, 1, 1, 1), 10, new Layout(0, 3, 0, 3, 0)), Set.of(Kind.DEPOT)))
+                .hasSize(18)
+                .doesNotHaveDuplicates();
+        assertThat(pairs(across(fleet(1, 7, 1), Layout.DEFAULT), Set.of(Kind.DEPOT)))
+                .hasSize(21)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void amongManyServersNoTwoShareTwoGroups() {
+        assertThat(pairs(across(fleet(5, 5, 20), Layout.DEFAULT), Set.of(Kind.values())))
+                .doesNotHaveDuplicates();
     }
 
     @Test

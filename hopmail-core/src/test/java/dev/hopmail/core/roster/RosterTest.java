@@ -225,7 +225,22 @@ class RosterTest {
     }
 
     @Test
-    void hostsJoinTheirRegionsSmallestDistrictOrANewOne() {
+    void neighboursThatJoinAreStripedEvenOverUnevenDistricts() {
+        leader.ask(new RosterRequest.AddHosts(List.of(new Host("alone", "east", "y", 0, false)), true));
+
+        List<String> names = List.of("n0", "n1", "n2", "n3");
+        names.forEach(
+                name -> leader.ask(new RosterRequest.AddHosts(List.of(new Host(name, "east", "y", 0, false)), false)));
+
+        Topology topology = new Topology(leader.map());
+        int first = topology.host("host-2").depot();
+        int second = topology.host("alone").depot();
+        assertThat(names.stream().map(name -> topology.host(name).depot()))
+                .containsExactly(first, second, first, second);
+    }
+
+    @Test
+    void hostsJoinADistrictOfTheirRegionOrANewOne() {
         Request add = new RosterRequest.AddHosts(
                 List.of(new Host("h1", "east", "y", 0, false), new Host("h2", "west", "z", 0, false)), false);
         int depots = new Topology(leader.map()).depots().size();

@@ -9,7 +9,7 @@ import dev.hopmail.core.cluster.Consistency;
 import dev.hopmail.core.cluster.Names;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -155,12 +155,7 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors) {
                 put(toml, "leaving", group.leaving());
             }
         }
-        Map<List<Object>, List<Host>> alike = map.hosts().stream()
-                .collect(Collectors.groupingBy(
-                        host -> List.of(host.region(), host.machine(), host.depot()),
-                        LinkedHashMap::new,
-                        Collectors.toList()));
-        for (List<Host> hosts : alike.values()) {
+        for (List<Host> hosts : runsOfLikeHosts()) {
             toml.append("\n[[hosts]]\n");
             put(toml, "names", hosts.stream().map(Host::name).toList());
             put(toml, "region", hosts.getFirst().region());
@@ -168,6 +163,21 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors) {
             put(toml, "depot", hosts.getFirst().depot());
         }
         return toml.toString();
+    }
+
+    /** In the map's order, which says who is whose neighbour. */
+    private List<List<Host>> runsOfLikeHosts() {
+        List<List<Host>> runs = new ArrayList<>();
+        List<Object> last = List.of();
+        for (Host host : map.hosts()) {
+            List<Object> place = List.of(host.region(), host.machine(), host.depot());
+            if (!place.equals(last)) {
+                runs.add(new ArrayList<>());
+                last = place;
+            }
+            runs.getLast().add(host);
+        }
+        return runs;
     }
 
     // Jackson would write each list of tables on one line, which nobody could read at 5,000 hosts.

@@ -50,7 +50,7 @@ public record Shape(
                         .mapToObj(i ->
                                 new ClusterMap.Host(hosts.get(i), region(i / districtSize), hosts.get(i), 0, false))
                         .toList(),
-                new Layout(districtSize, groupSize, homes, 0, 0),
+                new Layout(districtSize, groupSize, homes, 0, 0, false),
                 agentTypes);
     }
 }
