@@ -16,15 +16,17 @@ The first three were rejected by reasoning, and not built.
 | Leading from the member with the nearest majority | On a healthy WAN that takes a depot away from its hosts |
 | **Round trips between supervisors, against each line's own best** | Chosen. Their threads and links carry no load |
 
-A line that load has filled looks the same as a thin one. The difference is in what changed, so delay is excused while the server's logs take over 1.5 times
-the bytes that they did before it began.
+A line that load has filled looks the same as a thin one. The difference is in what changed, so delay is excused while the server's logs take an eighth more
+bytes than they did before it began, and for 10 s after they took half as much again. The first version had only the second test, and lost its leaders on a line that
+the usual load had already two thirds filled.
 
 An ordinary transfer of leadership waits until the successor has been sent everything, which on a full line is never. So the leader steps down at once, with a frame that
-passes its entries. It then has the longest log and would win again, so a slow member waits 1.3 s before it stands.
+passes its entries. It then has the longest log and would win again, so it does not stand for 2.6 s. The first version held back only while its line measured slow, and won again up to three times running, since
+the line drains as soon as it stops leading. In the simulator the group has no leader for 0.8 to 0.9 s, when the chosen successor's log proves the shorter.
 
 ## Each part by itself
 
-`SlowServerTest`, in the simulator, with 1.6 Mbit/s of log. The three parts were removed together, for one run.
+`SlowServerTest`, in the simulator, with 1.6 Mbit/s of log. Both parts were removed together, for one run of the first version.
 
 | Part | Case | With | Without |
 |---|---|---|---|
@@ -35,7 +37,7 @@ The narrow window gains little here, because simulated links already limit what 
 
 ## On real processes
 
-One run of `weak-region.toml`, on 32 cores that other work kept 95 to 100% busy. The leaders of a home and a depot left, and came back: 4 elections.
+One run of `weak-region.toml` with the first version, on 32 cores that other work kept 95 to 100% busy. The leaders of a home and a depot left, and came back: 4 elections.
 
 | Bound | Limit | Measured |
 |---|---|---|
@@ -47,4 +49,4 @@ One run of `weak-region.toml`, on 32 cores that other work kept 95 to 100% busy.
 ## Limits
 
 - A server that starts on a long line takes that for its best.
-- A line that turns slow just as the load rises by half is excused until 10 s after the load has fallen.
+- A line that turns slow just as the load rises is excused until the load has fallen again.

@@ -117,8 +117,8 @@ final class Candidate implements Role {
     private void poll() {
         long now = replica.now();
         LogTuning tuning = replica.tuning;
-        // A leader that left a slow server has the longest log, and would only win again.
-        boolean standsBack = replica.slow && now - since < 2L * tuning.silenceMillis();
+        boolean standsBack =
+                now < replica.standsBackUntil || (replica.slow && now - since < 2L * tuning.silenceMillis());
         if (standsBack || !obstacle().isEmpty()) {
             phase = Phase.WAITING;
             nextPollAt = now;

@@ -176,6 +176,8 @@ final class Leader implements Role {
                 .max(Comparator.comparingLong(Peer::match));
         heir.ifPresent(peer -> {
             replica.network.send(peer.name, new TakeOver(replica.term(), true));
+            // It has the longest log, and its line looks well once it stops leading, so it would only win again.
+            replica.standsBackUntil = replica.now() + 4L * replica.tuning.silenceMillis();
             replica.become(Candidate.afterSilence(replica));
         });
         return heir.isPresent();

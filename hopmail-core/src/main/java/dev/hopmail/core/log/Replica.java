@@ -30,6 +30,7 @@ final class Replica {
 
     MembershipGoal aim;
     boolean slow;
+    long standsBackUntil;
     Set<String> congested = Set.of();
 
     // False until it is certain that this disk lacks nothing that an earlier boot promised.

@@ -96,6 +96,10 @@ final class LineMonitor {
             carriedBytes = appendedInWindow(ONSET);
         } else if (appendedInWindow(0) > carriedBytes * 3 / 2 + (256 << 10)) {
             excusedBeats = DRAINING;
+        } else if (appendedInWindow(0) > carriedBytes * 9 / 8 + (32 << 10)) {
+            // A line that was already well used cannot take much more. A rise this small may be chance, so it soon
+            // lapses.
+            excusedBeats = Math.max(excusedBeats, ONSET);
         }
     }
 

@@ -2,11 +2,14 @@ package dev.hopmail.core.log;
 
 import static dev.hopmail.core.log.TestGroup.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One behaviour at a time. Every duration is on the simulated clock. */
@@ -90,6 +93,19 @@ class RaftTest {
         }
         assertThat(group.framesSent).containsOnlyKeys(LogFrame.Append.class, LogFrame.Ack.class);
         assertThat(group.framesSent.values()).allMatch(count -> count <= 2_005);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 1000", "s2, 32", "s1 s2, 1000"})
+    void aCongestedFollowerIsSentLittleAheadOnlyWhileAQuorumDoesWithoutIt(String congested, int entriesAhead) {
+        TestGroup group = TestGroup.running(1, 3);
+        long before = group.member(2).log.status().lastIndex();
+        group.member(0).act(log -> log.linesMeasured(false, Set.of(congested.split(" "))));
+        group.cut("s2", "s0");
+        IntStream.range(0, 1_000).forEach(_ -> group.member(0).propose());
+        group.run(50);
+        assertThat(group.history).hasSize(1_001);
+        assertThat(group.member(2).log.status().lastIndex() - before).isCloseTo(entriesAhead, withinPercentage(25));
     }
 
     @Test

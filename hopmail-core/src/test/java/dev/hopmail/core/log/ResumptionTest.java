@@ -30,6 +30,15 @@ class ResumptionTest {
         assertThat(group.history).hasSize(6);
     }
 
+    private MemoryStorage moveToAnotherMachine(TestMember moved) {
+        moved.kill();
+        MemoryStorage leftBehind = moved.disk;
+        moved.disk = leftBehind.copyToAnotherMachine();
+        moved.start();
+        group.awaitAgreement();
+        return leftBehind;
+    }
+
     private void restartsUnverified(TestMember member, MemoryStorage disk) {
         member.kill();
         member.disk = disk;
@@ -63,11 +72,7 @@ class ResumptionTest {
     @Test
     void aServerThatHasRunOnAnotherMachineDoesNotResumeOnItsOldOne() {
         TestMember moved = group.member(1);
-        moved.kill();
-        MemoryStorage leftBehind = moved.disk;
-        moved.disk = leftBehind.copyToAnotherMachine();
-        moved.start();
-        group.awaitAgreement();
+        MemoryStorage leftBehind = moveToAnotherMachine(moved);
         group.isolate("s2");
         group.commit();
         group.member(0).kill();
@@ -81,11 +86,7 @@ class ResumptionTest {
     @Test
     void aWitnessWhoseSnapshotHidesTheOtherBootSaysNothing() {
         TestMember moved = group.member(1);
-        moved.kill();
-        MemoryStorage leftBehind = moved.disk;
-        moved.disk = leftBehind.copyToAnotherMachine();
-        moved.start();
-        group.awaitAgreement();
+        MemoryStorage leftBehind = moveToAnotherMachine(moved);
         group.member(2).disk.snapshotEvery(1);
         for (int i = 0; i < 3; i++) {
             group.commit();
@@ -105,9 +106,7 @@ class ResumptionTest {
         group.await("the promotion", () -> group.member(2).log.status().voters().size() == 4);
         group.run(10);
         group.isolate("s2");
-        moved.disk = leftBehind.copyToAnotherMachine();
-        moved.start();
-        group.awaitAgreement();
+        moveToAnotherMachine(moved);
         group.member(0).kill();
         group.member(3).kill();
         restartsUnverified(moved, leftBehind);

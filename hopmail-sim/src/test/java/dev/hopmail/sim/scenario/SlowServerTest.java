@@ -4,13 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.StateKey;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.group.Member;
 import dev.hopmail.core.roster.RosterFrame;
 import dev.hopmail.sim.cluster.SimServer;
-import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,10 +55,6 @@ final class SlowServerTest {
 
     private long termOf(int group) {
         return rig.leaderOf(group).members().get(group).member().term();
-    }
-
-    private List<SimMachine> serverMachines() {
-        return rig.cluster.servers().stream().map(SimServer::machine).toList();
     }
 
     @ParameterizedTest
@@ -107,20 +105,29 @@ final class SlowServerTest {
 
     @Test
     void aLineThatBearsAFollowerAndNotALeaderIsTriedEverMoreSeldom() {
-        rig.network.bandwidth(List.of(rig.leaderOf(depot).machine()), 5 * MBIT / 2);
-        rig.runSeconds(150);
-        // Each try is two terms. Without the rests between them, the term reaches 56.
-        assertThat(termOf(depot)).isBetween(2L, 12L);
+        SimServer slow = rig.leaderOf(depot);
+        rig.network.bandwidth(List.of(slow.machine()), 5 * MBIT / 2);
+        Set<Long> itsTerms = new HashSet<>();
+        for (int tenths = 0; tenths < 1_500; tenths++) {
+            rig.runSeconds(0.1);
+            Member<?> member = slow.members().get(depot).member();
+            if (member.leading()) {
+                itsTerms.add(member.term());
+            }
+        }
+        // The first, and a try after each of 10, 30 and 50 s. The next is not due for 90 s.
+        assertThat(itsTerms).hasSize(4);
     }
 
     @Test
-    void linesThatLoadHasFilledDeposeNobody() {
-        rig.network.bandwidth(serverMachines(), 20 * MBIT);
+    void aLineThatLoadHasFilledDeposesNobody() {
+        rig.network.bandwidth(List.of(rig.leaderOf(depot).machine()), 5 * MBIT);
         rig.runSeconds(6);
         long terms = terms();
         turnBytes = 40_000;
+        Rig.numbered("more", 10).forEach(agent -> rig.create(agent, "host-1"));
         rig.runSeconds(10);
-        turnBytes = 4_000;
+        turnBytes = 100;
         rig.runSeconds(20);
         assertThat(terms()).isEqualTo(terms);
     }
