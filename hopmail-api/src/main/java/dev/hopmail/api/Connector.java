@@ -1,6 +1,7 @@
 package dev.hopmail.api;
 
 import java.time.Instant;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,11 @@ public interface Connector {
      */
     default boolean shared() {
         return false;
+    }
+
+    /** The devices that it reaches, by which {@link Turn#hostOf} finds its host. Ignored if it is shared. */
+    default Set<String> devices() {
+        return Set.of();
     }
 
     /**

@@ -35,6 +35,12 @@ public final class Limits {
 
     public static final String CUT = " [cut short]";
 
+    public static final int HOST_LABELS = 64;
+    /** The devices that one host's local connectors may name. */
+    public static final int HOST_DEVICES = 4_096;
+    /** The different filters by which one turn may list hosts. */
+    public static final int HOST_FILTERS = 256;
+
     private Limits() {}
 
     /** Fits an outcome's detail into its limit. */

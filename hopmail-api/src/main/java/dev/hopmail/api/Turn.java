@@ -2,6 +2,7 @@ package dev.hopmail.api;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -80,6 +81,36 @@ public interface Turn {
      * other effects that the agent brought to this host, so that one which never rests still finishes its work.
      */
     void hop(String host);
+
+    /**
+     * Keeps this agent on the host that it last chose: the one that it was created on, hopped to or was moved to by name.
+     * A crash or a drain then parks it, with its mail and timers kept, until that host is back in service. If one has
+     * moved it already, it goes back. It may still hop or be moved by an operator, and then stays on its new host.
+     */
+    void stay();
+
+    /** Ends a {@link #stay}, so that a crash or a drain moves this agent to another host. */
+    void roam();
+
+    /**
+     * The names of the hosts that match, in alphabetical order, whether they are up or not. The list is at most ten
+     * seconds old. If this host has to fetch it, the handler is abandoned here and runs again from its start.
+     */
+    List<String> hosts(HostFilter filter);
+
+    /**
+     * The host with a local connector that names this device, if there is one. See {@link #hosts}.
+     *
+     * @throws IllegalStateException if several hosts have a device of that name
+     */
+    default Optional<String> hostOf(String device) {
+        List<String> found = hosts(HostFilter.all().withDevice(device));
+        if (found.size() > 1) {
+            throw new IllegalStateException(found.size() + " hosts have a device named " + device + ", among them "
+                    + found.get(0) + " and " + found.get(1));
+        }
+        return found.stream().findFirst();
+    }
 
     /**
      * Creates an agent on a host, with a first message from this one. If the name was ever used or the type is

@@ -36,7 +36,9 @@ public record AgentInfo(
         /** No live host has it yet. */
         UNSEATED,
         PAUSED,
-        RETIRING
+        RETIRING,
+        /** It asked to stay on its host, which is down or draining. */
+        PARKED
     }
 
     /** One arrival. */

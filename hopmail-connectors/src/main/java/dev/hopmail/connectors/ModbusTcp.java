@@ -63,6 +63,11 @@ final class ModbusTcp implements Connector {
     }
 
     @Override
+    public Set<String> devices() {
+        return Set.copyOf(devices.keySet());
+    }
+
+    @Override
     public CompletableFuture<Result> perform(Command command) {
         try {
             byte[] request = writeRequest(command);

@@ -16,12 +16,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -39,6 +42,7 @@ import tools.jackson.databind.util.RawValue;
 final class Webhook implements Connector {
     private final URI url;
     private final Optional<URI> readUrl;
+    private final Set<String> devices;
     private final boolean storesIds;
     private final Duration timeout;
     private final Optional<Path> tokenFile;
@@ -52,6 +56,10 @@ final class Webhook implements Connector {
                         || !String.valueOf(readUrl.get().getScheme()).matches("(?i)https?"))) {
             throw settings.wrong("read_url", "must start with http:// or https://, and differ from url");
         }
+        devices = Arrays.stream(settings.text("devices").orElse("").split(","))
+                .map(String::strip)
+                .filter(device -> !device.isEmpty())
+                .collect(Collectors.toUnmodifiableSet());
         storesIds = settings.flag("stores_ids");
         timeout = settings.timeout();
         tokenFile = settings.text("token_file").map(Path::of);
@@ -74,6 +82,11 @@ final class Webhook implements Connector {
     @Override
     public boolean storesIds() {
         return storesIds;
+    }
+
+    @Override
+    public Set<String> devices() {
+        return devices;
     }
 
     @Override

@@ -18,10 +18,20 @@ final class Lull {
             boolean stranded = depot.hosts().stream()
                     .anyMatch(host ->
                             host.agents() > 0 && !cluster.host(host.name()).ready());
-            // Work that has raised an alert waits for an operator, and not for time.
-            long work = depot.alerts().isEmpty() ? depot.mailbox() + depot.outbox() + depot.effects() : 0;
+            // Work that is parked or has raised an alert waits for an operator, and not for time.
+            boolean parked = depot.hosts().stream().anyMatch(host -> host.parked() > 0);
+            long work = depot.alerts().isEmpty() && !parked ? depot.mailbox() + depot.outbox() + depot.effects() : 0;
             return !stranded && depot.parcels() + work == 0;
         });
+    }
+
+    /** Not counting those that are parked. */
+    static int agentsOn(SimCluster cluster, String name) {
+        return depots(cluster)
+                .flatMap(depot -> depot.hosts().stream())
+                .filter(host -> host.name().equals(name))
+                .mapToInt(DepotStatus.HostStatus::agents)
+                .sum();
     }
 
     static Stream<DepotStatus.Alert> alerts(SimCluster cluster) {

@@ -11,9 +11,13 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Sender;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.HostProfile;
+import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.log.LogTuning;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimHost;
@@ -22,14 +26,17 @@ import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +79,8 @@ public final class TestCluster {
         Map<String, Connector> connectors = Map.copyOf(builder.connectors);
         Shape shape = new Shape(
                 3, 3, 1, builder.hosts, builder.districtSize, World.MILLI, 1 << 20, Tuning.DEFAULT, LogTuning.DEFAULT);
-        cluster = new SimCluster(world, shape, new Software(agents, _ -> connectors));
+        cluster = new SimCluster(
+                world, shape, new Software(agents, _ -> connectors, builder.profiles()), builder.regions);
         cluster.observe(new Watch());
         cluster.start();
         client = cluster.connect(cluster.addClientMachine(), CALL_TIMEOUT);
@@ -160,7 +168,7 @@ public final class TestCluster {
         advance(Duration.ofSeconds(1));
     }
 
-    /** Kills a host, and returns once its agents have been recovered on others. It stays down. */
+    /** Kills a host, and returns once its agents have been recovered on others, or parked. It stays down. */
     public void crash(String host) {
         cluster.host(host).machine().kill();
         settle();
@@ -171,6 +179,24 @@ public final class TestCluster {
         cluster.restart(restarted.machine());
         world.runUntil(restarted::ready, SETTLE_LIMIT_NANOS);
         settle();
+    }
+
+    /** Drains a host, and returns once its agents have been moved to others, or parked. */
+    public void drain(String host) {
+        setDraining(host, true);
+        world.runUntil(() -> Lull.agentsOn(cluster, host) == 0, SETTLE_LIMIT_NANOS);
+        settle();
+    }
+
+    /** Ends a drain, and returns once the agents that were parked there have caught up. */
+    public void undrain(String host) {
+        setDraining(host, false);
+        settle();
+    }
+
+    private void setDraining(String host, boolean draining) {
+        await(client.call(ClusterMap.ROSTER, new RosterRequest.Drain(List.of(host), draining)));
+        world.runFor(2 * QUIET_NANOS);
     }
 
     /** Arranges that the agent's next hop loses its destination, just after the hop has committed. */
@@ -240,6 +266,9 @@ public final class TestCluster {
     public static final class Builder {
         private final Map<String, Supplier<? extends Agent>> agents = new HashMap<>();
         private final Map<String, Connector> connectors = new HashMap<>();
+        private final Map<String, String> regions = new HashMap<>();
+        private final Map<String, List<String>> labels = new HashMap<>();
+        private final Map<String, List<String>> devices = new HashMap<>();
         private List<String> hosts = Shape.numberedHosts(6);
         private int districtSize = 2;
         private long seed = 1;
@@ -258,6 +287,45 @@ public final class TestCluster {
         public Builder hosts(String... names) {
             hosts = List.of(names);
             return this;
+        }
+
+        /** Puts hosts in a region. The others are in {@code region-0}, {@code region-1} or {@code region-2}. */
+        public Builder region(String name, String... members) {
+            List.of(members).forEach(host -> regions.put(host, Names.checkRegion(name)));
+            return this;
+        }
+
+        /** Gives a host labels, as {@code hopmail host --label} does. */
+        public Builder labels(String host, String... names) {
+            labels.computeIfAbsent(host, _ -> new ArrayList<>()).addAll(List.of(names));
+            return this;
+        }
+
+        /** Says which devices a host has, as the settings of its local connectors do. */
+        public Builder devices(String host, String... names) {
+            devices.computeIfAbsent(host, _ -> new ArrayList<>()).addAll(List.of(names));
+            return this;
+        }
+
+        private Map<String, HostProfile> profiles() {
+            Stream.of(regions, labels, devices)
+                    .flatMap(byHost -> byHost.keySet().stream())
+                    .forEach(host -> {
+                        if (!hosts.contains(host)) {
+                            throw new IllegalArgumentException(
+                                    "there is no host named " + host + "; there are " + hosts);
+                        }
+                    });
+            List<String> everywhere =
+                    HostProfile.of(Set.of(), connectors.values()).devices();
+            Map<String, HostProfile> profiles = new HashMap<>();
+            for (String host : hosts) {
+                List<String> own = Stream.concat(everywhere.stream(), devices.getOrDefault(host, List.of()).stream())
+                        .toList();
+                profiles.put(host, new HostProfile(labels.getOrDefault(host, List.of()), own).checked());
+            }
+            profiles.values().removeIf(HostProfile.NONE::equals);
+            return profiles;
         }
 
         /** Hosts are put into districts in their order. A hop between districts moves the mailbox. */

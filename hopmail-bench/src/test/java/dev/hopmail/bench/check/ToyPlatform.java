@@ -3,6 +3,7 @@ package dev.hopmail.bench.check;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.Effect;
+import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
@@ -125,6 +126,21 @@ final class ToyPlatform implements Surroundings {
             host = newHost;
             incarnation++;
             run(() -> code.onArrival(this, new Arrival(cause, "")));
+        }
+
+        @Override
+        public void stay() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void roam() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public List<String> hosts(HostFilter filter) {
+            throw new UnsupportedOperationException();
         }
 
         @Override

@@ -31,7 +31,7 @@ public final class AgentsCommand extends ClientCommand {
     @Option(
             names = "--phase",
             paramLabel = "PHASE",
-            description = "Only agents that are running, hopping, unseated, paused or retiring.")
+            description = "Only agents that are running, hopping, unseated, parked, paused or retiring.")
     private AgentInfo.@Nullable Phase phase;
 
     @Option(names = "--after", paramLabel = "NAME", description = "Start after this name.")

@@ -1,6 +1,7 @@
 package dev.hopmail.cli.cluster;
 
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.runtime.operate.DrainProgress;
 import dev.hopmail.runtime.operate.Operator;
 import java.time.Duration;
 import java.util.List;
@@ -12,7 +13,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "drain",
-        description = "Move every agent off some hosts or a region, and keep them off until it is undone.")
+        description = "Move agents off some hosts or a region until it is undone. Those that asked to stay are parked.")
 public final class DrainCommand extends OperatorCommand {
     @Parameters(paramLabel = "HOST", description = "Hosts to drain.")
     private List<String> hosts = List.of();
@@ -46,14 +47,21 @@ public final class DrainCommand extends OperatorCommand {
                     these + (undo ? " can take agents again." : ": draining; \"hopmail status\" shows the progress."));
             return 0;
         }
-        operator.awaitDrained(
+        DrainProgress end = operator.awaitDrained(
                 names,
                 wait,
                 now -> progress(
                         now.empty() + " of " + now.hosts() + " hosts empty, " + now.agents() + " agents to go"));
         output.print(
-                Map.of("hosts", names, "draining", true, "safeToSwitchOff", true),
-                "Safe to switch off: " + these + ". End the drain with --undo.");
+                Map.of("hosts", names, "draining", true, "safeToSwitchOff", true, "parked", end.parked()),
+                "Safe to switch off: " + these + ". End the drain with --undo." + parked(end.parked()));
         return 0;
+    }
+
+    private static String parked(long count) {
+        return count == 0
+                ? ""
+                : "\nParked there: " + count + (count == 1 ? " agent" : " agents")
+                        + " that asked to stay. Mail is kept, and waits for the drain to end or for \"hopmail move\".";
     }
 }

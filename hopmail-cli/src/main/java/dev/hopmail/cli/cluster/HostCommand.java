@@ -2,6 +2,7 @@ package dev.hopmail.cli.cluster;
 
 import dev.hopmail.api.Connector;
 import dev.hopmail.connectors.Connectors;
+import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Tuning;
@@ -41,6 +42,12 @@ public final class HostCommand implements Callable<Integer> {
     private Map<String, String> connectors = Map.of();
 
     @Option(
+            names = "--label",
+            paramLabel = "LABEL",
+            description = "A label by which agents can find it, such as substation or feeder=F12. Repeat it for more.")
+    private List<String> labels = List.of();
+
+    @Option(
             names = "--health",
             paramLabel = "ADDRESS",
             description = "Where it answers health and readiness checks. Default: nowhere.")
@@ -65,11 +72,13 @@ public final class HostCommand implements Callable<Integer> {
         settings.putAll(connectors);
         Tuning tuning = process.tuning();
         Map<String, Connector> devices = Connectors.open(settings);
+        HostProfile profile = HostProfile.of(labels, devices.values());
         Network network = process.network(Identity.Role.HOST);
         KnownServers known = new KnownServers(
                 servers, process.folder.folder().data(process.name).resolve("servers"));
         BundleCode code = BundleCode.over(new BuiltInCode(), network, known.addresses());
         HostProcess host = HostProcess.start(network, known.addresses(), code, devices, health, tuning);
+        host.describe(profile);
         host.onDistrict(district -> {
             network.distrust(district.revokedServers());
             known.learn(district);

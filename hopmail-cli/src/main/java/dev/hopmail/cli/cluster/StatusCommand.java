@@ -98,7 +98,9 @@ public final class StatusCommand extends OperatorCommand {
         if (!host.known()) {
             return "unknown";
         }
-        return (host.up() ? "up" : "DOWN") + (!host.draining() ? "" : host.agents() == 0 ? ", drained" : ", draining");
+        return (host.up() ? "up" : "DOWN")
+                + (!host.draining() ? "" : host.agents() == 0 ? ", drained" : ", draining")
+                + (host.parked() == 0 ? "" : ", " + host.parked() + " parked");
     }
 
     private void alerts(ClusterStatus status) {

@@ -38,7 +38,7 @@ public final class Unruly implements Agent {
             }
             default -> {
                 while (turn.host().equals("host-2")) {
-                    Thread.yield();
+                    Thread.onSpinWait();
                 }
             }
         }

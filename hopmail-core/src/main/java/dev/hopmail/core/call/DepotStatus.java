@@ -23,15 +23,15 @@ public record DepotStatus(
         byte[] latency,
         Map<String, Long> flows,
         List<Alert> alerts) {
-    /** One host of the district. */
-    public record HostStatus(String name, boolean up, int agents, long clockOffsetMicros) {}
+    /** One host of the district. Its {@code agents} leave out those that are parked. */
+    public record HostStatus(String name, boolean up, int agents, int parked, long clockOffsetMicros) {}
 
     /**
      * Something that needs an operator.
      *
      * @param kind {@code paused}, {@code unknown-effect}, {@code failing-effect}, {@code hop-held},
      * {@code unknown-receiver}, {@code backlog}, {@code jammed},
-     *     {@code unseated} or {@code clock-skew}
+     *     {@code unseated}, {@code parked} or {@code clock-skew}
      * @param subject an agent or a host
      */
     public record Alert(String kind, String subject, String detail) {}

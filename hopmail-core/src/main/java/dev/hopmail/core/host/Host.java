@@ -2,6 +2,7 @@ package dev.hopmail.core.host;
 
 import dev.hopmail.api.Connector;
 import dev.hopmail.core.cluster.District;
+import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Cadence;
@@ -38,6 +39,7 @@ public final class Host implements Node {
 
     private final Env env;
     private final DepotLinks depotLinks;
+    private final FleetView fleet;
     private final Scheduler scheduler;
     private final Performer performer;
     private final Cadence cadence;
@@ -67,8 +69,9 @@ public final class Host implements Node {
             Executor handlers,
             Tuning tuning) {
         this.env = env;
+        this.fleet = new FleetView(env, seeds);
         this.scheduler =
-                new Scheduler(new Workshop(env, name, code, connectors), handlers, new Front(), window, tuning);
+                new Scheduler(new Workshop(env, name, code, connectors, fleet), handlers, new Front(), window, tuning);
         this.depotLinks = new DepotLinks(env, seeds, code, this::lost, this::codeReady);
         this.performer = new Performer(env, name, connectors, this::send);
         this.cadence = new Cadence(env::load, PACE_NANOS, env.nanos());
@@ -82,6 +85,13 @@ public final class Host implements Node {
     /** Sets who hears, on the host's thread, of its district now and whenever that changes. From any thread. */
     public void onDistrict(Consumer<District> listener) {
         env.execute(() -> depotLinks.onDistrict(listener));
+    }
+
+    /** Tells the roster its labels and devices, and completes once agents can find it by them. From any thread. */
+    public CompletableFuture<Void> describe(HostProfile profile) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        env.execute(() -> fleet.describe(profile, done));
+        return done;
     }
 
     /** Whether it is in session with its depot's leader. From any thread. */
@@ -107,6 +117,8 @@ public final class Host implements Node {
             offer(link, welcome.term());
         } else if (frame instanceof DepotFrame fromLeader && link.equals(uplink)) {
             obey(fromLeader);
+        } else {
+            fleet.receive(link, frame);
         }
     }
 
@@ -227,6 +239,7 @@ public final class Host implements Node {
     @Override
     public void closed(Link link) {
         depotLinks.closed(link);
+        fleet.closed(link);
     }
 
     private void lost(Link link) {

@@ -1,10 +1,12 @@
 package dev.hopmail.core.host;
 
 import dev.hopmail.api.Agent;
+import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.OutboxFullException;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -30,6 +32,9 @@ final class Job {
 
         /** The job is over. {@code left} did not run, because an outbox is full or the job has done its share. */
         void finished(Job job, List<Step> left, boolean outboxFull);
+
+        /** The job is over, and the first of {@code left} needs those lists. If not {@code intact}, it spoiled the copy. */
+        void awaitsHosts(Job job, List<Step> left, Collection<HostFilter> filters, boolean intact);
 
         void failed(Job job, Input input, String error);
     }
@@ -80,7 +85,9 @@ final class Job {
             try {
                 unsent = turn.run(instance(), step);
             } catch (Throwable thrown) {
-                if (thrown instanceof OutboxFullException && turn.rollBack()) {
+                if (!turn.awaitedHosts().isEmpty()) {
+                    awaitHosts(turn, steps.subList(i, steps.size()));
+                } else if (thrown instanceof OutboxFullException && turn.rollBack()) {
                     finish(null, steps.subList(i, steps.size()), true);
                 } else {
                     fail(step, thrown);
@@ -119,6 +126,13 @@ final class Job {
             }
             listener.finished(this, left, outboxFull);
         });
+    }
+
+    private void awaitHosts(LiveTurn turn, List<Step> left) {
+        Collection<HostFilter> filters = turn.awaitedHosts();
+        boolean intact = turn.untouched() || turn.rollBack();
+        running = null;
+        workshop.env().execute(() -> listener.awaitsHosts(this, left, filters, intact));
     }
 
     private void fail(Step step, Throwable thrown) {

@@ -5,6 +5,7 @@ import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.Effect;
+import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.OutboxFullException;
@@ -25,6 +26,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +54,8 @@ final class LiveTurn implements Turn {
     private @Nullable Map<String, Integer> sent;
     private Entry.@Nullable Letter letter;
     private @Nullable String hop;
+    private @Nullable HostQuestions questions;
+    private boolean changed;
     private long bytes;
     private int effects;
     private boolean retire;
@@ -72,6 +76,7 @@ final class LiveTurn implements Turn {
             switch (step) {
                 case Step.Arrive(Arrival arrival) -> {
                     agent.onArrival(this, arrival);
+                    checkAnswered();
                     guest.arrival = null;
                 }
                 case Step.Fire(Action.SetTimer timer) -> {
@@ -83,6 +88,7 @@ final class LiveTurn implements Turn {
         } finally {
             over = true;
         }
+        checkAnswered();
         if (retire) {
             actions.add(new Action.Retire());
             guest.retiring = true;
@@ -110,15 +116,34 @@ final class LiveTurn implements Turn {
             case Entry.Returned notice -> agent.onUndeliverable(this, notice.undeliverable());
             case Entry.ReadEnded notice -> {
                 agent.onReading(this, notice.reading());
+                checkAnswered();
                 guest.unfinishedEffects = Math.max(0, guest.unfinishedEffects - 1);
             }
             case Entry.EffectEnded notice -> {
                 agent.onOutcome(this, notice.outcome());
+                checkAnswered();
                 if (notice.outcome().status() != Outcome.Status.UNKNOWN && guest.unfinishedEffects > 0) {
                     guest.unfinishedEffects--;
                 }
             }
         }
+    }
+
+    /** Before the guest is changed, since a turn that goes without its hosts runs again. */
+    private void checkAnswered() {
+        if (questions != null) {
+            questions.checkAnswered();
+        }
+    }
+
+    /** The lists of hosts without which it was abandoned, if any. */
+    Collection<HostFilter> awaitedHosts() {
+        return questions == null ? List.of() : questions.awaited();
+    }
+
+    /** Whether it left the working copy's state and timers alone. */
+    boolean untouched() {
+        return !changed;
     }
 
     /** Puts the working copy back as it was, and says whether it could. */
@@ -146,6 +171,7 @@ final class LiveTurn implements Turn {
             undo.before(action);
         }
         timersChanged |= action instanceof Action.SetTimer || action instanceof Action.CancelTimer;
+        changed = true;
         memory.apply(action);
     }
 
@@ -302,6 +328,24 @@ final class LiveTurn implements Turn {
     @Override
     public void hop(String host) {
         hop = Limits.checkText("a host's", host);
+    }
+
+    @Override
+    public void stay() {
+        record(new Action.Stay(true));
+    }
+
+    @Override
+    public void roam() {
+        record(new Action.Stay(false));
+    }
+
+    @Override
+    public List<String> hosts(HostFilter filter) {
+        if (questions == null) {
+            questions = new HostQuestions(workshop.fleet());
+        }
+        return questions.ask(filter);
     }
 
     @Override

@@ -1,11 +1,13 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.api.HostFilter;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -206,6 +208,20 @@ final class Scheduler implements Job.Listener {
         }
         guest.busy = outboxFull && !guest.dropped && job.backlogs.equals(guest.backlogs) && awaitingRoom.add(guest);
         wake(guest);
+    }
+
+    @Override
+    public void awaitsHosts(Job job, List<Step> left, Collection<HostFilter> filters, boolean intact) {
+        end(job);
+        workshop.fleet().fetch(filters, () -> {
+            if (intact) {
+                finished(job, left, false);
+            } else if (!job.guest.dropped) {
+                // Keeping the means to undo every turn would cost those that never ask.
+                host.send(new HostFrame.Reload(job.guest.attachment));
+                host.drop(job.guest);
+            }
+        });
     }
 
     void backlogChanged(Guest guest) {

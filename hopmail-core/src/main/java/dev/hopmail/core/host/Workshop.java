@@ -9,8 +9,8 @@ import java.util.Map;
  *
  * @param salt drawn at each start, and mixed into effects' ids
  */
-record Workshop(Env env, String host, Code code, Map<String, Connector> connectors, long salt) {
-    Workshop(Env env, String host, Code code, Map<String, Connector> connectors) {
-        this(env, host, code, connectors, env.random().nextLong());
+record Workshop(Env env, String host, Code code, Map<String, Connector> connectors, FleetView fleet, long salt) {
+    Workshop(Env env, String host, Code code, Map<String, Connector> connectors, FleetView fleet) {
+        this(env, host, code, connectors, fleet, env.random().nextLong());
     }
 }

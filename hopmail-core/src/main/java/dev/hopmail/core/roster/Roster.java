@@ -1,5 +1,7 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.api.HostFilter;
+import dev.hopmail.api.Limits;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -8,6 +10,7 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.Service;
@@ -247,11 +250,41 @@ public final class Roster implements Service<RosterRecord> {
         if (frame instanceof RosterFrame.Watch watch) {
             watch(link, watch);
         } else if (frame instanceof RosterFrame.Relay relay && context.leading()) {
-            enqueue(new Task(
+            relayed(
                     relay.caller().name(),
-                    decision -> decide(decision, relay.request()),
-                    answer -> link.send(CallFrame.Return.of(relay.id(), answer))));
+                    relay.request(),
+                    answer -> link.send(CallFrame.Return.of(relay.id(), answer)));
         }
+    }
+
+    /** The directory's requests depend on no decision, and a whole fleet's must not queue ahead of an operator's. */
+    private void relayed(String caller, SupervisorRequest request, Consumer<Answer> reply) {
+        switch (request) {
+            case SupervisorRequest.Describe(HostProfile profile) -> describe(caller, profile, reply);
+            case SupervisorRequest.FindHosts(List<HostFilter> filters)
+            when state.founded() ->
+                context.confirm(() -> reply.accept(new RosterAnswer.Hosts(state.directory.find(
+                        filters.subList(0, Math.min(filters.size(), Limits.HOST_FILTERS)), state.map()))));
+            default -> enqueue(new Task(caller, decision -> decide(decision, request), reply));
+        }
+    }
+
+    private void describe(String host, HostProfile profile, Consumer<Answer> reply) {
+        try {
+            profile.checked();
+        } catch (IllegalArgumentException breach) {
+            reply.accept(new ServerAnswer.Refused(Problem.INVALID, String.valueOf(breach.getMessage())));
+            return;
+        }
+        // Behind whatever an earlier run of that host said, which may not have committed yet.
+        context.afterCommit(() -> {
+            if (state.directory.profile(host).equals(profile)) {
+                context.confirm(() -> reply.accept(DONE));
+            } else {
+                context.propose(new RosterRecord.Described(host, profile));
+                context.afterCommit(() -> reply.accept(DONE));
+            }
+        });
     }
 
     private void watch(Link link, RosterFrame.Watch watch) {

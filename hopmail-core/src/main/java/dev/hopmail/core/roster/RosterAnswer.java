@@ -24,4 +24,8 @@ public sealed interface RosterAnswer extends Answer {
     /** A number that differs with each start of the server's process. */
     @Tag(53)
     record Boot(long boot) implements RosterAnswer {}
+
+    /** The hosts that match each filter in turn. A long answer covers only the first filters. */
+    @Tag(54)
+    record Hosts(List<List<String>> lists) implements RosterAnswer {}
 }

@@ -2,6 +2,7 @@ package dev.hopmail.core.roster;
 
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.codec.Tag;
 import java.util.List;
 
@@ -75,4 +76,7 @@ public sealed interface RosterRecord {
     /** What a host did to itself. A tag of its own, since the roster's snapshots name no format. */
     @Tag(11)
     record HostAudited(AuditEntry entry) implements RosterRecord {}
+
+    @Tag(12)
+    record Described(String host, HostProfile profile) implements RosterRecord {}
 }

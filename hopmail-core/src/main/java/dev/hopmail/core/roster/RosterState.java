@@ -24,6 +24,7 @@ final class RosterState {
     final Map<String, RosterRecord.Token> tokens = new LinkedHashMap<>();
     final Set<String> stopping = new TreeSet<>();
     final Set<String> owed = new TreeSet<>();
+    final HostDirectory directory = new HostDirectory();
     final AuditTrail audit = new AuditTrail();
     private @Nullable ClusterMap map;
     private List<String> builtInTypes = List.of();
@@ -52,7 +53,11 @@ final class RosterState {
                 map = first.map();
                 builtInTypes = first.map().agentTypes();
             }
-            case RosterRecord.Edited edit -> map = edited(map(), edit);
+            case RosterRecord.Edited edit -> {
+                map = edited(map(), edit);
+                directory.remove(edit.revoked());
+            }
+            case RosterRecord.Described described -> directory.put(described.host(), described.profile());
             case RosterRecord.Stopping hosts ->
                 hosts.hosts().forEach(hosts.stopping() ? stopping::add : stopping::remove);
             case RosterRecord.Owed share -> {
@@ -145,6 +150,7 @@ final class RosterState {
         records.addAll(tokens.values());
         records.add(new RosterRecord.Stopping(List.copyOf(stopping), true));
         owed.forEach(server -> records.add(new RosterRecord.Owed(server, true)));
+        directory.asRecords().forEach(records::add);
         audit.asRecords().forEach(records::add);
         if (map != null) {
             records.add(new RosterRecord.Restored(map, builtInTypes, previousBundle));

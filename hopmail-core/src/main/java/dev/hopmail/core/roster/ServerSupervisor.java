@@ -192,6 +192,8 @@ public final class ServerSupervisor implements Node {
                     reply.accept(new ServerAnswer.Done());
                 }
             }
+            case SupervisorRequest.Describe describe when host != null -> relays.pass(caller, describe, reply);
+            case SupervisorRequest.FindHosts find when host != null -> relays.pass(caller, find, reply);
             case SupervisorRequest.Redeem redeem when isHost -> relays.pass(caller, redeem, reply);
             case SupervisorRequest.GetBoot _ when !isHost -> reply.accept(new RosterAnswer.Boot(boot));
             case SupervisorRequest.Restart asked when caller.may(Identity.Role.ADMIN) -> reply.accept(restart(asked));

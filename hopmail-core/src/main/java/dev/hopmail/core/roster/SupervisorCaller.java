@@ -104,7 +104,7 @@ public final class SupervisorCaller implements Node {
 
     @Override
     public void receive(Link from, Frame frame) {
-        if (frame instanceof CallFrame.Return answer) {
+        if (frame instanceof CallFrame.Return answer && from.equals(link)) {
             heardNanos = env.nanos();
             Call call = calls.remove(answer.id());
             if (call == null) {

@@ -1,8 +1,11 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.api.HostFilter;
 import dev.hopmail.core.call.Request;
+import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Identity;
+import java.util.List;
 
 /** What a host, an operator or the bearer of a join token asks of a steward. The steward decides who may ask. */
 public sealed interface SupervisorRequest extends Request {
@@ -34,4 +37,12 @@ public sealed interface SupervisorRequest extends Request {
     /** Ends that boot of the server, for its supervisor to start another. A later boot ignores it. */
     @Tag(74)
     record Restart(long boot) implements SupervisorRequest {}
+
+    /** The calling host's labels and devices, which replace those that it had. */
+    @Tag(75)
+    record Describe(HostProfile profile) implements SupervisorRequest {}
+
+    /** Answered with {@link RosterAnswer.Hosts}. */
+    @Tag(76)
+    record FindHosts(List<HostFilter> filters) implements SupervisorRequest {}
 }

@@ -98,4 +98,8 @@ public sealed interface Action {
 
     @Tag(11)
     record Note(byte[] note) implements Action {}
+
+    /** Whether a crash or a drain parks the agent instead of moving it. */
+    @Tag(12)
+    record Stay(boolean staying) implements Action {}
 }

@@ -101,4 +101,13 @@ public sealed interface HostFrame extends Frame {
             return agent.hashCode();
         }
     }
+
+    /** A turn was abandoned through no fault of its agent, and left the copy half changed. The host has dropped it. */
+    @Tag(76)
+    record Reload(long attachment) implements HostFrame {
+        @Override
+        public long orderKey() {
+            return attachment;
+        }
+    }
 }

@@ -46,7 +46,7 @@ public final class TurnLimits {
                                 + traceparent(act.traceparent())
                                 + payload(act.command());
                     case Action.Note note -> note.note().length;
-                    case Action.Retire _ -> 0;
+                    case Action.Retire _, Action.Stay _ -> 0;
                 };
     }
 

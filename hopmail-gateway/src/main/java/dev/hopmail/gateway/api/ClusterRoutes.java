@@ -25,7 +25,7 @@ final class ClusterRoutes {
 
     record EventView(Instant time, String server, String kind, String subject, String text) {}
 
-    record Draining(int hosts, int empty, long agents, boolean safe) {}
+    record Draining(int hosts, int empty, long agents, long parked, boolean safe) {}
 
     private ClusterRoutes() {}
 
@@ -90,7 +90,7 @@ final class ClusterRoutes {
                 .toList();
         DrainProgress progress = operator(call).status().drainProgress(hosts);
         boolean safe = !hosts.isEmpty() && progress.empty() == hosts.size();
-        call.answer(new Draining(hosts.size(), progress.empty(), progress.agents(), safe));
+        call.answer(new Draining(hosts.size(), progress.empty(), progress.agents(), progress.parked(), safe));
     }
 
     private static void addHosts(Call call) {

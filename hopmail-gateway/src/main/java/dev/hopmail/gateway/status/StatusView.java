@@ -56,7 +56,7 @@ record StatusView(
         UNKNOWN
     }
 
-    record Host(String name, String region, int depot, HostState state, boolean draining, int agents) {}
+    record Host(String name, String region, int depot, HostState state, boolean draining, int agents, int parked) {}
 
     static StatusView of(Sample sample, Instant time, @Nullable Rates rates) {
         ClusterStatus status = sample.summary();
@@ -105,7 +105,8 @@ record StatusView(
                 host.depot(),
                 host.known() ? seen : HostState.UNKNOWN,
                 host.draining(),
-                host.agents());
+                host.agents(),
+                host.parked());
     }
 
     private static Totals totals(Sample sample, List<Group> groups) {

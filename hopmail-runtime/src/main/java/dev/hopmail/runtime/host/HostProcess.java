@@ -2,6 +2,7 @@ package dev.hopmail.runtime.host;
 
 import dev.hopmail.api.Connector;
 import dev.hopmail.core.cluster.District;
+import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.host.Code;
 import dev.hopmail.core.host.Host;
 import dev.hopmail.core.node.Identity;
@@ -73,6 +74,11 @@ public final class HostProcess implements AutoCloseable {
     /** Sets who hears, on the host's thread, of each district that it learns. */
     public void onDistrict(Consumer<District> listener) {
         host.onDistrict(listener);
+    }
+
+    /** Tells the roster its labels and devices, whenever that can be reached. */
+    public void describe(HostProfile profile) {
+        var _ = host.describe(profile);
     }
 
     /** How many agents it runs now. */

@@ -97,9 +97,17 @@ public record ClusterStatus(
      * One host.
      *
      * @param known false while its depot has no leader, when neither {@code up} nor {@code agents} says anything
+     * @param parked agents that wait for it to be back in service, which {@code agents} leaves out
      */
     public record Host(
-            String name, String region, int depot, boolean known, boolean up, boolean draining, int agents) {}
+            String name,
+            String region,
+            int depot,
+            boolean known,
+            boolean up,
+            boolean draining,
+            int agents,
+            int parked) {}
 
     /**
      * Sums the accounts up.
@@ -171,7 +179,8 @@ public record ClusterStatus(
                 seen != null,
                 seen != null && seen.up(),
                 host.draining(),
-                seen == null ? 0 : seen.agents());
+                seen == null ? 0 : seen.agents(),
+                seen == null ? 0 : seen.parked());
     }
 
     private static Group group(ClusterMap.Group group, List<MemberStatus> accounts, @Nullable MemberStatus leader) {
@@ -225,6 +234,7 @@ public record ClusterStatus(
                 (int) drained.stream()
                         .filter(host -> host.known() && host.draining() && host.agents() == 0)
                         .count(),
-                drained.stream().mapToLong(Host::agents).sum());
+                drained.stream().mapToLong(Host::agents).sum(),
+                drained.stream().mapToLong(Host::parked).sum());
     }
 }

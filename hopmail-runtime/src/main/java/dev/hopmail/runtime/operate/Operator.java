@@ -191,6 +191,13 @@ public final class Operator {
                     (progress.hosts() - progress.empty())
                             + " of those hosts may still run agents; first drain them with: hopmail drain");
         }
+        if (progress.parked() > 0) {
+            throw new HopmailException(
+                    Problem.CONFLICT,
+                    progress.parked()
+                            + " agents are parked on those hosts; list them with: hopmail agents --phase parked,"
+                            + " and give each another host with: hopmail move");
+        }
         ask(new RosterRequest.RemoveHosts(hosts));
     }
 

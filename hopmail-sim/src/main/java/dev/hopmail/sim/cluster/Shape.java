@@ -6,6 +6,7 @@ import dev.hopmail.core.cluster.Planner;
 import dev.hopmail.core.log.LogTuning;
 import dev.hopmail.core.node.Tuning;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -40,15 +41,19 @@ public record Shape(
         return "region-" + index % REGIONS;
     }
 
-    ClusterMap plan(List<String> agentTypes) {
+    ClusterMap plan(List<String> agentTypes, Map<String, String> regions) {
         return Planner.plan(
                 "sim",
                 IntStream.range(0, servers)
                         .mapToObj(i -> server(i + 1, region(i)))
                         .toList(),
                 IntStream.range(0, hosts.size())
-                        .mapToObj(i ->
-                                new ClusterMap.Host(hosts.get(i), region(i / districtSize), hosts.get(i), 0, false))
+                        .mapToObj(i -> new ClusterMap.Host(
+                                hosts.get(i),
+                                regions.getOrDefault(hosts.get(i), region(i / districtSize)),
+                                hosts.get(i),
+                                0,
+                                false))
                         .toList(),
                 new Layout(districtSize, groupSize, homes, 0, 0, false),
                 agentTypes);

@@ -42,11 +42,16 @@ public final class SimCluster {
     private final Administrator administrator;
 
     public SimCluster(World world, Shape shape, Software software) {
+        this(world, shape, software, Map.of());
+    }
+
+    /** With some hosts in other regions than their shape gives them. */
+    public SimCluster(World world, Shape shape, Software software, Map<String, String> regions) {
         this.world = world;
         this.shape = shape;
         network = new Network(world, Math.min(shape.farNanos(), 200 * World.MICRO), shape.farNanos());
         founding = new Topology(
-                shape.plan(List.copyOf(new TreeSet<>(software.agents().keySet()))));
+                shape.plan(List.copyOf(new TreeSet<>(software.agents().keySet())), regions));
         founding.map().servers().forEach(server -> servers.add(new SimServer(this, server, founding.map())));
         founding.map().hosts().forEach(host -> hosts.put(host.name(), new SimHost(this, host, software)));
         administrator = new Administrator(this);

@@ -2,6 +2,7 @@ package dev.hopmail.sim.cluster;
 
 import dev.hopmail.api.Agent;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.host.Code;
 import dev.hopmail.core.host.Host;
 import dev.hopmail.core.node.Identity;
@@ -12,6 +13,7 @@ import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A host: the production node, with handlers that run as simulated threads. */
@@ -21,6 +23,7 @@ public final class SimHost {
     private final SimMachine machine;
     private boolean blockingAllowed;
     private @Nullable Host host;
+    private @Nullable CompletableFuture<Void> described;
 
     SimHost(SimCluster cluster, ClusterMap.Host host, Software software) {
         this.cluster = cluster;
@@ -33,7 +36,7 @@ public final class SimHost {
     }
 
     public boolean ready() {
-        return machine.up() && host != null && host.inSession();
+        return machine.up() && host != null && host.inSession() && (described == null || described.isDone());
     }
 
     /** Runs handlers as {@link Fiber}s, which is slower but lets them sleep. */
@@ -53,6 +56,8 @@ public final class SimHost {
                 task -> handle(process, task),
                 cluster.shape().tuning());
         node.run(host);
+        HostProfile profile = software.profiles().get(machine.name());
+        described = profile == null ? null : host.describe(profile);
     }
 
     private void handle(SimProcess process, Runnable task) {

@@ -37,6 +37,8 @@ public final class AgentSession implements Resident.LeaderData {
     public @Nullable HostSession host;
     /** Whether its host has its current attachment, in the current session. */
     public boolean loaded;
+    /** It asked to stay, and has been taken off its host for a drain. */
+    public boolean parked;
     /** How many effects it had recorded when they were last looked at. */
     public long effectsSeen;
     /** Entries sent to the host and not yet consumed. */

@@ -256,6 +256,12 @@ public final class DepotLeader implements DepotEvents {
                     context.propose(new DepotRecord.Fail(failure));
                 }
             }
+            case HostFrame.Reload(long attachment) -> {
+                Resident agent = hosts.seatedAt(session, attachment);
+                if (agent != null) {
+                    context.propose(new DepotRecord.Attach(agent.name, agent.incarnation, attachment, false));
+                }
+            }
             case HostFrame.Starting starting -> {
                 if (hosts.seatedAt(session, starting.attachment()) != null) {
                     context.propose(new DepotRecord.Start(starting));

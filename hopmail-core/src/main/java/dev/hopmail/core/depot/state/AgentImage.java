@@ -41,7 +41,8 @@ public record AgentImage(
         boolean ended,
         long weight,
         @Since(3) List<Skips.Kept> skipped,
-        @Since(3) String chosenHost)
+        @Since(3) String chosenHost,
+        @Since(3) boolean staying)
         implements Cargo {
 
     static AgentImage of(Newborn newborn, long micros) {
@@ -73,7 +74,8 @@ public record AgentImage(
                 false,
                 newborn.weight(),
                 List.of(),
-                "");
+                "",
+                false);
     }
 
     /** Its weight leaves out what follows. */

@@ -54,12 +54,29 @@ public final class Binding {
         return false;
     }
 
-    /** Whether going to that host is going back, for the sake of an effect, after a crash or a drain moved it. */
+    static void stay(Resident agent, boolean staying) {
+        agent.staying = staying;
+        // So that strayed() need not unpack the trail after every turn.
+        agent.chosenHost = chosenHost(agent);
+    }
+
+    /** Whether it asked to stay only after a crash or a drain had moved it, and has yet to go back. */
+    public static boolean strayed(Resident agent) {
+        return agent.staying && !agent.chosenHost.isEmpty() && !agent.chosenHost.equals(agent.host);
+    }
+
+    /** The only host to which a crash or a drain may move a staying agent, or empty if it is where it wants to be. */
+    public static String destination(Resident agent) {
+        return agent.wantedHost.isEmpty() && strayed(agent) ? agent.chosenHost : agent.wantedHost;
+    }
+
+    /** Whether going to that host is going back, to stay or for an effect, after a crash or a drain moved it. */
     public static boolean callsBackTo(Resident agent, String target) {
         List<Effects.Pending> heads = agent.effects.heads();
-        return heads.stream()
-                        .anyMatch(effect -> awaitsOtherHost(agent, effect)
-                                && hostOf(agent, effect).equals(target))
+        return (strayed(agent)
+                        || heads.stream()
+                                .anyMatch(effect -> awaitsOtherHost(agent, effect)
+                                        && hostOf(agent, effect).equals(target)))
                 && heads.stream().noneMatch(effect -> needsThisHost(agent, effect))
                 && target.equals(chosenHost(agent));
     }

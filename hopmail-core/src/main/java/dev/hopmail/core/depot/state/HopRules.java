@@ -28,7 +28,9 @@ final class HopRules {
         if (agent == null || agent.ended) {
             return;
         }
-        if (depart.cause() == Arrival.Cause.HOPPED && !mayHop(agent, depart.host())) {
+        if (!(depart.cause() == Arrival.Cause.HOPPED
+                ? mayHop(agent, depart.host())
+                : mayRescue(agent, depart.host()))) {
             rules.events.stayed(agent);
             return;
         }
@@ -56,6 +58,11 @@ final class HopRules {
             return agent.wantedHost.equals(host);
         }
         return agent.wantedHost.equals(host) ? !Binding.holdsHop(agent, host) : Binding.callsBackTo(agent, host);
+    }
+
+    /** The turn that asked to stay may have been in flight when the move was decided. */
+    private static boolean mayRescue(Resident agent, String host) {
+        return !agent.staying || host.equals(Binding.destination(agent));
     }
 
     private void beginIncarnation(Resident agent, DepotRecord.Depart depart) {

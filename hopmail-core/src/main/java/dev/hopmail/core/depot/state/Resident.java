@@ -59,6 +59,8 @@ public final class Resident {
     public String wantedHost;
     /** Empty while the trail shows it. Read it through {@link Binding#chosenHost}. */
     String chosenHost;
+    /** Whether it has asked to be parked, and not moved, when its host crashes or drains. */
+    public boolean staying;
     /** Depots passed since the home was last known to have heard of it. */
     public int chain;
 
@@ -100,6 +102,7 @@ public final class Resident {
         arrival = image.arrival();
         wantedHost = image.wantedHost();
         chosenHost = image.chosenHost();
+        staying = image.staying();
         chain = image.chain();
         trail = Trail.pack(image.trail());
         orders = image.orders();
@@ -144,7 +147,8 @@ public final class Resident {
                 ended,
                 weight(),
                 skipped,
-                chosenHost);
+                chosenHost,
+                staying);
     }
 
     public long weight() {

@@ -64,6 +64,7 @@ final class TurnRules {
                 case Action.Reply answer -> reply = answer.payload();
                 case Action.Hop hop -> agent.wantedHost = hop.host();
                 case Action.Act act -> agent.effects.record(act);
+                case Action.Stay stay -> Binding.stay(agent, stay.staying());
                 case Action.Retire _ -> agent.retire();
                 case Action.Note attached -> note = attached.note();
                 case Action.Put _, Action.Remove _, Action.SetTimer _, Action.CancelTimer _ ->

@@ -39,9 +39,31 @@ public final class Departures {
 
     /** Looks at a committed request, if there is one. */
     public void review(Resident agent) {
-        if (!agent.wantedHost.isEmpty() && !AgentSession.of(agent).leaving && !decide(agent, agent.wantedHost)) {
+        if ((!agent.wantedHost.isEmpty() || Binding.strayed(agent))
+                && !AgentSession.of(agent).leaving
+                && !decide(agent)) {
             waiting.add(agent);
         }
+    }
+
+    private boolean decide(Resident agent) {
+        return agent.wantedHost.isEmpty()
+                ? !Binding.strayed(agent) || returnToStay(agent)
+                : decide(agent, agent.wantedHost);
+    }
+
+    /** Even to a host that is down or draining, to be parked there. If that host has been removed, it stays here. */
+    private boolean returnToStay(Resident agent) {
+        ClusterMap.Host host = context.topology().host(Binding.chosenHost(agent));
+        if (host == null) {
+            return true;
+        }
+        boolean ready =
+                Binding.callsBackTo(agent, host.name()) && context.reachable(host.depot()) && hasCredit(agent, host);
+        if (ready) {
+            depart(agent, host, Arrival.Cause.HOPPED);
+        }
+        return ready;
     }
 
     /** Deciding just behind the turn that asks puts both in one commit. */
@@ -156,7 +178,7 @@ public final class Departures {
 
     private boolean stopsWaiting(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
-        boolean over = stay.leaving || agent.wantedHost.isEmpty() || decide(agent, agent.wantedHost);
+        boolean over = stay.leaving || decide(agent);
         if (over) {
             stay.hopDelay.over();
         }

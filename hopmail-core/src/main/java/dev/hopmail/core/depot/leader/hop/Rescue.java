@@ -8,6 +8,7 @@ import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Releases;
 import dev.hopmail.core.depot.leader.host.Uplinks;
+import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
@@ -131,6 +132,10 @@ public final class Rescue {
                     || !(everyone || justHopped(agent))) {
                 continue;
             }
+            if (agent.staying) {
+                tried += parkOrSendOn(agent, session) ? 1 : 0;
+                continue;
+            }
             tried++;
             ClusterMap.Host host = roomHere && !live.isEmpty() ? null : elsewhere(agent);
             if (host == null
@@ -143,6 +148,16 @@ public final class Rescue {
             }
         }
         return tried;
+    }
+
+    /** An effect that is bound to a dead host would hold up an operator's move for ever, so that move is a rescue. */
+    private boolean parkOrSendOn(Resident agent, HostSession session) {
+        ClusterMap.Host next = context.topology().host(Binding.destination(agent));
+        if (next != null && departures.obstacle(next) == null && departures.hasCredit(agent, next)) {
+            departures.depart(agent, next, session.down ? Arrival.Cause.RECOVERED : Arrival.Cause.DRAINED);
+            return true;
+        }
+        return hosts.parking().park(agent, session);
     }
 
     private static boolean justHopped(Resident agent) {

@@ -37,6 +37,7 @@ public final class HostSessions {
     private final DepotState state;
     private final EarlyDelivery earlyDelivery;
     private final Consumer<Resident> onLoaded;
+    private final Parking parking;
     private final Map<String, HostSession> sessions = new LinkedHashMap<>();
 
     public HostSessions(
@@ -48,6 +49,11 @@ public final class HostSessions {
         this.context = context;
         this.state = state;
         this.onLoaded = onLoaded;
+        this.parking = new Parking(context);
+    }
+
+    public Parking parking() {
+        return parking;
     }
 
     public HostSession session(String host) {
@@ -69,6 +75,7 @@ public final class HostSessions {
         if (stay.host != null) {
             stay.host.agents.remove(agent);
             stay.host = null;
+            stay.parked = false;
         }
     }
 
@@ -107,7 +114,8 @@ public final class HostSessions {
             if (agent.attachment != 0 && turns != null && turns == agent.turns) {
                 kept.add(agent);
             } else if (!agent.health.isPaused()) {
-                session.reloads.add(new DepotRecord.Attach(agent.name, agent.incarnation, agent.attachment, lost));
+                boolean ranThere = lost && !AgentSession.of(agent).parked;
+                session.reloads.add(new DepotRecord.Attach(agent.name, agent.incarnation, agent.attachment, ranThere));
             }
         }
         session.send(
@@ -130,6 +138,7 @@ public final class HostSessions {
     }
 
     public void tick() {
+        parking.tick();
         for (HostSession session : sessions.values()) {
             session.deliveries.feedHungry();
             if (!session.reloads.isEmpty()) {
@@ -141,7 +150,7 @@ public final class HostSessions {
     /** Sends a new attachment to its host. Nothing else ever does, so no attachment is loaded twice. */
     public void load(Resident agent) {
         HostSession session = AgentSession.of(agent).host;
-        if (session != null && session.uplink != null && session.inSession()) {
+        if (session != null && session.uplink != null && session.inSession() && !parking.holds(agent, session)) {
             context.count(Counter.AGENTS_LOADED);
             Pieces pieces = new Pieces(
                     WorkingCopy.class,

@@ -170,7 +170,7 @@ public final class Releases {
         if (host != null && !host.draining()) {
             progress.lastBeforeDrain = Long.MAX_VALUE;
         }
-        return effect.number() > progress.lastBeforeDrain;
+        return effect.number() > progress.lastBeforeDrain || AgentSession.of(agent).parked;
     }
 
     /** The time of the failure is committed, so that an agent that hops does not start its back-off afresh. */
@@ -284,7 +284,7 @@ public final class Releases {
      * a busy agent could hold up a drain for ever.
      */
     public static boolean holdsDrain(Resident agent) {
-        if (agent.effects.size() == 0 || !inSession(agent)) {
+        if (agent.effects.size() == 0 || !inSession(agent) || AgentSession.of(agent).parked) {
             return false;
         }
         Progress progress = progress(agent);

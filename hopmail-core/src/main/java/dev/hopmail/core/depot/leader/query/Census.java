@@ -9,6 +9,7 @@ import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.Distributions;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
+import dev.hopmail.core.depot.leader.host.Parking;
 import dev.hopmail.core.depot.leader.mail.Transmission;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
@@ -44,6 +45,8 @@ public final class Census {
         } else if (agent.session == null) {
             // It has left during a listing.
             return AgentInfo.Phase.HOPPING;
+        } else if (Parking.parked(agent)) {
+            return AgentInfo.Phase.PARKED;
         } else if (session == null || !session.inSession()) {
             return AgentInfo.Phase.UNSEATED;
         }
@@ -182,6 +185,10 @@ public final class Census {
         }
     }
 
+    private static int parkedAt(HostSession session) {
+        return (int) session.agents.stream().filter(Parking::parked).count();
+    }
+
     public static DepotStatus status(
             GroupContext<DepotRecord> context,
             DepotState state,
@@ -195,10 +202,15 @@ public final class Census {
         for (ClusterMap.Host host : context.topology().district(context.group())) {
             HostSession session = hosts.session(host.name());
             long offset = session.uplink == null ? 0 : session.uplink.clockOffsetMicros;
-            described.add(new DepotStatus.HostStatus(host.name(), session.inSession(), session.agents.size(), offset));
-            if (session.down && !session.agents.isEmpty()) {
+            int parked = session.shunned() || host.draining() ? parkedAt(session) : 0;
+            int others = session.agents.size() - parked;
+            described.add(new DepotStatus.HostStatus(host.name(), session.inSession(), others, parked, offset));
+            if (parked > 0 && !host.draining()) {
                 alerts.add(new DepotStatus.Alert(
-                        "unseated", host.name(), session.agents.size() + " agents wait for a live host"));
+                        "parked", host.name(), parked + " agents stay until it returns, or until they are moved"));
+            }
+            if (session.down && others > 0) {
+                alerts.add(new DepotStatus.Alert("unseated", host.name(), others + " agents wait for a live host"));
             } else if (session.inSession() && Math.abs(offset) > SKEW_MICROS) {
                 alerts.add(new DepotStatus.Alert(
                         "clock-skew", host.name(), "its clock is " + offset / 1_000_000 + " s from its depot's"));

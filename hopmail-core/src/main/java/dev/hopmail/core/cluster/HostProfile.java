@@ -1,0 +1,38 @@
+package dev.hopmail.core.cluster;
+
+import dev.hopmail.api.Connector;
+import dev.hopmail.api.Limits;
+import java.util.Collection;
+import java.util.List;
+
+/** What a host says of itself, for agents to find it by. It is kept out of the map, which every server and client holds. */
+public record HostProfile(List<String> labels, List<String> devices) {
+    public static final HostProfile NONE = new HostProfile(List.of(), List.of());
+
+    /** With the devices of those connectors that are local. */
+    public static HostProfile of(Collection<String> labels, Collection<Connector> connectors) {
+        return new HostProfile(
+                        labels.stream().distinct().sorted().toList(),
+                        connectors.stream()
+                                .filter(connector -> !connector.shared())
+                                .flatMap(connector -> connector.devices().stream())
+                                .distinct()
+                                .sorted()
+                                .toList())
+                .checked();
+    }
+
+    /** Itself, if it is within the limits. */
+    public HostProfile checked() {
+        check("label", labels, Limits.HOST_LABELS);
+        check("device", devices, Limits.HOST_DEVICES);
+        return this;
+    }
+
+    private static void check(String what, List<String> names, int most) {
+        if (names.size() > most) {
+            throw new IllegalArgumentException("a host may have " + most + " " + what + "s, not " + names.size());
+        }
+        names.forEach(name -> Limits.checkText("a " + what + "'s", name));
+    }
+}

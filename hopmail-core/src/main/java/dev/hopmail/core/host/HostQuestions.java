@@ -1,0 +1,55 @@
+package dev.hopmail.core.host;
+
+import dev.hopmail.api.HostFilter;
+import dev.hopmail.api.Limits;
+import dev.hopmail.core.uplink.TurnLimits;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The lists of hosts that one turn has asked for. Each stays the same to the end of the turn. */
+final class HostQuestions {
+    /** Abandons a handler. An error, so that a handler's own {@code catch (Exception e)} lets it pass. */
+    private static final class Unanswered extends Error {
+        private static final long serialVersionUID = 1;
+
+        Unanswered() {
+            super("this turn will run again once its host has fetched a list of hosts", null, false, false);
+        }
+    }
+
+    private final FleetView fleet;
+    private final Map<HostFilter, @Nullable List<String>> asked = new LinkedHashMap<>();
+    private boolean unanswered;
+
+    HostQuestions(FleetView fleet) {
+        this.fleet = fleet;
+    }
+
+    List<String> ask(HostFilter filter) {
+        if (!asked.containsKey(filter)) {
+            TurnLimits.require(asked.size() < Limits.HOST_FILTERS, "a turn's lists of hosts", Limits.HOST_FILTERS);
+            asked.put(filter, fleet.hosts(filter));
+        }
+        List<String> hosts = asked.get(filter);
+        if (hosts == null) {
+            unanswered = true;
+            throw new Unanswered();
+        }
+        return hosts;
+    }
+
+    /** A handler that caught the error has gone on without its answer, and must not count either. */
+    void checkAnswered() {
+        if (unanswered) {
+            throw new Unanswered();
+        }
+    }
+
+    /** All that was asked if any of it has to be fetched, and otherwise nothing. */
+    Collection<HostFilter> awaited() {
+        return unanswered ? List.copyOf(asked.keySet()) : List.of();
+    }
+}
