@@ -43,11 +43,11 @@ final class Follower implements Role {
     @Override
     public void receive(String member, LogFrame frame) {
         if (frame instanceof Append append) {
-            heardAt = replica.now();
+            heard();
             append(append);
             noteGain();
         } else if (frame instanceof SnapshotPiece piece) {
-            heardAt = replica.now();
+            heard();
             gainedAt = heardAt;
             install(piece);
         } else if (frame instanceof LogFrame.PiecesSent sent) {
@@ -55,7 +55,7 @@ final class Follower implements Role {
                 replica.network.send(leader, replica.snapshots.answer(sent));
             }
         } else if (frame instanceof LogFrame.Heartbeat heartbeat) {
-            heardAt = replica.now();
+            heard();
             round = Math.max(round, heartbeat.round());
             ackDue = true;
         } else if (frame instanceof TakeOver) {
@@ -65,6 +65,11 @@ final class Follower implements Role {
                 candidate.stand();
             }
         }
+    }
+
+    private void heard() {
+        replica.patience.paused(replica.now() - heardAt, replica.now());
+        heardAt = replica.now();
     }
 
     private void append(Append append) {
@@ -149,7 +154,7 @@ final class Follower implements Role {
 
     @Override
     public void tick() {
-        if (replica.now() - heardAt >= silenceMillis) {
+        if (replica.now() - heardAt >= silenceMillis + replica.patience.extraMillis(replica.now())) {
             Candidate candidate = Candidate.after(replica, 0);
             replica.become(candidate);
             candidate.tick();
@@ -160,7 +165,7 @@ final class Follower implements Role {
     @Override
     public void arriving(String member) {
         if (member.equals(leader)) {
-            heardAt = replica.now();
+            heard();
             ackDue |= heardAt - ackedAt >= replica.tuning.heartbeatMillis();
         }
     }
@@ -174,7 +179,9 @@ final class Follower implements Role {
 
     @Override
     public boolean opposes(String member) {
-        return !member.equals(leader) && replica.now() - heardAt < replica.tuning.loyaltyMillis();
+        return !member.equals(leader)
+                && replica.now() - heardAt
+                        < replica.tuning.loyaltyMillis() + replica.patience.extraMillis(replica.now()) * 2 / 3;
     }
 
     @Override

@@ -263,7 +263,8 @@ final class Leader implements Role {
         long now = replica.now();
         mustHaveSynced.sample(now, log.lastIndex());
         mustHaveApplied.sample(now, Math.max(firstIndex, replica.applier.applied()));
-        long patienceMillis = 2L * replica.tuning.silenceMillis();
+        long extraMillis = replica.patience.extraMillis(now);
+        long patienceMillis = 2L * replica.tuning.silenceMillis() + extraMillis;
         boolean cutOff = now - electedAt > patienceMillis
                 && !Quorum.reached(log.roll().voters(), voter -> heard(voter, patienceMillis));
         if (cutOff || !replica.storage.fault().isEmpty()) {
@@ -271,7 +272,10 @@ final class Leader implements Role {
             return;
         }
         runConfirmed();
-        if (log.synced() < mustHaveSynced.value() && now - electedAt > patienceMillis) {
+        // A leader that keeps pausing hears late of its syncs, and its disk may be well.
+        if (log.synced() < mustHaveSynced.value()
+                && extraMillis < replica.tuning.heartbeatMillis()
+                && now - electedAt > patienceMillis) {
             chooseSuccessor();
         } else if (leading && log.commit() >= log.rollIndex()) {
             changeMembership();

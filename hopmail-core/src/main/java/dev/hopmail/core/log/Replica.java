@@ -27,6 +27,7 @@ final class Replica {
     final Applier applier;
     final Snapshots snapshots;
     final Resumption resumption;
+    final Patience patience;
 
     MembershipGoal aim;
     boolean slow;
@@ -48,6 +49,7 @@ final class Replica {
         machine = setup.machine();
         storage = setup.storage();
         tuning = setup.tuning();
+        patience = new Patience(tuning);
         self = setup.self();
         founders = setup.founders();
         this.aim = aim;
@@ -108,6 +110,7 @@ final class Replica {
         long passed = TimeUnit.NANOSECONDS.toMillis(env.nanos() - lastTickNanos);
         lastTickNanos += TimeUnit.MILLISECONDS.toNanos(passed);
         now += Math.min(passed, tuning.heartbeatMillis());
+        patience.paused(passed, now);
         resumption.tick();
         role.tick();
         applier.advance();

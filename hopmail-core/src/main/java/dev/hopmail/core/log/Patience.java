@@ -1,0 +1,31 @@
+package dev.hopmail.core.log;
+
+/**
+ * How much longer than usual a member waits before it gives another up. On starved machines leaders come late and go on,
+ * and each election adds the work that brings the next. So every recent pause that ended raises the wait.
+ */
+final class Patience {
+    private static final long HALF_LIFE_MILLIS = 10_000;
+
+    private final LogTuning tuning;
+    private long extraMillis;
+    private long halvedAt;
+
+    Patience(LogTuning tuning) {
+        this.tuning = tuning;
+    }
+
+    /** This member, or its leader, did nothing for that long. Up to two heartbeats is no pause. */
+    void paused(long millis, long now) {
+        // Capped, so that a leader that has really gone silent is still replaced within the promised time.
+        long extra = Math.min(4 * (millis - 2L * tuning.heartbeatMillis()), 3L * tuning.silenceMillis() / 2);
+        if (extra > extraMillis(now)) {
+            extraMillis = extra;
+            halvedAt = now;
+        }
+    }
+
+    long extraMillis(long now) {
+        return extraMillis >> Math.min((now - halvedAt) / HALF_LIFE_MILLIS, Long.SIZE - 1);
+    }
+}

@@ -1,0 +1,56 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Envelope;
+import org.junit.jupiter.api.Test;
+
+class CreationTest {
+    private final Rig rig = new Rig();
+
+    @Test
+    void mailBehindACreationThatLostItsNameReachesTheAgentThatHasIt() {
+        rig.create("a", "host-1");
+        rig.create("shared", "host-3");
+        rig.on("ensure", (turn, _) -> {
+            turn.create("shared", Rig.TYPE, "host-3", "first");
+            turn.send("shared", "plain");
+        });
+        rig.send("a", "ensure");
+        rig.until(() -> rig.diary("a").size() == 2 && rig.inspect("a").outbox() == 0);
+        assertThat(rig.awaitDiary("shared", 1)).containsExactly("plain");
+    }
+
+    @Test
+    void aCreationOfAnUnknownTypeDoesNotTakeTheNextCreationWithIt() {
+        rig.create("a", "host-1");
+        rig.on("try", (turn, _) -> {
+            turn.create("child", "NoSuchType", "host-3", "wrong");
+            turn.create("child", Rig.TYPE, "host-3", "right");
+            turn.send("child", "plain");
+        });
+        rig.send("a", "try");
+        rig.until(() -> rig.diary("a").size() == 2 && rig.inspect("a").outbox() == 0);
+        assertThat(rig.awaitDiary("child", 2)).containsExactly("right", "plain");
+    }
+
+    @Test
+    void aCreationsMessageIsFirstThoughOthersWaitForTheName() {
+        rig.create("parent", "host-1");
+        rig.create("eager", "host-5");
+        rig.on("write", (turn, _) -> turn.send("child", "eager"));
+        rig.on("create", (turn, _) -> turn.create("child", Rig.TYPE, "host-3", "first"));
+        rig.send("eager", "write");
+        rig.runSeconds(2);
+        Runnable mend = rig.drop(frame -> frame instanceof Envelope envelope
+                && envelope.via() == Envelope.Via.HOME
+                && envelope.body() instanceof Body.Mail mail
+                && mail.spawn() != null);
+        rig.send("parent", "create");
+        rig.until(() -> rig.inspect("eager").outbox() == 0);
+        mend.run();
+        rig.until(() -> rig.inspect("parent").outbox() == 0);
+        assertThat(rig.awaitDiary("child", 2)).containsExactly("first", "eager");
+    }
+}
