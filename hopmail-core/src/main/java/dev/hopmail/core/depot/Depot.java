@@ -123,7 +123,7 @@ public final class Depot implements Service<DepotRecord> {
             } else if (uplink != null && leader != null) {
                 drain();
                 leader.fromHost(uplink, hostFrame);
-            } else if (uplink != null && frame instanceof HostFrame.Beat) {
+            } else if (uplink != null && frame instanceof HostFrame.Beat && uplink.answerDue()) {
                 link.send(DepotFrame.Pulse.FOLLOWING);
             }
         }

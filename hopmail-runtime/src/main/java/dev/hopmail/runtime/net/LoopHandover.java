@@ -8,8 +8,10 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Which thread runs a loop. It stays the same, unless it is caught in a task that blocks, and another takes over. */
 final class LoopHandover {
-    /** A blocked task holds up its loop for one to two of these. Each look costs an idle process a wake-up. */
-    private static final long LOOK_NANOS = 20_000_000;
+    /** A task that is still running this long after a look first found it has blocked. */
+    private static final long BLOCKED_NANOS = 20_000_000;
+    /** After a look that found no task. Each look costs a quiet process a wake-up. */
+    private static final long LOOK_NANOS = 50_000_000;
 
     private static final long NO_TASK = 0;
 
@@ -91,7 +93,7 @@ final class LoopHandover {
 
     private void watch() {
         for (long seen = NO_TASK; ended.getCount() > 0; seen = risked.get()) {
-            LockSupport.parkNanos(LOOK_NANOS);
+            LockSupport.parkNanos(seen == NO_TASK ? LOOK_NANOS : BLOCKED_NANOS);
             if (seen != NO_TASK && risked.compareAndSet(seen, NO_TASK)) {
                 handTo(new FastThreadLocalThread(this::steer, name));
             }

@@ -189,14 +189,24 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         while (!timers.isEmpty() && timers.peek().due() <= now && timers.peek().order() < newest) {
             timers.remove().task().run();
         }
-        runTasks();
-        node().flush();
-        afterFlush.run();
+        if (work()) {
+            // So a host's turns go out with this burst's write, and need no poll of their own.
+            work();
+        }
         circuits.flush();
         for (int i = 0; i < dirty.size(); i++) {
             dirty.get(i).write();
         }
         dirty.clear();
+    }
+
+    /** Says whether what follows the flush left the only tasks. */
+    private boolean work() {
+        runTasks();
+        node().flush();
+        boolean hadTasks = hasOwnTasks;
+        afterFlush.run();
+        return hasOwnTasks && !hadTasks;
     }
 
     private void runTasks() {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Uplinks {
     private static final int HEARD_TICKS = (int) (2 * HostFrame.Beat.INTERVAL_NANOS / GroupContext.TICK_NANOS);
+    // Each answer wakes the host. It gives a link up after seven unanswered beats, so one answer may still be lost.
+    private static final int BEATS_PER_ANSWER = 3;
 
     /** One host's link, kept after it has closed. */
     public static final class Uplink {
@@ -32,9 +34,16 @@ public final class Uplinks {
         public long clockOffsetMicros;
         public long certificateExpiry = Long.MAX_VALUE;
 
+        private long beats;
+
         private Uplink(String host, Link link) {
             this.host = host;
             this.link = link;
+        }
+
+        /** Whether a follower should answer the beat just heard. */
+        public boolean answerDue() {
+            return beats % BEATS_PER_ANSWER == 1;
         }
 
         private void heard() {
@@ -70,6 +79,7 @@ public final class Uplinks {
         }
         uplink.heard();
         if (frame instanceof HostFrame.Beat beat) {
+            uplink.beats++;
             uplink.longestSilence = Math.max(0, uplink.longestSilence - 1);
             uplink.certificateExpiry = beat.certificateExpiry();
             uplink.clockOffsetMicros = beat.micros() - context.env().micros();
