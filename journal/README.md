@@ -39,6 +39,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Values that come back as written](values.md) |
 | | [Connectors](connectors.md) |
 | | [Binding an effect to its host](bound-effects.md) |
+| | [Finding hosts, and staying on one](knowing-the-fleet.md) |
 | | [The gateway](gateway.md) |
 | | [What one key can do](one-key.md) |
 | | [When a client repeats a call](client-repeats.md) |

@@ -24,4 +24,8 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <finalName>feeder</finalName>
+  </build>
 </project>

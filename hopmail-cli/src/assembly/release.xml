@@ -19,13 +19,14 @@
         <include>README.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>
-        <include>examples/**</include>
+        <include>journal/**</include>
         <include>scripts/find-jdk.sh</include>
         <include>workloads/**</include>
       </includes>
-      <excludes>
-        <exclude>**/target/**</exclude>
-      </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/examples</directory>
+      <outputDirectory>examples</outputDirectory>
     </fileSet>
     <fileSet>
       <directory>${project.build.directory}/lib</directory>
@@ -33,6 +34,11 @@
       <includes>
         <include>*.jar</include>
       </includes>
+      <excludes>
+        <exclude>*-aarch_64.jar</exclude>
+        <exclude>*-osx-*.jar</exclude>
+        <exclude>*-windows-*.jar</exclude>
+      </excludes>
     </fileSet>
     <fileSet>
       <directory>../hopmail-runtime/src/main/resources/dev/hopmail/runtime/jvm</directory>

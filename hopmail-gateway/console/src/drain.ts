@@ -12,7 +12,7 @@ export function drainButton(caller: Caller, what: string, hosts: Host[]): HTMLEl
     draining ? "Drain" : "Undo drain",
     () => ({
       question: draining
-        ? `Move every agent off ${what} (${counted(hosts.length, "host")}) and admit no more?`
+        ? `Move every agent off ${what} (${counted(hosts.length, "host")}) and admit no more? Any that asked to stay will be parked.`
         : `Let agents onto ${what} again?`,
       danger: draining,
       perform: async () => {
@@ -38,8 +38,10 @@ export function drainProgress(hosts: Host[], stale: boolean): string {
   if (agents > 0) {
     return `${counted(agents, "agent")} to go`;
   }
+  const parked = draining.reduce((sum, host) => sum + host.parked, 0);
+  const note = parked === 0 ? "" : `; ${counted(parked, "agent")} parked`;
   if (draining.length < hosts.length) {
-    return `${draining.length} of ${counted(hosts.length, "host")} drained; the rest are in use`;
+    return `${draining.length} of ${counted(hosts.length, "host")} drained; the rest are in use${note}`;
   }
-  return hosts.length === 1 ? "the host is safe to switch off" : "its hosts are safe to switch off";
+  return (hosts.length === 1 ? "the host is safe to switch off" : "its hosts are safe to switch off") + note;
 }

@@ -64,9 +64,10 @@ export interface Host {
   state: "up" | "down" | "unknown";
   draining: boolean;
   agents: number;
+  parked: number;
 }
 
-export const PHASES = ["running", "hopping", "unseated", "paused", "retiring"] as const;
+export const PHASES = ["running", "hopping", "unseated", "parked", "paused", "retiring"] as const;
 
 export interface Agent {
   name: string;

@@ -27,7 +27,9 @@ export const hostsPage: Page = ({ caller, feed, signal }) => {
         badge(host.state),
         host.region,
         String(host.depot),
-        host.state === "unknown" ? "unknown" : count(host.agents),
+        host.state === "unknown"
+          ? "unknown"
+          : count(host.agents) + (host.parked > 0 ? ` (${count(host.parked)} parked)` : ""),
         drainProgress([host], feed.trouble !== ""),
         el("div", "buttons", drainButton(caller, host.name, [host])),
       ]);

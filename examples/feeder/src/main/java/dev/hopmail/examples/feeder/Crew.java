@@ -2,17 +2,22 @@ package dev.hopmail.examples.feeder;
 
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Arrival;
+import dev.hopmail.api.DeviceRead;
+import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.StateKey;
+import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Takes jobs in order: travels to the switch, reads or operates it, and reports. */
+/** Takes jobs in order: travels to the switch's host, reads its indicator or operates it, and reports. */
 public final class Crew implements Agent {
     public enum Task {
         READ,
@@ -21,94 +26,109 @@ public final class Crew implements Agent {
     }
 
     /** A late close can be dangerous, so a switch is not operated after the {@code deadline}. */
-    public record Job(String dispatcher, Task task, Feeder.Switch site, Instant deadline) {}
+    public record Job(String dispatcher, Task task, String site, Instant deadline) {}
 
-    public record Found(Job job, boolean faultCurrent) {}
+    public record Found(String site, boolean faultCurrent) {}
 
-    public record Operated(Job job, Outcome outcome) {}
+    public record Operated(String site) {}
 
-    /** The command for the switchgear's gateway. */
-    public record Operate(boolean closed) {}
+    public record Failed(String site, String reason) {}
 
-    /** While {@code travelling}, the first job has not begun. That keeps a recovery from beginning it twice. */
-    record Work(List<Job> jobs, boolean travelling) {}
+    record Jobs(List<Job> waiting) {}
 
-    static final StateKey<Work> WORK = StateKey.of("work", Work.class);
-    static final StateKey<String> AWAITED_EFFECT = StateKey.of("awaited effect", String.class);
+    private static final StateKey<Jobs> JOBS = StateKey.of("jobs", Jobs.class);
+    // The id of the first job's read or effect. It keeps a recovery from beginning that job twice.
+    private static final StateKey<String> AWAITED = StateKey.of("awaited", String.class);
+    private static final Duration RETRY = Duration.ofSeconds(2);
 
     @Override
     public void onMessage(Turn turn, Message message) {
-        Work work = work(turn);
-        if (message.is(Indicator.Reading.class)) {
-            finish(
-                    turn,
-                    new Found(
-                            work.jobs().getFirst(),
-                            message.as(Indicator.Reading.class).faultCurrent()));
-            return;
-        }
-        List<Job> jobs = Stream.concat(work.jobs().stream(), Stream.of(message.as(Job.class)))
-                .toList();
-        if (work.jobs().isEmpty()) {
-            setOut(turn, jobs);
-        } else {
-            turn.set(WORK, new Work(jobs, work.travelling()));
-        }
+        turn.set(
+                JOBS,
+                new Jobs(Stream.concat(jobs(turn).stream(), Stream.of(message.as(Job.class)))
+                        .toList()));
+        proceed(turn);
     }
 
+    // Wherever it finds itself: a crash may have put it on another host than it asked for.
     @Override
     public void onArrival(Turn turn, Arrival arrival) {
-        begin(turn);
+        proceed(turn);
     }
 
-    // The gateway can be reached from any host, so a dead host at the switch does not stop the repair.
+    // Only that host reaches the switch, so the crew waits for it to come back.
     @Override
     public void onHopFailed(Turn turn, HopFailure failure) {
-        begin(turn);
+        turn.setTimer("retry", RETRY);
     }
 
-    // An unknown outcome is followed by a second once an operator resolves it, which must not end some later job.
+    @Override
+    public void onTimer(Turn turn, Timer timer) {
+        proceed(turn);
+    }
+
+    @Override
+    public void onReading(Turn turn, DeviceReading reading) {
+        if (reading.answered()) {
+            finish(turn, new Found(jobs(turn).getFirst().site(), reading.as(Boolean.class)));
+        } else {
+            tryAgain(turn);
+        }
+    }
+
     @Override
     public void onOutcome(Turn turn, Outcome outcome) {
-        if (outcome.id().equals(turn.get(AWAITED_EFFECT, ""))) {
-            turn.remove(AWAITED_EFFECT);
-            finish(turn, new Operated(work(turn).jobs().getFirst(), outcome));
-        }
-    }
-
-    private static void setOut(Turn turn, List<Job> jobs) {
-        turn.set(WORK, new Work(jobs, !jobs.isEmpty()));
-        if (jobs.isEmpty() || jobs.getFirst().site().host().equals(turn.host())) {
-            begin(turn);
-        } else {
-            turn.hop(jobs.getFirst().site().host());
-        }
-    }
-
-    private static void begin(Turn turn) {
-        Work work = work(turn);
-        if (!work.travelling()) {
+        // An unknown outcome is followed by a second once an operator resolves it, which must not end some later job.
+        if (!outcome.id().equals(turn.get(AWAITED, ""))) {
             return;
         }
-        turn.set(WORK, new Work(work.jobs(), false));
-        Job job = work.jobs().getFirst();
-        if (job.task() == Task.READ) {
-            turn.send(job.site().name(), new Indicator.Read());
+        String site = outcome.device();
+        if (outcome.status() == Outcome.Status.CONFIRMED) {
+            finish(turn, new Operated(site));
+        } else if (outcome.status() == Outcome.Status.REFUSED
+                && !turn.hostOf(site).equals(Optional.of(turn.host()))) {
+            // Its host was lost before the command went out. Refused means that it did not act, and never will.
+            tryAgain(turn);
         } else {
-            Operate command = new Operate(job.task() == Task.CLOSE);
-            String id = turn.effect(
-                    Effect.of("switchgear", job.site().name(), command).before(job.deadline()));
-            turn.set(AWAITED_EFFECT, id);
+            finish(turn, new Failed(site, outcome.status() + " " + outcome.detail()));
         }
+    }
+
+    private static void proceed(Turn turn) {
+        if (jobs(turn).isEmpty() || turn.get(AWAITED).isPresent()) {
+            return;
+        }
+        Job job = jobs(turn).getFirst();
+        String host = turn.hostOf(job.site()).orElse("");
+        if (host.isEmpty() || turn.now().isAfter(job.deadline())) {
+            finish(turn, new Failed(job.site(), host.isEmpty() ? "no host has it" : "not reached in time"));
+        } else if (!host.equals(turn.host())) {
+            turn.hop(host);
+        } else if (job.task() == Task.READ) {
+            turn.set(
+                    AWAITED,
+                    turn.read(DeviceRead.of(Feeder.CONNECTOR, Feeder.indicatorOf(job.site()))
+                            .at(host)));
+        } else {
+            Effect operate = Effect.of(Feeder.CONNECTOR, job.site(), job.task() == Task.CLOSE);
+            turn.set(AWAITED, turn.effect(operate.at(host).before(job.deadline())));
+        }
+    }
+
+    private static void tryAgain(Turn turn) {
+        turn.remove(AWAITED);
+        turn.setTimer("retry", RETRY);
     }
 
     private static void finish(Turn turn, Object report) {
-        List<Job> jobs = work(turn).jobs();
+        List<Job> jobs = jobs(turn);
         turn.send(jobs.getFirst().dispatcher(), report);
-        setOut(turn, jobs.subList(1, jobs.size()));
+        turn.set(JOBS, new Jobs(List.copyOf(jobs.subList(1, jobs.size()))));
+        turn.remove(AWAITED);
+        proceed(turn);
     }
 
-    private static Work work(Turn turn) {
-        return turn.get(WORK, new Work(List.of(), false));
+    private static List<Job> jobs(Turn turn) {
+        return turn.get(JOBS, new Jobs(List.of())).waiting();
     }
 }

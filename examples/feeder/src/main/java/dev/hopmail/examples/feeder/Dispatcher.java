@@ -2,12 +2,10 @@ package dev.hopmail.examples.feeder;
 
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Message;
-import dev.hopmail.api.Outcome;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
 import dev.hopmail.examples.feeder.Crew.Task;
-import dev.hopmail.examples.feeder.Feeder.Switch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +41,7 @@ public final class Dispatcher implements Agent {
             Feeder feeder = message.as(Feeder.class);
             turn.set(FEEDER, feeder);
             // The tie is open, so it carried no current.
-            List<Switch> closed = feeder.switches().subList(0, feeder.switches().size() - 1);
+            List<String> closed = feeder.switches().subList(0, feeder.switches().size() - 1);
             dispatch(turn, new Status(Stage.LOCATING, "reading the fault indicators"), Task.READ, closed);
         } else if (turn.get(JOBS_OPEN, 0) > 0) {
             report(turn, message);
@@ -58,19 +56,17 @@ public final class Dispatcher implements Agent {
     private static void report(Turn turn, Message message) {
         if (message.is(Crew.Found.class)) {
             Crew.Found found = message.as(Crew.Found.class);
-            turn.set(sawFault(found.job().site()), found.faultCurrent());
-        } else {
-            Outcome outcome = message.as(Crew.Operated.class).outcome();
-            if (outcome.status() != Outcome.Status.CONFIRMED) {
-                end(turn, Stage.HANDED_OVER, outcome.device() + ": " + outcome.status() + " " + outcome.detail());
-                return;
-            }
+            turn.set(sawFault(found.site()), found.faultCurrent());
+        } else if (message.is(Crew.Failed.class)) {
+            Crew.Failed failed = message.as(Crew.Failed.class);
+            end(turn, Stage.HANDED_OVER, failed.site() + ": " + failed.reason());
+            return;
         }
         int open = turn.get(JOBS_OPEN, 0) - 1;
         turn.set(JOBS_OPEN, open);
         if (open == 0) {
             Status status = turn.get(STATUS).orElseThrow();
-            List<Switch> switches = turn.get(FEEDER).orElseThrow().switches();
+            List<String> switches = turn.get(FEEDER).orElseThrow().switches();
             switch (status.stage()) {
                 case LOCATING -> isolate(turn, switches);
                 case ISOLATING -> restore(turn, switches, status.summary());
@@ -81,7 +77,7 @@ public final class Dispatcher implements Agent {
     }
 
     // Fault current flows from the substation through every switch up to the fault, and through none beyond it.
-    private static void isolate(Turn turn, List<Switch> switches) {
+    private static void isolate(Turn turn, List<String> switches) {
         List<Boolean> saw =
                 switches.stream().map(site -> turn.get(sawFault(site), false)).toList();
         int section = saw.lastIndexOf(true);
@@ -90,16 +86,15 @@ public final class Dispatcher implements Agent {
             return;
         }
         turn.set(SECTION, section);
-        List<Switch> toOpen = switches.subList(section, section + 2);
-        String summary = "fault between " + toOpen.getFirst().name() + " and "
-                + toOpen.getLast().name();
+        List<String> toOpen = switches.subList(section, section + 2);
+        String summary = "fault between " + toOpen.getFirst() + " and " + toOpen.getLast();
         dispatch(turn, new Status(Stage.ISOLATING, summary), Task.OPEN, toOpen);
     }
 
     // The breaker feeds what lies before the fault and the tie what lies beyond, unless they border on it.
-    private static void restore(Turn turn, List<Switch> switches, String summary) {
+    private static void restore(Turn turn, List<String> switches, String summary) {
         int section = turn.get(SECTION).orElseThrow();
-        List<Switch> toClose = new ArrayList<>(List.of(switches.getFirst(), switches.getLast()));
+        List<String> toClose = new ArrayList<>(List.of(switches.getFirst(), switches.getLast()));
         toClose.removeAll(switches.subList(section, section + 2));
         if (toClose.isEmpty()) {
             end(turn, Stage.RESTORED, summary);
@@ -108,7 +103,7 @@ public final class Dispatcher implements Agent {
         }
     }
 
-    private static void dispatch(Turn turn, Status status, Task task, List<Switch> sites) {
+    private static void dispatch(Turn turn, Status status, Task task, List<String> sites) {
         List<String> crew = turn.get(FEEDER).orElseThrow().crew();
         for (int i = 0; i < sites.size(); i++) {
             Crew.Job job =
@@ -126,7 +121,7 @@ public final class Dispatcher implements Agent {
         turn.cancelTimer("stage");
     }
 
-    private static StateKey<Boolean> sawFault(Switch site) {
-        return StateKey.of("saw fault/" + site.name(), Boolean.class);
+    private static StateKey<Boolean> sawFault(String site) {
+        return StateKey.of("saw fault/" + site, Boolean.class);
     }
 }

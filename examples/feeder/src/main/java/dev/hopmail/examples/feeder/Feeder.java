@@ -3,11 +3,21 @@ package dev.hopmail.examples.feeder;
 import java.util.List;
 
 /**
- * A radial feeder, and the crew that looks after it.
+ * A radial feeder, and the crew that looks after it. It names no hosts: agents find each by its devices.
  *
  * @param switches in order from the substation's breaker, which is first, to the normally open tie, which is last
  */
-public record Feeder(List<Switch> switches, List<String> crew) {
-    /** A breaker or switch, with the host beside it. Its {@link Indicator} agent has the same name. */
-    public record Switch(String name, String host) {}
+public record Feeder(List<String> switches, List<String> crew) {
+    /** Each host's connector to the unit beside it. */
+    static final String CONNECTOR = "rtu";
+
+    /** The input that shows whether that switch saw fault current. */
+    static String indicatorOf(String name) {
+        return name + "-fault";
+    }
+
+    /** The input that shows that the breaker has tripped and given up reclosing. */
+    String lockout() {
+        return switches.getFirst() + "-lockout";
+    }
 }

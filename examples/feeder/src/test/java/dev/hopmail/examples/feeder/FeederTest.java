@@ -5,75 +5,86 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.Connector;
 import dev.hopmail.examples.feeder.Dispatcher.Stage;
 import dev.hopmail.examples.feeder.Dispatcher.Status;
-import dev.hopmail.examples.feeder.Feeder.Switch;
 import dev.hopmail.testkit.FakeDevice;
 import dev.hopmail.testkit.TestCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class FeederTest {
-    private static final Feeder FEEDER = new Feeder(
-            List.of(
-                    new Switch("breaker", "substation"),
-                    new Switch("s1", "mill"),
-                    new Switch("s2", "school"),
-                    new Switch("s3", "quarry"),
-                    new Switch("tie", "bridge")),
-            List.of("crew-1", "crew-2", "crew-3"));
+    private static final Feeder FEEDER =
+            new Feeder(List.of("breaker", "s1", "s2", "s3", "tie"), List.of("crew-1", "crew-2", "crew-3"));
+    private static final Map<String, String> HOSTS =
+            Map.of("breaker", "substation", "s1", "mill", "s2", "school", "s3", "quarry", "tie", "bridge");
+    private static final String INCIDENT = "f12-incident-1";
 
-    private FakeDevice switchgear;
+    private final FakeDevice units = FakeDevice.withoutIds();
     private TestCluster cluster;
 
     @BeforeEach
     void start() {
-        startWith(FakeDevice.storingIds());
-    }
-
-    private void startWith(FakeDevice device) {
-        switchgear = device.sharedByAllHosts();
-        cluster = TestCluster.builder()
-                .agents(Dispatcher.class, Crew.class, Indicator.class)
-                .hosts("substation", "mill", "school", "quarry", "bridge", "yard", "control-room")
-                .connector("switchgear", switchgear)
-                .start();
-        FEEDER.switches().forEach(site -> cluster.create(site.name(), Indicator.class, site.host()));
+        TestCluster.Builder builder = TestCluster.builder()
+                .agents(Monitor.class, Dispatcher.class, Crew.class)
+                .hosts("substation", "mill", "school", "quarry", "bridge", "yard", "office")
+                .labels("office", "control-room")
+                .connector("rtu", units);
+        HOSTS.forEach((name, host) -> {
+            builder.devices(host, name);
+            units.setValue(host, name + "-fault", false);
+        });
+        units.setValue("substation", "breaker-lockout", false);
+        cluster = builder.start();
         FEEDER.crew().forEach(name -> cluster.create(name, Crew.class, "yard"));
-    }
-
-    @Test
-    void theCrewConvergesIsolatesTheFaultAndThenRestoresBothSides() {
-        Status status = lockOut("breaker", "s1");
-
-        assertThat(status).isEqualTo(new Status(Stage.RESTORED, "fault between s1 and s2"));
-        assertOpenedThenClosed("s1 s2", "breaker tie");
-        assertThat(FEEDER.crew()).map(cluster::hostOf).containsExactly("substation", "bridge", "school");
+        cluster.create("f12", Monitor.class, "substation", FEEDER);
     }
 
     @ParameterizedTest
-    @CsvSource({"breaker, breaker s1, tie", "breaker s1 s2 s3, s3 tie, breaker"})
-    void neverClosesOntoAFaultAtEitherEnd(String sawFault, String opened, String closed) {
-        assertThat(lockOut(sawFault.split(" ")).stage()).isEqualTo(Stage.RESTORED);
+    @CsvSource({"breaker s1, s1 s2, breaker tie", "breaker, breaker s1, tie", "breaker s1 s2 s3, s3 tie, breaker"})
+    void isolatesTheFaultAndRestoresEachSideThatDoesNotBorderOnIt(String sawFault, String opened, String closed) {
+        Status status = lockOut(sawFault.split(" "));
 
+        assertThat(status).isEqualTo(new Status(Stage.RESTORED, "fault between " + opened.replace(" ", " and ")));
         assertOpenedThenClosed(opened, closed);
+        assertThat(cluster.hostOf(INCIDENT)).isEqualTo("office");
     }
 
     @Test
-    void eachSwitchMovesOnceThoughAHostDiesMidHopAndAnAnswerIsLost() {
+    void waitsForAHostThatDiesOnTheWayAndMovesEachSwitchOnce() {
         cluster.crashMidHop("crew-2");
-        switchgear.loseNextAnswer();
+
+        assertThat(lockOut("breaker", "s1").stage()).isEqualTo(Stage.LOCATING);
+        assertThat(cluster.isUp("mill")).isFalse();
+        cluster.restart("mill");
+
+        assertThat(statusAfter(20).stage()).isEqualTo(Stage.RESTORED);
+        assertOpenedThenClosed("s1 s2", "breaker tie");
+    }
+
+    @Test
+    void operatesNothingWhileAHostStaysDead() {
+        cluster.crash("mill");
+        lockOut("breaker", "s1");
+
+        assertThat(statusAfter(60).stage()).isEqualTo(Stage.HANDED_OVER);
+        assertThat(operations()).isEmpty();
+    }
+
+    @Test
+    void theMonitorCarriesOnBesideItsBreakerAfterACrash() {
+        cluster.crash("substation");
+        assertThat(cluster.hostOf("f12")).isEqualTo("substation");
+        cluster.restart("substation");
 
         assertThat(lockOut("breaker", "s1").stage()).isEqualTo(Stage.RESTORED);
-
-        assertOpenedThenClosed("s1 s2", "breaker tie");
     }
 
     @Test
     void closesNothingAfterASwitchRefusesToOpen() {
-        switchgear.refuseNext("in local mode");
+        units.refuseNext("in local mode");
 
         Status status = lockOut("breaker", "s1");
 
@@ -84,11 +95,10 @@ class FeederTest {
 
     @Test
     void anUnknownOutcomeGoesToAPersonAndClosesNothingEvenOnceResolved() {
-        startWith(FakeDevice.withoutIds());
-        switchgear.loseNextAnswer();
+        units.loseNextAnswer();
 
         assertThat(lockOut("breaker", "s1").summary()).contains("UNKNOWN");
-        Connector.Command doubted = switchgear.actions().getFirst();
+        Connector.Command doubted = units.actions().getFirst();
         cluster.await(cluster.client().resolve(doubted.agent(), doubted.id(), true));
         cluster.advance(Duration.ofMinutes(2));
 
@@ -103,12 +113,16 @@ class FeederTest {
     }
 
     private Status lockOut(String... sawFault) {
-        for (String indicator : sawFault) {
-            cluster.send(indicator, new Indicator.Reading(true));
+        for (String name : sawFault) {
+            units.setValue(HOSTS.get(name), name + "-fault", true);
         }
-        cluster.create("incident-1", Dispatcher.class, "control-room", FEEDER);
-        cluster.advance(Duration.ofSeconds(30));
-        return cluster.get("incident-1", Dispatcher.STATUS).orElseThrow();
+        units.setValue("substation", "breaker-lockout", true);
+        return statusAfter(10);
+    }
+
+    private Status statusAfter(int seconds) {
+        cluster.advance(Duration.ofSeconds(seconds));
+        return cluster.get(INCIDENT, Dispatcher.STATUS).orElseThrow();
     }
 
     private void assertOpenedThenClosed(String opened, String closed) {
@@ -117,12 +131,12 @@ class FeederTest {
                 .containsExactlyInAnyOrder(opened.replaceAll("\\w+", "open-$0").split(" "));
         assertThat(operations.subList(2, operations.size()))
                 .containsExactlyInAnyOrder(closed.replaceAll("\\w+", "close-$0").split(" "));
+        assertThat(units.actions()).allMatch(command -> command.host().equals(HOSTS.get(command.device())));
     }
 
     private List<String> operations() {
-        return switchgear.actions().stream()
-                .map(command ->
-                        (command.payload().as(Crew.Operate.class).closed() ? "close-" : "open-") + command.device())
+        return units.actions().stream()
+                .map(command -> (command.payload().as(Boolean.class) ? "close-" : "open-") + command.device())
                 .toList();
     }
 }
