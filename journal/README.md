@@ -29,6 +29,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [The pace of a drain](drain-pace.md) |
 | | [Links that a server's groups share](shared-links.md) |
 | | [Why a slow machine fell behind](backlog.md) |
+| | [Flow control](flow-control.md) |
 | | [The transport](transport.md) |
 | | [Large frames on narrow lines](fragments.md) |
 | | [Scale](scale.md) |

@@ -113,8 +113,10 @@ public interface Turn {
     }
 
     /**
-     * Creates an agent on a host, with a first message from this one. If the name was ever used or the type is
-     * unknown, that message and those queued behind it come back through {@link Agent#onUndeliverable}.
+     * Creates an agent on a host, with a first message from this one. Only this agent's own earlier
+     * mail to that name can come before it. If the name was ever used, that message comes back through
+     * {@link Agent#onUndeliverable}, and later mail goes to whoever has the name. If the type or the host is unknown, what
+     * this turn sends to the name afterwards comes back too.
      */
     void create(String name, String type, String host, Object firstMessage);
 
