@@ -63,10 +63,6 @@ final class DepotLinks {
 
     void start() {
         askSeed();
-        // From a random phase, so that a fleet that starts together does not beat together.
-        env.schedule(
-                env.random().nextLong(HostFrame.Beat.INTERVAL_NANOS),
-                () -> env.every(HostFrame.Beat.INTERVAL_NANOS, this::beat));
     }
 
     private void askSeed() {
@@ -195,7 +191,8 @@ final class DepotLinks {
         }
     }
 
-    private void beat() {
+    /** Called at each {@link HostFrame.Beat#INTERVAL_NANOS}. */
+    void beat() {
         for (Line line : lines) {
             if (line.link != null && ++line.silentBeats > SILENT_BEATS) {
                 redial(line);

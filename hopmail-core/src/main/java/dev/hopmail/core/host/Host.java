@@ -5,7 +5,6 @@ import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.mail.Entry;
-import dev.hopmail.core.node.Cadence;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Invariant;
@@ -42,7 +41,6 @@ public final class Host implements Node {
     private final FleetView fleet;
     private final Scheduler scheduler;
     private final Performer performer;
-    private final Cadence cadence;
     private final Long2ObjectHashMap<Guest> guests = new Long2ObjectHashMap<>();
     private final Map<Long, List<byte[]>> loading = new HashMap<>();
     private final TurnWindow window = new TurnWindow();
@@ -73,8 +71,7 @@ public final class Host implements Node {
         this.scheduler =
                 new Scheduler(new Workshop(env, name, code, connectors, fleet), handlers, new Front(), window, tuning);
         this.depotLinks = new DepotLinks(env, seeds, code, this::lost, this::codeReady);
-        this.performer = new Performer(env, name, connectors, this::send);
-        this.cadence = new Cadence(env::load, PACE_NANOS, env.nanos());
+        this.performer = new Performer(env, name, connectors, frame -> send(frame, 0));
     }
 
     /** Completes when its first session begins. */
@@ -107,7 +104,13 @@ public final class Host implements Node {
     @Override
     public void start() {
         depotLinks.start();
-        env.every(HostFrame.Beat.INTERVAL_NANOS, scheduler::checkHandlers);
+        // One wake-up serves both. From a random phase, so that a fleet that starts together does not beat together.
+        env.schedule(
+                env.random().nextLong(HostFrame.Beat.INTERVAL_NANOS),
+                () -> env.every(HostFrame.Beat.INTERVAL_NANOS, () -> {
+                    depotLinks.beat();
+                    scheduler.checkHandlers();
+                }));
     }
 
     @Override
@@ -223,11 +226,10 @@ public final class Host implements Node {
     }
 
     /** Out of session a frame is lost, and the next offer or release makes up for it. */
-    private void send(HostFrame frame) {
+    private void send(HostFrame frame, long weight) {
         if (uplink != null && inSession) {
             uplink.send(frame);
-            cadence.count(1);
-            window.sent(frame instanceof HostFrame.Turned turn ? turn.weight() : 0);
+            window.sent(weight);
         }
     }
 
@@ -259,13 +261,13 @@ public final class Host implements Node {
 
     @Override
     public long paceNanos() {
-        return cadence.paceNanos(env.nanos());
+        return PACE_NANOS;
     }
 
     private final class Front implements Scheduler.Desk {
         @Override
-        public void send(HostFrame frame) {
-            Host.this.send(frame);
+        public void send(HostFrame frame, long weight) {
+            Host.this.send(frame, weight);
         }
 
         @Override

@@ -4,18 +4,17 @@ import dev.hopmail.api.Agent;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.OutboxFullException;
 import dev.hopmail.core.uplink.DepotFrame;
-import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.FutureTask;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Some of one agent's turns, run in order on whichever thread runs handlers. The host hears each result as a task. */
-final class Job {
+final class Job implements Runnable {
     private static final int ERROR_CHARS = 500;
     /** After this much it gives way, so that it cannot overrun its host's window by more than a turn. */
     private static final int MOST_WEIGHT = 256 << 10;
@@ -28,7 +27,7 @@ final class Job {
 
     /** Hears how a job goes, on the host's thread. */
     interface Listener {
-        void turned(Guest guest, HostFrame.Turned turn);
+        void turned(LiveTurn turn);
 
         /** The job is over. {@code left} did not run, because an outbox is full or the job has done its share. */
         void finished(Job job, List<Step> left, boolean outboxFull);
@@ -43,12 +42,13 @@ final class Job {
     final List<Step> steps;
     /** As they were when it was planned. */
     final Map<String, DepotFrame.Backlog> backlogs;
-    /** Cancelling it interrupts the handler. */
-    final FutureTask<Boolean> task = new FutureTask<>(this::run, true);
+    /** Its place among the {@link RunningJobs}. */
+    int slot = RunningJobs.NONE;
 
     private final Workshop workshop;
     private final Listener listener;
     private volatile @Nullable Step running;
+    private @Nullable Thread thread;
     private @Nullable Step lastSeen;
     private long seenAt;
 
@@ -60,8 +60,10 @@ final class Job {
         this.listener = listener;
     }
 
-    private void run() {
-        HostFrame.Turned unsent = null;
+    @Override
+    public void run() {
+        thread = Thread.currentThread();
+        LiveTurn unsent = null;
         long weight = 0;
         for (int i = 0; i < steps.size() && !guest.dropped; i++) {
             Step step = steps.get(i);
@@ -76,14 +78,15 @@ final class Job {
                     return;
                 }
                 // Now, so that it does not wait behind a handler that blocks.
-                HostFrame.Turned turn = unsent;
-                workshop.env().execute(() -> listener.turned(guest, turn));
+                LiveTurn done = unsent;
+                workshop.env().execute(() -> listener.turned(done));
                 unsent = null;
             }
             running = step;
-            LiveTurn turn = new LiveTurn(guest, workshop);
+            LiveTurn turn = new LiveTurn(guest, step, workshop);
             try {
-                unsent = turn.run(instance(), step);
+                turn.run(instance());
+                unsent = turn;
             } catch (Throwable thrown) {
                 if (!turn.awaitedHosts().isEmpty()) {
                     awaitHosts(turn, steps.subList(i, steps.size()));
@@ -118,11 +121,11 @@ final class Job {
         return guest.instance;
     }
 
-    private void finish(HostFrame.@Nullable Turned last, List<Step> left, boolean outboxFull) {
-        running = null;
+    private void finish(@Nullable LiveTurn last, List<Step> left, boolean outboxFull) {
+        stop();
         workshop.env().execute(() -> {
             if (last != null) {
-                listener.turned(guest, last);
+                listener.turned(last);
             }
             listener.finished(this, left, outboxFull);
         });
@@ -131,15 +134,27 @@ final class Job {
     private void awaitHosts(LiveTurn turn, List<Step> left) {
         Collection<HostFilter> filters = turn.awaitedHosts();
         boolean intact = turn.untouched() || turn.rollBack();
-        running = null;
+        stop();
         workshop.env().execute(() -> listener.awaitsHosts(this, left, filters, intact));
     }
 
     private void fail(Step step, Throwable thrown) {
         // An exception's methods are the agent's code too, so they may throw or hang.
         String error = report(step, thrown);
-        running = null;
+        stop();
         workshop.env().execute(() -> listener.failed(this, step.input(), error));
+    }
+
+    // Synchronized with interrupt, which must not reach whatever this thread does next.
+    private synchronized void stop() {
+        running = null;
+    }
+
+    /** Interrupts the handler, if one is running. */
+    synchronized void interrupt() {
+        if (running != null) {
+            Objects.requireNonNull(thread).interrupt();
+        }
     }
 
     private String report(Step step, Throwable thrown) {

@@ -14,6 +14,7 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
+import dev.hopmail.core.codec.EncodedList;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.uplink.Action;
@@ -24,7 +25,6 @@ import dev.hopmail.core.uplink.TurnLimits;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -38,7 +38,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link Turn} that a handler gets. It changes the working copy at once and lists what it did for the depot. A
+ * The {@link Turn} that a handler gets. It changes the working copy at once and encodes what it did for the depot. A
  * handler that throws leaves the copy half changed, so the host drops it and the depot loads a new one.
  */
 final class LiveTurn implements Turn {
@@ -48,7 +48,9 @@ final class LiveTurn implements Turn {
     private final Memory memory;
     private final long micros;
     private final Map<String, DepotFrame.Backlog> backlogs;
-    private final List<Action> actions = new ArrayList<>(6);
+    private final Step step;
+    // Borrowed until the turn is sent.
+    private final EncodedList<Action> actions;
     // Kept only while an outbox could turn out to be full, so that waiting for room needs no reload.
     private final @Nullable Undo undo;
     private @Nullable Map<String, Integer> sent;
@@ -56,14 +58,18 @@ final class LiveTurn implements Turn {
     private @Nullable String hop;
     private @Nullable HostQuestions questions;
     private boolean changed;
-    private long bytes;
+    private long number;
+    private int bytes;
+    private int weight = HostFrame.Turned.OVERHEAD;
     private int effects;
     private boolean retire;
     private boolean timersChanged;
     private boolean over;
 
-    LiveTurn(Guest guest, Workshop workshop) {
+    LiveTurn(Guest guest, Step step, Workshop workshop) {
         this.guest = guest;
+        this.step = step;
+        this.actions = workshop.actionLists().take();
         this.workshop = workshop;
         this.memory = guest.memory;
         this.micros = workshop.env().micros();
@@ -71,7 +77,7 @@ final class LiveTurn implements Turn {
         this.undo = backlogs.isEmpty() ? null : new Undo(memory);
     }
 
-    HostFrame.Turned run(Agent agent, Step step) {
+    void run(Agent agent) {
         try {
             switch (step) {
                 case Step.Arrive(Arrival arrival) -> {
@@ -86,7 +92,7 @@ final class LiveTurn implements Turn {
                 case Step.Handle(Entry entry) -> handle(agent, entry);
             }
         } finally {
-            over = true;
+            end();
         }
         checkAnswered();
         if (retire) {
@@ -102,7 +108,30 @@ final class LiveTurn implements Turn {
         }
         guest.effects += effects;
         guest.unfinishedEffects += effects;
-        return new HostFrame.Turned(guest.attachment, ++guest.turns, step.input(), actions);
+        number = ++guest.turns;
+    }
+
+    // Synchronized with each record, so that a thread that its handler left running cannot write into a later turn's
+    // buffer.
+    private synchronized void end() {
+        over = true;
+    }
+
+    /** As {@link HostFrame.Turned#weight}, which would have to decode the actions. */
+    int weight() {
+        return weight;
+    }
+
+    boolean firedTimer() {
+        return step instanceof Step.Fire;
+    }
+
+    /** Once, on the host's thread, after it has run. */
+    void sendTo(Scheduler.Desk host) {
+        if (!guest.dropped) {
+            host.send(new HostFrame.Turned(guest.attachment, number, step.input(), actions), weight);
+        }
+        workshop.actionLists().giveBack(actions);
     }
 
     private void handle(Agent agent, Entry entry) {
@@ -156,14 +185,15 @@ final class LiveTurn implements Turn {
         return true;
     }
 
-    private void record(Action action) {
+    private synchronized void record(Action action) {
         if (over) {
             throw new IllegalStateException("this turn is over; use a turn only inside the handler that was given it");
         }
         long total = bytes + TurnLimits.measure(action);
         TurnLimits.checkTotal(total);
-        bytes = total;
         actions.add(action);
+        bytes = (int) total;
+        weight += action.weight();
     }
 
     private void change(Action action) {
@@ -244,7 +274,7 @@ final class LiveTurn implements Turn {
     @Override
     public void patch(StateKey<byte[]> key, int offset, byte[] patch) {
         range(key, offset, patch.length);
-        write(new Action.Patch(key.name(), offset, patch.clone()), 0);
+        write(new Action.Patch(key.name(), offset, patch), 0);
     }
 
     private byte[] range(StateKey<byte[]> key, int offset, int length) {
@@ -267,8 +297,8 @@ final class LiveTurn implements Turn {
     }
 
     private void post(String receiver, Object message, @Nullable Spawn spawn) {
-
-        Payload payload = payload(message);
+        // Raw bytes need no copy, since they are encoded before this returns.
+        Payload payload = message instanceof byte[] raw ? new Payload("", raw) : Payload.of(message);
         DepotFrame.Backlog backlog = backlogs.get(receiver);
         if (backlog != null || actions.size() >= TurnLimits.UNCOUNTED_ACTIONS) {
             sent = sent == null ? new HashMap<>() : sent;
@@ -282,8 +312,8 @@ final class LiveTurn implements Turn {
         record(new Action.Send(receiver, payload, letter == null ? null : letter.traceparent(), spawn));
     }
 
-    /** A copy if the caller could still change it, since it is encoded later on another thread. */
-    private static Payload payload(Object message) {
+    /** A copy if the caller could still change it, since the working copy keeps it. */
+    private static Payload kept(Object message) {
         Payload payload = Payload.of(message);
         return message instanceof Payload
                 ? new Payload(payload.kind(), payload.bytes().clone())
@@ -296,8 +326,7 @@ final class LiveTurn implements Turn {
             throw new IllegalStateException("only a turn that handles a message can reply");
         }
         if (letter.fromOutside()) {
-            Payload payload = message instanceof Payload ? payload(message) : Payload.forOutside(message);
-            record(new Action.Reply(payload));
+            record(new Action.Reply(Payload.forOutside(message)));
         } else {
             send(letter.sender(), message);
         }
@@ -311,7 +340,7 @@ final class LiveTurn implements Turn {
         }
         Action.SetTimer old = memory.timer(name);
         TurnLimits.require(old != null || memory.timerCount() < Limits.TIMERS, "an agent's timers", Limits.TIMERS);
-        Payload payload = Payload.EMPTY.equals(value) ? Payload.EMPTY : payload(value);
+        Payload payload = Payload.EMPTY.equals(value) ? Payload.EMPTY : kept(value);
         long size = Memory.size(name, payload.bytes());
         write(
                 new Action.SetTimer(name, micros(due), payload),
@@ -371,7 +400,7 @@ final class LiveTurn implements Turn {
                             + new TreeSet<>(workshop.connectors().keySet()));
         }
         TurnLimits.checkEffects(guest.unfinishedEffects + effects + 1);
-        Payload command = payload(effect.command());
+        Payload command = Payload.of(effect.command());
         Instant deadline = effect.deadline();
         String device = effect.device();
         // The time too, for a host that outlives a restore of its depot's data.
@@ -397,6 +426,6 @@ final class LiveTurn implements Turn {
 
     @Override
     public void note(byte[] note) {
-        record(new Action.Note(note.clone()));
+        record(new Action.Note(note));
     }
 }

@@ -24,7 +24,12 @@ final class Scheduler implements Job.Listener {
 
     /** The scheduler's view of its host. */
     interface Desk {
-        void send(HostFrame frame);
+        /** {@code weight} is what it takes of the host's windows. */
+        void send(HostFrame frame, long weight);
+
+        default void send(HostFrame frame) {
+            send(frame, 0);
+        }
 
         boolean uplinkBusy();
 
@@ -46,7 +51,8 @@ final class Scheduler implements Job.Listener {
     private final Set<Guest> awaitingCode = new LinkedHashSet<>();
     // Guests whose handler found an outbox full. It runs again when the depot reports a change.
     private final SequencedSet<Guest> awaitingRoom = new LinkedHashSet<>();
-    private final Set<Job> jobs = new LinkedHashSet<>();
+    private final List<Step> planned = new ArrayList<>();
+    private final RunningJobs jobs = new RunningJobs();
     // Suspected killers take turns, so that a host's death points at one of them. The first has been announced.
     private final ArrayDeque<Job> careful = new ArrayDeque<>();
     // A moving average. A late agent's timer may send much more than a punctual one's.
@@ -116,7 +122,8 @@ final class Scheduler implements Job.Listener {
     }
 
     private List<Step> plan(Guest guest, long micros) {
-        List<Step> steps = new ArrayList<>(2);
+        List<Step> steps = planned;
+        steps.clear();
         int limit = guest.careful ? 1 : JOB_STEPS;
         if (guest.arrival != null) {
             steps.add(new Step.Arrive(guest.arrival));
@@ -137,8 +144,7 @@ final class Scheduler implements Job.Listener {
             guest.timer = Guest.TimerState.ARMED;
             steps.add(new Step.Fire(Objects.requireNonNull(guest.memory.nextTimer())));
         }
-
-        return steps;
+        return steps.size() == 1 ? List.of(steps.getFirst()) : List.copyOf(steps);
     }
 
     private void start(Guest guest, List<Step> steps) {
@@ -156,7 +162,7 @@ final class Scheduler implements Job.Listener {
 
     private void run(Job job) {
         jobs.add(job);
-        handlers.execute(job.task);
+        handlers.execute(job);
     }
 
     private void announce() {
@@ -188,21 +194,19 @@ final class Scheduler implements Job.Listener {
     }
 
     @Override
-    public void turned(Guest guest, HostFrame.Turned turn) {
-        if (turn.input().kind() == Input.Kind.TIMER) {
+    public void turned(LiveTurn turn) {
+        if (turn.firedTimer()) {
             timerWeight += (turn.weight() - timerWeight) / 16;
         }
-        if (!guest.dropped) {
-            host.send(turn);
-        }
+        turn.sendTo(host);
     }
 
     @Override
     public void finished(Job job, List<Step> left, boolean outboxFull) {
         Guest guest = job.guest;
         end(job);
-        for (Step step : left.reversed()) {
-            if (step instanceof Step.Handle handle && !guest.dropped) {
+        for (int i = left.size() - 1; i >= 0; i--) {
+            if (left.get(i) instanceof Step.Handle handle && !guest.dropped) {
                 guest.inbox.addFirst(handle.entry());
             }
         }
@@ -255,11 +259,11 @@ final class Scheduler implements Job.Listener {
             backlogChanged(awaitingRoom.getFirst());
         }
         long now = workshop.env().nanos();
-        for (Job job : List.copyOf(jobs)) {
+        for (Job job : jobs.copy()) {
             Step step = job.hung(now, handlerNanos);
             if (step != null) {
                 failed(job, step.input(), "the handler ran for over " + handlerNanos / 1_000_000 + " ms");
-                job.task.cancel(true);
+                job.interrupt();
             }
         }
     }

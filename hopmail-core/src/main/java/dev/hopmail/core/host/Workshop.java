@@ -9,8 +9,15 @@ import java.util.Map;
  *
  * @param salt drawn at each start, and mixed into effects' ids
  */
-record Workshop(Env env, String host, Code code, Map<String, Connector> connectors, FleetView fleet, long salt) {
+record Workshop(
+        Env env,
+        String host,
+        Code code,
+        Map<String, Connector> connectors,
+        FleetView fleet,
+        ActionLists actionLists,
+        long salt) {
     Workshop(Env env, String host, Code code, Map<String, Connector> connectors, FleetView fleet) {
-        this(env, host, code, connectors, fleet, env.random().nextLong());
+        this(env, host, code, connectors, fleet, new ActionLists(), env.random().nextLong());
     }
 }
