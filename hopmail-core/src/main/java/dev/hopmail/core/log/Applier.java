@@ -110,8 +110,10 @@ final class Applier {
             return;
         }
         int next = from;
+        pace.beginWork();
         for (long bytes = 0; next < entries.size() && applied < Math.min(commit, log.commit()); next++) {
             if (bytes > stepBytes / SLICES) {
+                pace.endWork();
                 int rest = next;
                 env.execute(() -> applySlice(entries, rest, commit));
                 return;
@@ -119,8 +121,9 @@ final class Applier {
             bytes += entries.get(next).bytes();
             apply(entries.get(next));
         }
+        pace.endWork();
         onApplied.run();
-        pace.afterEntries(entries.size(), applied, this::resume);
+        pace.afterEntries(applied, this::resume);
     }
 
     private void apply(Entry entry) {
@@ -140,10 +143,13 @@ final class Applier {
                 starved = true;
                 return;
             }
+            // The next piece is read while this one is restored.
             if (piece.next() != Storage.Piece.END) {
                 pace.afterSnapshotPiece(() -> restore(snapshot, piece.next()));
             }
+            pace.beginWork();
             piece.chunks().forEach(machine::restore);
+            pace.endWork();
             if (piece.next() == Storage.Piece.END) {
                 applied = snapshot.index();
                 restoring = false;

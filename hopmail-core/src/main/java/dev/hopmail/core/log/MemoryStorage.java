@@ -19,6 +19,7 @@ public final class MemoryStorage implements Storage {
         RestartEvidence evidence;
     }
 
+    private final ReplayBudget replayBudget = new ReplayBudget();
     private final SplittableRandom random;
     private Machine machine = new Machine();
     private long minSyncNanos = 200_000;
@@ -216,6 +217,11 @@ public final class MemoryStorage implements Storage {
             bytes += stored.entry().bytes();
         }
         later(readNanos(), () -> found.accept(read));
+    }
+
+    @Override
+    public ReplayBudget replayBudget() {
+        return replayBudget;
     }
 
     @Override

@@ -57,7 +57,7 @@ final class Replica {
         damage = disk.damage();
         lastTickNanos = env.nanos();
         log = new LocalLog(storage, disk, founders, () -> role().synced());
-        applier = new Applier(log, setup, new ReplayPace(env, this::role), () -> role().applied());
+        applier = new Applier(log, setup, new ReplayPace(this), () -> role().applied());
         snapshots = new Snapshots(log, applier, setup);
         resumption = new Resumption(this);
         role = Candidate.after(this, rank(self) == 0 ? 0 : tuning.heartbeatMillis());

@@ -74,6 +74,9 @@ public interface Storage {
     /** Reads about {@code maxBytes} of the snapshot at that index. Its first piece is at position 0. */
     void readSnapshot(long index, long position, int maxBytes, Consumer<Piece> found);
 
+    /** The same for all members on this disk. */
+    ReplayBudget replayBudget();
+
     /** Keeps it, before returning, in memory that outlives this process but not the machine's boot, or else keeps none. */
     void leaveEvidence(RestartEvidence evidence);
 

@@ -136,13 +136,24 @@ class RaftTest {
         }
     }
 
+    /** As two other members on the same server would, if they never rested. */
+    private static void spendBudget(TestGroup group, ReplayBudget budget) {
+        group.after(TestGroup.MILLI, () -> {
+            budget.charge(group.now - TestGroup.MILLI, group.now);
+            budget.charge(group.now - TestGroup.MILLI, group.now);
+            spendBudget(group, budget);
+        });
+    }
+
     /** Restarts a follower that has 2,000 entries to replay, a few at a time. */
-    private static TestGroup replayingAt(int member, boolean crowded) {
+    private static TestGroup replayingAt(int member, boolean budgetSpent) {
         TestGroup group = new TestGroup(1, 3, new LogTuning(100, 650, 512, 4 << 20, 1 << 10));
         group.members.values().forEach(TestMember::start);
         IntStream.range(0, 2_000).forEach(_ -> group.commit());
         group.member(member).kill();
-        group.member(member).crowded = crowded;
+        if (budgetSpent) {
+            spendBudget(group, group.member(member).disk.replayBudget());
+        }
         group.member(member).start();
         group.await("its first step", () -> !group.member(member).values.isEmpty());
         return group;
@@ -150,11 +161,28 @@ class RaftTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aFollowersReplayRestsOnlyOnACrowdedMachine(boolean crowded) {
-        TestGroup group = replayingAt(2, crowded);
+    void aFollowersReplayRestsOnlyOnceItsServersBudgetIsSpent(boolean spent) {
+        TestGroup group = replayingAt(2, spent);
         group.run(300);
-        assertThat(group.member(2).values.size() < 2_000).isEqualTo(crowded);
+        assertThat(group.member(2).values.size() < 2_000).isEqualTo(spent);
         group.awaitAgreement();
+    }
+
+    @Test
+    void replaysThatKeepToTheBudgetShareOneThreadsTime() {
+        ReplayBudget budget = new ReplayBudget();
+        long[] nextAt = new long[5];
+        int steps = 0;
+        for (long now = 0; now < 1_000; now++) {
+            for (int member = 0; member < nextAt.length; member++) {
+                if (nextAt[member] + 2 == now) {
+                    budget.charge(nextAt[member], now);
+                    nextAt[member] = now + budget.restNanos(now);
+                    steps++;
+                }
+            }
+        }
+        assertThat(2 * steps).isBetween(990, 1_010);
     }
 
     @Test

@@ -17,7 +17,6 @@ final class TestMember implements StateMachine {
     MemoryStorage disk;
     ReplicatedLog log;
     boolean leading;
-    boolean crowded;
     int restoredChunks;
     int reads;
     long pausedUntil;
@@ -215,11 +214,6 @@ final class TestMember implements StateMachine {
         @Override
         public long micros() {
             return group.now / 1_000;
-        }
-
-        @Override
-        public double load() {
-            return crowded ? 1 : 0;
         }
 
         @Override

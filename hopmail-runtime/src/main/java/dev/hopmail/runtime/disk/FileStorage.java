@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.disk;
 
+import dev.hopmail.core.log.ReplayBudget;
 import dev.hopmail.core.log.Storage;
 import java.io.Closeable;
 import java.io.IOException;
@@ -32,6 +33,7 @@ public final class FileStorage implements Closeable {
     // One thread, so that all changes to snapshot files happen in the order asked for.
     final ExecutorService snapshotThread = threads("snapshot-writer", 1);
 
+    final ReplayBudget replayBudget = new ReplayBudget();
     final SnapshotTurns snapshotTurns = new SnapshotTurns();
 
     private final ExecutorService housekeeper = threads("wal-housekeeper", 1);

@@ -2,6 +2,7 @@ package dev.hopmail.runtime.disk;
 
 import dev.hopmail.core.log.Ballot;
 import dev.hopmail.core.log.Entry;
+import dev.hopmail.core.log.ReplayBudget;
 import dev.hopmail.core.log.RestartEvidence;
 import dev.hopmail.core.log.Snapshot;
 import dev.hopmail.core.log.Storage;
@@ -164,6 +165,11 @@ final class MemberStorage implements Storage {
 
     long snapshotBytes() {
         return snapshotBytes;
+    }
+
+    @Override
+    public ReplayBudget replayBudget() {
+        return files.replayBudget;
     }
 
     @Override
