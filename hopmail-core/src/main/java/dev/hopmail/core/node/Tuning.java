@@ -10,6 +10,8 @@ package dev.hopmail.core.node;
  * @param handlerMillis how long a handler may run
  * @param pieceBytes the size of the pieces in which parcels and loads travel
  * @param batchMicros the time between a busy leader's bursts, each of which ends with a batch
+ * @param returnMillis how long a host is fit again before the agents that were moved off it go back
+ * @param returnAgents how many such agents a depot has before it sends any back
  */
 public record Tuning(
         int pointerTtlMillis,
@@ -19,6 +21,6 @@ public record Tuning(
         int hostSilenceMillis,
         int handlerMillis,
         int pieceBytes,
-        int batchMicros) {
-    public static final Tuning DEFAULT = new Tuning(120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 1_000);
+        int batchMicros, int returnMillis, int returnAgents) {
+    public static final Tuning DEFAULT = new Tuning(120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 1_000, 10_000, 32);
 }

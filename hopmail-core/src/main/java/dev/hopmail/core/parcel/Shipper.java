@@ -7,6 +7,7 @@ import dev.hopmail.core.node.Observer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ public final class Shipper {
         int parcels;
         int bulky;
         long smallBytes;
+        long landed;
     }
 
     private final GroupContext<?> context;
@@ -72,7 +74,21 @@ public final class Shipper {
                 || debt.parcels < Math.max(1, context.grantFrom(target).hops());
     }
 
-    private boolean bulky(long weight) {
+    /** How many parcels are on their way to that depot. */
+    public int parcelsTo(int target) {
+        Debt debt = debts.get(target);
+        return debt == null ? 0 : debt.parcels;
+    }
+
+    /** Becomes true once as many parcels have landed there as are on their way now. */
+    public BooleanSupplier whenAllLanded(int target) {
+        Debt debt = debts.computeIfAbsent(target, _ -> new Debt());
+        long all = debt.landed + debt.parcels;
+        return () -> debt.landed >= all || debt.parcels == 0;
+    }
+
+    /** Whether a parcel of that weight needs one of the few credits for large ones. */
+    public boolean bulky(long weight) {
         return weight > 4L * context.tuning().pieceBytes();
     }
 
@@ -143,6 +159,7 @@ public final class Shipper {
         if (have.pieces() == ParcelFrame.Have.ALL) {
             shipments.remove(id);
             charge(shipment.parcel, -1);
+            debts.computeIfAbsent(target, _ -> new Debt()).landed++;
             onLanded.accept(id);
         } else if (have.pieces() > shipment.committed) {
             shipment.committed = have.pieces();

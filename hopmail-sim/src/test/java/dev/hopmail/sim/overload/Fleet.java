@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Three districts of two hosts, with finite processors and open-loop load. Times are seconds from the load's start. */
+/** Districts of two hosts, three by default, with finite processors and open-loop load. Times are seconds from the load's start. */
 final class Fleet {
     static final Capacity CAPACITY = new Capacity(50 * World.MICRO, 200);
 
@@ -28,13 +28,18 @@ final class Fleet {
     final World world = new World(1);
     final TrafficLog traffic = new TrafficLog(this);
     final SimCluster cluster;
-    final List<String> hosts = Shape.numberedHosts(6);
+    final List<String> hosts;
 
     private final Map<String, Team> teams = new LinkedHashMap<>();
     private long zero;
 
     Fleet(int servers) {
-        world.limit(CAPACITY);
+        this(servers, 6, CAPACITY);
+    }
+
+    Fleet(int servers, int hostCount, Capacity capacity) {
+        hosts = Shape.numberedHosts(hostCount);
+        world.limit(capacity);
         Shape shape = new Shape(servers, 3, 1, hosts, 2, World.MILLI, 16 << 20, Tuning.DEFAULT, LogTuning.DEFAULT);
         cluster = new SimCluster(world, shape, new Software(Map.of(Talker.TYPE, _ -> new Talker(this)), _ -> Map.of()));
         cluster.observe(traffic);
@@ -51,8 +56,12 @@ final class Fleet {
 
     /** Creates the teams, and runs until their load begins. */
     void start() {
-        zero = world.now() + SETUP_NANOS;
-        teams.values().forEach(team -> create(team, SETUP_NANOS));
+        start(SETUP_NANOS);
+    }
+
+    void start(long setupNanos) {
+        zero = world.now() + setupNanos;
+        teams.values().forEach(team -> create(team, setupNanos));
         runTo(0);
     }
 

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Follows the committed turns of {@link Talker}s, and checks that no message is repeated or overtaken. */
 final class TrafficLog implements Observer {
@@ -30,6 +31,7 @@ final class TrafficLog implements Observer {
     private final Fleet fleet;
     private final Map<String, Long> lastTurns = new HashMap<>();
     private final Map<List<String>, Integer> lastNumbers = new HashMap<>();
+    private final Map<String, String> ranOn = new HashMap<>();
     private final Set<String> finished = new HashSet<>();
     private final List<Applied> applied = new ArrayList<>();
     private long sent;
@@ -40,6 +42,7 @@ final class TrafficLog implements Observer {
 
     @Override
     public void turnCommitted(String agent, long incarnation, long turn, String host, byte[] bytes) {
+        ranOn.put(agent, host);
         if (bytes.length == 0 || turn <= lastTurns.getOrDefault(agent, 0L)) {
             return;
         }
@@ -56,6 +59,13 @@ final class TrafficLog implements Observer {
                 fleet.world.fail(new Violation("SenderOrder", agent + " applied " + note + " after number " + last));
             }
         }
+    }
+
+    /** How many of a team's agents last ran a turn on that host. */
+    long lastRanOn(String host, Team team) {
+        return IntStream.range(0, team.size)
+                .filter(i -> host.equals(ranOn.get(team.agent(i))))
+                .count();
     }
 
     /** Messages that are committed at their senders and not yet applied. */

@@ -119,7 +119,7 @@ public final class DepotLeader implements DepotEvents {
         shipper = new Shipper(context, state.outbound, id -> context.proposeLazily(new DepotRecord.Landed(id)));
         reports = new Reports(context, state);
         departures = new Departures(context, hosts, reports, shipper);
-        rescue = new Rescue(context, uplinks, hosts, departures);
+        rescue = new Rescue(context, uplinks, hosts, departures, shipper);
         releases = new Releases(context, departures::goBack);
         inquiries = new Inquiries(context, router, desk, departures, memory, copies);
         sweeper = new Sweeper(context, state, router, reports::retired);
@@ -133,6 +133,7 @@ public final class DepotLeader implements DepotEvents {
         for (Resident agent : state.agents()) {
             if (!agent.ended) {
                 hosts.seat(agent);
+                rescue.seated(agent);
                 reports.rest(agent);
             }
         }
@@ -148,6 +149,7 @@ public final class DepotLeader implements DepotEvents {
     public void stop() {
         rounds.stop();
         router.stop();
+        rescue.stop();
         state.agents().forEach(agent -> agent.session = null);
     }
 
@@ -365,6 +367,7 @@ public final class DepotLeader implements DepotEvents {
         hosts.seat(agent);
         Departures.observe(context, Observer.HopStep.BEFORE_LOAD, agent);
         reports.seated(agent);
+        rescue.seated(agent);
         releases.restart(agent);
         departures.review(agent);
         inquiries.review(agent);
@@ -384,6 +387,7 @@ public final class DepotLeader implements DepotEvents {
     @Override
     public void unseating(Resident agent) {
         hosts.unseat(agent);
+        rescue.unseating(agent);
     }
 
     @Override

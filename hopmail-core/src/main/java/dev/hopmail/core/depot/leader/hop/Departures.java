@@ -6,6 +6,8 @@ import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.hop.WaitingHops.Kind;
+import dev.hopmail.core.depot.leader.hop.WaitingHops.Reason;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Releases;
 import dev.hopmail.core.depot.state.Binding;
@@ -16,10 +18,8 @@ import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.HostFrame;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides each hop that was asked for: go now, wait for arrears, credit or the home, or fail. */
@@ -28,7 +28,7 @@ public final class Departures {
     private final HostSessions hosts;
     private final Reports reports;
     private final Shipper shipper;
-    private final Set<Resident> waiting = new LinkedHashSet<>();
+    private final WaitingHops waiting = new WaitingHops();
 
     public Departures(GroupContext<DepotRecord> context, HostSessions hosts, Reports reports, Shipper shipper) {
         this.context = context;
@@ -39,31 +39,35 @@ public final class Departures {
 
     /** Looks at a committed request, if there is one. */
     public void review(Resident agent) {
-        if ((!agent.wantedHost.isEmpty() || Binding.strayed(agent))
-                && !AgentSession.of(agent).leaving
-                && !decide(agent)) {
-            waiting.add(agent);
+        if ((!agent.wantedHost.isEmpty() || Binding.strayed(agent)) && !AgentSession.of(agent).leaving) {
+            reconsider(agent);
         }
     }
 
-    private boolean decide(Resident agent) {
-        return agent.wantedHost.isEmpty()
-                ? !Binding.strayed(agent) || returnToStay(agent)
-                : decide(agent, agent.wantedHost);
+    private @Nullable Reason decide(Resident agent) {
+        if (!agent.wantedHost.isEmpty()) {
+            return decide(agent, agent.wantedHost);
+        }
+        return Binding.strayed(agent) ? returnToStay(agent) : null;
     }
 
     /** Even to a host that is down or draining, to be parked there. If that host has been removed, it stays here. */
-    private boolean returnToStay(Resident agent) {
+    private @Nullable Reason returnToStay(Resident agent) {
         ClusterMap.Host host = context.topology().host(Binding.chosenHost(agent));
         if (host == null) {
-            return true;
+            return null;
+        } else if (!Binding.callsBackTo(agent, host.name())) {
+            return new Reason(Kind.OWN_WORK, context.group());
+        } else if (!context.reachable(host.depot()) || !hasCredit(agent, host)) {
+            return forRoom(agent, host);
         }
-        boolean ready =
-                Binding.callsBackTo(agent, host.name()) && context.reachable(host.depot()) && hasCredit(agent, host);
-        if (ready) {
-            depart(agent, host, Arrival.Cause.HOPPED);
-        }
-        return ready;
+        depart(agent, host, Arrival.Cause.HOPPED);
+        return null;
+    }
+
+    private Reason forRoom(Resident agent, ClusterMap.Host host) {
+        Kind credit = shipper.bulky(agent.weight()) ? Kind.BULKY_CREDIT : Kind.CREDIT;
+        return new Reason(fitsInMemory(agent, host) ? credit : Kind.MEMORY, host.depot());
     }
 
     /** Deciding just behind the turn that asks puts both in one commit. */
@@ -81,8 +85,8 @@ public final class Departures {
         }
     }
 
-    /** Proposes the departure or the failure, unless the hop has to wait. */
-    private boolean decide(Resident agent, String hostName) {
+    /** Proposes the departure or the failure, or else says what the hop has to wait for. */
+    private @Nullable Reason decide(Resident agent, String hostName) {
         ClusterMap.Host host = context.topology().host(hostName);
         String obstacle = host == null ? "no host has that name" : obstacle(host);
         if (host == null || obstacle != null) {
@@ -90,27 +94,36 @@ public final class Departures {
             AgentSession.of(agent).leaving = true;
             HopFailure failure = new HopFailure(hostName, Objects.requireNonNull(obstacle));
             context.propose(new DepotRecord.FailHop(agent.name, agent.incarnation, failure));
-            return true;
+            return null;
         }
         HopDelay delay = AgentSession.of(agent).hopDelay;
         long now = context.env().nanos();
-        if (Binding.holdsHop(agent, hostName)
-                || delay.holdBack(agent, now, context.tuning().handlerMillis() * 1_000_000L)) {
-            delay.held(now);
-            return false;
+        long handlerNanos = context.tuning().handlerMillis() * 1_000_000L;
+        if (Binding.holdsHop(agent, hostName) || delay.holdBack(agent, now, handlerNanos)) {
+            delay.held(now, handlerNanos).ifPresent(nanos -> wakeIn(nanos, agent));
+            return new Reason(Kind.OWN_WORK, context.group());
         }
         if (!shipper.welcomesHop(host.depot()) || !hasCredit(agent, host)) {
-            return false;
+            return forRoom(agent, host);
         }
         // The brake that ends a chase: the chain grows no longer until the home has caught up.
         if (host.depot() != context.group()
                 && reports.atChainLimit(agent)
                 && context.reachable(context.topology().homeOf(agent.name))) {
             reports.ensure(agent);
-            return false;
+            return new Reason(Kind.HOME, context.topology().homeOf(agent.name));
         }
         depart(agent, host, Arrival.Cause.HOPPED);
-        return true;
+        return null;
+    }
+
+    private void wakeIn(long nanos, Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        context.env().schedule(nanos, () -> {
+            if (agent.session == stay) {
+                review(agent);
+            }
+        });
     }
 
     /** As {@link Releases.WayBack#goBack}. */
@@ -145,8 +158,12 @@ public final class Departures {
 
     boolean hasCredit(Resident agent, ClusterMap.Host host) {
         return host.depot() == context.group()
-                || (shipper.hasCredit(host.depot(), agent.weight())
-                        && agent.footprint() <= context.grantFrom(host.depot()).largestParcel());
+                || (shipper.hasCredit(host.depot(), agent.weight()) && fitsInMemory(agent, host));
+    }
+
+    private boolean fitsInMemory(Resident agent, ClusterMap.Host host) {
+        return host.depot() == context.group()
+                || agent.footprint() <= context.grantFrom(host.depot()).largestParcel();
     }
 
     void depart(Resident agent, ClusterMap.Host host, Arrival.Cause cause) {
@@ -173,16 +190,21 @@ public final class Departures {
     }
 
     public void tick() {
-        waiting.removeIf(agent -> agent.session == null || stopsWaiting(agent));
+        waiting.tick(this::reconsider);
     }
 
-    private boolean stopsWaiting(Resident agent) {
-        AgentSession stay = AgentSession.of(agent);
-        boolean over = stay.leaving || decide(agent);
-        if (over) {
+    private void reconsider(Resident agent) {
+        AgentSession stay = (AgentSession) agent.session;
+        Reason reason =
+                stay == null || stay.leaving ? null : decide(agent);
+        if (reason != null) {
+            waiting.put(agent, reason);
+            return;
+        }
+        waiting.remove(agent);
+        if (stay != null) {
             stay.hopDelay.over();
         }
-        return over;
     }
 
     /** Tells the observer of a step at the target, if the agent is here by a hop that was asked for. */

@@ -8,8 +8,10 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Input;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,7 @@ public final class HopDelay {
     private Input.@Nullable Kind askedBy;
 
     private @Nullable Long heldNanos;
+    private @Nullable Long wakeNanos;
     private boolean overdue;
 
     /** Its host has just been sent it. */
@@ -89,12 +92,24 @@ public final class HopDelay {
                 && timer.dueMicros() + forMicros <= agent.trail().getLast().micros() + offset;
     }
 
-    /** The hop is waiting for the agent's own work. */
-    void held(long now) {
+    /** The hop is waiting for the agent's own work. Gives how soon time alone may change that, once for each such time. */
+    OptionalLong held(long now, long handlerNanos) {
         if (heldNanos == null) {
             heldNanos = now;
         }
         overdue = now - heldNanos > OVERDUE_NANOS;
+        OptionalLong next = LongStream.of(
+                        loadedNanos + PATIENCE_NANOS,
+                        loadedNanos + handlerNanos + 2 * PATIENCE_NANOS,
+                        heldNanos + OVERDUE_NANOS)
+                .map(time -> time - now + 1)
+                .filter(nanos -> nanos > 0)
+                .min();
+        if (next.isEmpty() || (wakeNanos != null && wakeNanos - now > 0 && wakeNanos - now <= next.getAsLong())) {
+            return OptionalLong.empty();
+        }
+        wakeNanos = now + next.getAsLong();
+        return next;
     }
 
     /** No hop waits any longer. */

@@ -12,37 +12,64 @@ import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.parcel.Shipper;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Declares hosts down, and moves agents off those that are down or draining at a rate that the rest can bear. A wrong
+ * Declares hosts down, and moves agents off those that are down or draining as fast as the rest take them. A wrong
  * suspicion costs only time, since each departure fences the copy that it leaves behind.
  */
 public final class Rescue {
-    private static final int MOVES_PER_TICK = 128;
+    // Agents without a host answer nobody, so others may wait a little for them. A draining host still runs its own.
+    private static final long RESCUE_QUEUEING_NANOS = 25_000_000;
+    private static final int RESCUE_LEAST_MOVES = 128;
+    private static final long DRAIN_QUEUEING_NANOS = 2_000_000;
+    private static final int DRAIN_LEAST_MOVES = 16;
     private static final int CLOSED_TICKS = 3;
     // A new leader's hosts get time to find it.
     private static final int RECONNECT_TICKS = 50;
     // Since this member started. After a power cut its hosts need time to boot.
     private static final int UNHEARD_TICKS = 1_000;
     private static final int MISSING_TICKS = 150;
-    private static final int HOST_DRAWS = 16;
 
     private final GroupContext<DepotRecord> context;
     private final Uplinks uplinks;
     private final HostSessions hosts;
     private final Departures departures;
+    private final Destinations destinations;
+    private final Evacuation rescues;
+    private final Evacuation drains;
+    private final Evacuation diversions;
+    private final Returns returns;
     private final Outage outage = new Outage();
     private List<String> hostsDown = List.of();
     private long ticks;
 
-    public Rescue(GroupContext<DepotRecord> context, Uplinks uplinks, HostSessions hosts, Departures departures) {
+    public Rescue(GroupContext<DepotRecord> context, Uplinks uplinks, HostSessions hosts, Departures departures, Shipper shipper) {
         this.context = context;
         this.uplinks = uplinks;
         this.hosts = hosts;
         this.departures = departures;
+        destinations = new Destinations(context, hosts, departures, shipper);
+        rescues = new Evacuation(context, RESCUE_QUEUEING_NANOS, RESCUE_LEAST_MOVES, (agent, session) -> session.down && needsHelp(agent), this::move);
+        drains = new Evacuation(context, DRAIN_QUEUEING_NANOS, DRAIN_LEAST_MOVES, (agent, _) -> !Releases.holdsDrain(agent) && needsHelp(agent), this::move);
+        diversions = new Evacuation(context, RESCUE_QUEUEING_NANOS, RESCUE_LEAST_MOVES, (agent, session) -> session.missing && justHopped(agent) && needsHelp(agent), this::move);
+        returns = new Returns(context, departures, destinations);
+    }
+
+    public void seated(Resident agent) {
+        returns.seated(agent);
+    }
+
+    public void unseating(Resident agent) {
+        returns.unseating(agent);
+    }
+
+    public void stop() {
+        List.of(rescues, drains, diversions).forEach(Evacuation::stop);
+        returns.stop();
     }
 
     public List<String> hostsDown() {
@@ -54,21 +81,17 @@ public final class Rescue {
         List<ClusterMap.Host> district = context.topology().district(context.group());
         // When most fall silent together the fault is likelier this member's, and another may be about to take over.
         boolean mostSilent = district.size() > 1 && 2 * uplinks.heardLately() <= district.size();
-        List<ClusterMap.Host> live = new ArrayList<>();
-        for (ClusterMap.Host host : district) {
-            if (hosts.session(host.name()).inSession() && !host.draining()) {
-                live.add(host);
-            }
-        }
-        boolean roomHere = 2 * live.size() >= district.size();
-        if (roomHere && !outage.unsettled()) {
+        destinations.tick();
+        if (destinations.roomHere() && !outage.unsettled()) {
             outage.over();
         } else {
             List<ClusterMap.Host> fleet = context.topology().map().hosts();
             outage.observe((int) fleet.stream().filter(departures::isDown).count(), fleet.size());
         }
         List<String> down = new ArrayList<>();
-        int moves = MOVES_PER_TICK;
+        List<HostSession> dead = new ArrayList<>();
+        List<HostSession> draining = new ArrayList<>();
+        List<HostSession> missing = new ArrayList<>();
         for (HostSession session : List.copyOf(hosts.sessions())) {
             if (!session.down && hasFailed(uplinks.of(session.host), mostSilent)) {
                 declareDown(session);
@@ -80,20 +103,14 @@ public final class Rescue {
             }
             boolean everyone = (session.down && !outage.unsettled()) || host == null || host.draining();
             if ((everyone || session.missing) && !session.agents.isEmpty()) {
-                moves -= evacuate(
-                        session, everyone, session.down ? moves : Math.min(moves, drainMoves(session)), live, roomHere);
-            } else {
-                session.drainPace = null;
+                (!everyone ? missing : session.down ? dead : draining).add(session);
             }
         }
         hostsDown = down;
-    }
-
-    private int drainMoves(HostSession session) {
-        if (session.drainPace == null) {
-            session.drainPace = new DrainPace(context.env(), session.agents);
-        }
-        return session.drainPace.moves();
+        rescues.tick(dead);
+        diversions.tick(missing);
+        drains.tick(draining);
+        returns.tick();
     }
 
     private boolean hasFailed(Uplinks.@Nullable Uplink uplink, boolean mostSilent) {
@@ -119,45 +136,31 @@ public final class Rescue {
         }
     }
 
-    /** Moves {@code everyone}, or else only those that have hopped here and never run. */
-    private int evacuate(
-            HostSession session, boolean everyone, int limit, List<ClusterMap.Host> live, boolean roomHere) {
-        int tried = 0;
-        for (Resident agent : session.agents) {
-            if (tried == limit) {
-                break;
-            }
-            if (AgentSession.of(agent).leaving
-                    || (!session.down && Releases.holdsDrain(agent))
-                    || !(everyone || justHopped(agent))) {
-                continue;
-            }
-            if (agent.staying) {
-                tried += parkOrSendOn(agent, session) ? 1 : 0;
-                continue;
-            }
-            tried++;
-            ClusterMap.Host host = roomHere && !live.isEmpty() ? null : elsewhere(agent);
-            if (host == null
-                    && !live.isEmpty()
-                    && (roomHere || session.down || context.topology().depots().size() == 1 || ticks % 100 == 0)) {
-                host = lessLoaded(live);
-            }
-            if (host != null) {
-                departures.depart(agent, host, cause(agent, session));
-            }
+    private Destinations.@Nullable Move move(Resident agent) {
+        HostSession session = hosts.session(agent.host);
+        if (agent.staying) {
+            return parkOrSendOn(agent, session);
         }
-        return tried;
+        ClusterMap.Host host = destinations.choose(agent, session.down);
+        return host == null ? null : destinations.send(agent, host, cause(agent, session));
+    }
+
+    /** False of an agent that stays where it is, and need not be parked or has been. */
+    private boolean needsHelp(Resident agent) {
+        if (!agent.staying || !Binding.destination(agent).isEmpty()) {
+            return true;
+        }
+        ClusterMap.Host host = context.topology().host(agent.host);
+        return !AgentSession.of(agent).parked && (host == null || host.draining());
     }
 
     /** An effect that is bound to a dead host would hold up an operator's move for ever, so that move is a rescue. */
-    private boolean parkOrSendOn(Resident agent, HostSession session) {
+    private Destinations.@Nullable Move parkOrSendOn(Resident agent, HostSession session) {
         ClusterMap.Host next = context.topology().host(Binding.destination(agent));
         if (next != null && departures.obstacle(next) == null && departures.hasCredit(agent, next)) {
-            departures.depart(agent, next, session.down ? Arrival.Cause.RECOVERED : Arrival.Cause.DRAINED);
-            return true;
+            return destinations.send(agent, next, session.down ? Arrival.Cause.RECOVERED : Arrival.Cause.DRAINED);
         }
-        return hosts.parking().park(agent, session);
+        return hosts.parking().park(agent, session) ? () -> agent.attachment == 0 : null;
     }
 
     private static boolean justHopped(Resident agent) {
@@ -169,29 +172,5 @@ public final class Rescue {
             return Arrival.Cause.DIVERTED;
         }
         return session.down ? Arrival.Cause.RECOVERED : Arrival.Cause.DRAINED;
-    }
-
-    private ClusterMap.Host lessLoaded(List<ClusterMap.Host> live) {
-        ClusterMap.Host one = live.get(context.env().random().nextInt(live.size()));
-        ClusterMap.Host other = live.get(context.env().random().nextInt(live.size()));
-        return hosts.session(one.name()).agents.size()
-                        <= hosts.session(other.name()).agents.size()
-                ? one
-                : other;
-    }
-
-    /** Any host of the fleet that seems fit, and whose depot has credit. */
-    private ClusterMap.@Nullable Host elsewhere(Resident agent) {
-        List<ClusterMap.Host> hosts = context.topology().map().hosts();
-        for (int draw = 0; draw < HOST_DRAWS && !hosts.isEmpty(); draw++) {
-            ClusterMap.Host host = hosts.get(context.env().random().nextInt(hosts.size()));
-            boolean here = host.depot() == context.group();
-            if ((!here || this.hosts.session(host.name()).inSession())
-                    && departures.obstacle(host) == null
-                    && departures.hasCredit(agent, host)) {
-                return host;
-            }
-        }
-        return null;
     }
 }

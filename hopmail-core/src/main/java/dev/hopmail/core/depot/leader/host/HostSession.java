@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.host;
 
-import dev.hopmail.core.depot.leader.hop.DrainPace;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -25,9 +24,6 @@ public final class HostSession {
     public boolean down;
     /** Not heard since this member started. It may only be booting, so its agents wait, but no more are sent. */
     public boolean missing;
-
-    /** While it is being emptied. */
-    public @Nullable DrainPace drainPace;
 
     public final Deliveries deliveries = new Deliveries(this);
 

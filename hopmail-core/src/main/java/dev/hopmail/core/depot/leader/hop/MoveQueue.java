@@ -1,0 +1,140 @@
+package dev.hopmail.core.depot.leader.hop;
+
+import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.flow.DelayWindow;
+import dev.hopmail.core.flow.Grant;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Env;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves agents that did not ask to, as fast as their receivers take them. A window bounds the moves under way, and
+ * follows the time that one takes, so they never build a long queue in front of mail. See journal/drain-pace.md.
+ */
+final class MoveQueue {
+    private static final long POLL_NANOS = 2_000_000;
+    /** A move that takes longer waits for something else than a queue, such as a dead depot or a slow handler. */
+    private static final long LONGEST_MOVE_NANOS = 500_000_000;
+
+    private static final int MISSES_AT_ONCE = 32;
+    private static final int BYTES_PER_MOVE = 32 << 10;
+    private static final int LARGE_BYTES = 4 << 20;
+
+    /** Begins one agent's move. */
+    interface Mover {
+        /** Null if it has nowhere to go just now. */
+        Destinations.@Nullable Move begin(Resident agent);
+    }
+
+    private record UnderWay(Destinations.Move move, long weight, long startNanos) {}
+
+    private final GroupContext<?> context;
+    private final Env env;
+    private final DelayWindow window;
+    private final int leastMoves;
+    private final Predicate<Resident> mustMove;
+    private final Mover mover;
+    private final ArrayDeque<Resident> waiting = new ArrayDeque<>();
+    private final List<UnderWay> underWay = new ArrayList<>();
+    private long used;
+    private long delaysNanos;
+    private int delays;
+    private boolean polling;
+    private boolean stopped;
+
+    /** {@code queueingNanos} is how much longer than on an idle path a move may take. */
+    MoveQueue(GroupContext<?> context, long queueingNanos, int leastMoves, Predicate<Resident> mustMove, Mover mover) {
+        this.context = context;
+        this.env = context.env();
+        this.window = new DelayWindow(queueingNanos, 2L * leastMoves, env.nanos());
+        this.leastMoves = leastMoves;
+        this.mustMove = mustMove;
+        this.mover = mover;
+    }
+
+    boolean isEmpty() {
+        return waiting.isEmpty();
+    }
+
+    /** Replaces those that wait. One that cannot move when its turn comes is dropped, to be offered again. */
+    void offer(List<Resident> agents) {
+        if (waiting.isEmpty() && underWay.isEmpty()) {
+            window.restart();
+        }
+        waiting.clear();
+        for (Resident agent : agents) {
+            // Large agents are longest on their way.
+            if (agent.memory.bytes() > LARGE_BYTES) {
+                waiting.addFirst(agent);
+            } else {
+                waiting.addLast(agent);
+            }
+        }
+    }
+
+    void tick() {
+        // The mean, since the quickest receiver says nothing of the others.
+        if (delays > 0) {
+            window.sample(delaysNanos / delays);
+            window.review(env.nanos(), leastMoves, mostMoves());
+            delaysNanos = 0;
+            delays = 0;
+        }
+        if (!polling) {
+            advance();
+        }
+    }
+
+    /** Beyond what the other depots grant, the rest would all go to this district's hosts. */
+    private int mostMoves() {
+        return Grant.PARCELS * Math.clamp(context.topology().depots().size() - 1L, 2, 16);
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private void advance() {
+        if (stopped) {
+            return;
+        }
+        underWay.removeIf(this::ends);
+        int misses = 0;
+        while (used < window.size() && misses < MISSES_AT_ONCE && !waiting.isEmpty()) {
+            Resident agent = waiting.remove();
+            if (agent.session != null && !AgentSession.of(agent).leaving && mustMove.test(agent)) {
+                Destinations.Move move = mover.begin(agent);
+                if (move == null) {
+                    misses++;
+                } else {
+                    long weight = Math.min(1 + agent.memory.bytes() / BYTES_PER_MOVE, leastMoves / 2);
+                    underWay.add(new UnderWay(move, weight, env.nanos()));
+                    used += weight;
+                }
+            }
+        }
+        window.used(used);
+        polling = !underWay.isEmpty();
+        if (polling) {
+            env.schedule(POLL_NANOS, this::advance);
+        }
+    }
+
+    private boolean ends(UnderWay each) {
+        long nanos = env.nanos() - each.startNanos;
+        if (each.move.arrived()) {
+            delaysNanos += nanos;
+            delays++;
+        } else if (nanos < LONGEST_MOVE_NANOS) {
+            return false;
+        }
+        each.move.forget();
+        used -= each.weight;
+        return true;
+    }
+}
