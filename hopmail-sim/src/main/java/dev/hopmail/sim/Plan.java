@@ -59,7 +59,9 @@ public record Plan(
                 dice.oneOf(600, 1_500),
                 dice.oneOf(300, 2_000),
                 dice.oneOf(64, 512, 128 << 10),
-                dice.oneOf(100, 1_000, 5_000), 200, 1);
+                dice.oneOf(100, 1_000, 5_000),
+                200,
+                1);
         return new Shape(
                 groupSize + dice.between(0, 1),
                 groupSize,

@@ -21,6 +21,9 @@ public record Tuning(
         int hostSilenceMillis,
         int handlerMillis,
         int pieceBytes,
-        int batchMicros, int returnMillis, int returnAgents) {
-    public static final Tuning DEFAULT = new Tuning(120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 1_000, 10_000, 32);
+        int batchMicros,
+        int returnMillis,
+        int returnAgents) {
+    public static final Tuning DEFAULT =
+            new Tuning(120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 1_000, 10_000, 32);
 }

@@ -195,8 +195,7 @@ public final class Departures {
 
     private void reconsider(Resident agent) {
         AgentSession stay = (AgentSession) agent.session;
-        Reason reason =
-                stay == null || stay.leaving ? null : decide(agent);
+        Reason reason = stay == null || stay.leaving ? null : decide(agent);
         if (reason != null) {
             waiting.put(agent, reason);
             return;

@@ -47,15 +47,35 @@ public final class Rescue {
     private List<String> hostsDown = List.of();
     private long ticks;
 
-    public Rescue(GroupContext<DepotRecord> context, Uplinks uplinks, HostSessions hosts, Departures departures, Shipper shipper) {
+    public Rescue(
+            GroupContext<DepotRecord> context,
+            Uplinks uplinks,
+            HostSessions hosts,
+            Departures departures,
+            Shipper shipper) {
         this.context = context;
         this.uplinks = uplinks;
         this.hosts = hosts;
         this.departures = departures;
         destinations = new Destinations(context, hosts, departures, shipper);
-        rescues = new Evacuation(context, RESCUE_QUEUEING_NANOS, RESCUE_LEAST_MOVES, (agent, session) -> session.down && needsHelp(agent), this::move);
-        drains = new Evacuation(context, DRAIN_QUEUEING_NANOS, DRAIN_LEAST_MOVES, (agent, _) -> !Releases.holdsDrain(agent) && needsHelp(agent), this::move);
-        diversions = new Evacuation(context, RESCUE_QUEUEING_NANOS, RESCUE_LEAST_MOVES, (agent, session) -> session.missing && justHopped(agent) && needsHelp(agent), this::move);
+        rescues = new Evacuation(
+                context,
+                RESCUE_QUEUEING_NANOS,
+                RESCUE_LEAST_MOVES,
+                (agent, session) -> session.down && needsHelp(agent),
+                this::move);
+        drains = new Evacuation(
+                context,
+                DRAIN_QUEUEING_NANOS,
+                DRAIN_LEAST_MOVES,
+                (agent, _) -> !Releases.holdsDrain(agent) && needsHelp(agent),
+                this::move);
+        diversions = new Evacuation(
+                context,
+                RESCUE_QUEUEING_NANOS,
+                RESCUE_LEAST_MOVES,
+                (agent, session) -> session.missing && justHopped(agent) && needsHelp(agent),
+                this::move);
         returns = new Returns(context, departures, destinations);
     }
 
