@@ -22,7 +22,15 @@ public abstract class Codec<T> {
     private static final ClassValue<Codec<?>> BY_TYPE = new ClassValue<>() {
         @Override
         protected Codec<?> computeValue(Class<?> type) {
-            return type.isRecord() ? RecordCodec.of(type) : new UnionCodec(type);
+            CodedBy own = type.getAnnotation(CodedBy.class);
+            if (own == null) {
+                return type.isRecord() ? RecordCodec.of(type) : new UnionCodec(type);
+            }
+            try {
+                return own.value().getConstructor().newInstance();
+            } catch (ReflectiveOperationException e) {
+                throw new IllegalArgumentException("cannot encode " + type, e);
+            }
         }
     };
 

@@ -2,8 +2,12 @@ package dev.hopmail.core.codec;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Objects;
 
-/** Reads what {@link Out} wrote. Any bad input throws {@link MalformedException}. */
+/**
+ * Reads what {@link Out} wrote. Any bad input throws {@link MalformedException}, and so does any other spelling of a number
+ * or a boolean, so that bytes that are passed on unread equal those of their values encoded again.
+ */
 public final class In {
     private static final byte[] NO_BYTES = {};
     private static final byte[] ZEROS = new byte[64];
@@ -43,6 +47,32 @@ public final class In {
         return format >= since ? this : new In(ZEROS);
     }
 
+    public int format() {
+        return format;
+    }
+
+    /** The whole array, of which this reads a range. */
+    public byte[] array() {
+        return buffer;
+    }
+
+    /** The next byte's place in {@link #array}. */
+    public int position() {
+        return position;
+    }
+
+    /** Goes back to an earlier {@link #position}. */
+    public void seek(int earlier) {
+        position = Objects.checkIndex(earlier, position + 1);
+    }
+
+    /** Passes over a string or an array, and gives the place of its first byte. */
+    public int skipBytes() {
+        int length = readCount();
+        position += length;
+        return position - length;
+    }
+
     public boolean hasMore() {
         return position < end;
     }
@@ -55,7 +85,11 @@ public final class In {
     }
 
     public boolean readBoolean() {
-        return readByte() != 0;
+        int value = readByte();
+        if (value > 1) {
+            throw new MalformedException(value + " is no boolean");
+        }
+        return value != 0;
     }
 
     public int readInt() {
@@ -67,11 +101,19 @@ public final class In {
     }
 
     public long readLong() {
-        long value = 0;
-        for (int shift = 0; shift < 64; shift += 7) {
+        int first = readByte();
+        return first < 0x80 ? (first >>> 1) ^ -(first & 1) : readLongAfter(first);
+    }
+
+    private long readLongAfter(int first) {
+        long value = first & 0x7F;
+        for (int shift = 7; shift < 64; shift += 7) {
             int next = readByte();
             value |= (long) (next & 0x7F) << shift;
             if (next < 0x80) {
+                if (next == 0 || (shift == 63 && next > 1)) {
+                    throw new MalformedException("a number has bits to spare");
+                }
                 return (value >>> 1) ^ -(value & 1);
             }
         }

@@ -5,6 +5,7 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.depot.leader.DepotLeader;
 import dev.hopmail.core.depot.leader.Distributions;
 import dev.hopmail.core.depot.leader.host.Uplinks;
+import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotEvents;
 import dev.hopmail.core.depot.state.DepotItem;
 import dev.hopmail.core.depot.state.DepotMachine;
@@ -13,6 +14,7 @@ import dev.hopmail.core.depot.state.Lookahead;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.node.Cadence;
 import dev.hopmail.core.node.Frame;
@@ -52,13 +54,18 @@ public final class Depot implements Service<DepotRecord> {
     }
 
     @Override
-    public Class<DepotRecord> recordType() {
-        return DepotRecord.class;
+    public RecordLayout<DepotRecord> layout() {
+        return new CompactRecords();
     }
 
     @Override
     public void apply(DepotRecord record, long micros) {
         machine.apply(record, micros);
+    }
+
+    @Override
+    public void applied(int entryBytes) {
+        machine.rules.state.loans.applied(entryBytes);
     }
 
     @Override

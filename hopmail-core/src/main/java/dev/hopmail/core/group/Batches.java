@@ -27,7 +27,7 @@ final class Batches<R> {
 
     private final GroupContext<R> context;
     private final Service<R> service;
-    private final Codec<R> codec;
+    private final RecordLayout<R> layout;
     private final ArrayDeque<Batch<R>> full = new ArrayDeque<>();
     private final ArrayDeque<Batch<R>> uncommitted = new ArrayDeque<>();
     private Out open = new Out(4096);
@@ -45,7 +45,7 @@ final class Batches<R> {
     Batches(GroupContext<R> context, Service<R> service) {
         this.context = context;
         this.service = service;
-        this.codec = Codec.of(service.recordType());
+        this.layout = service.layout();
     }
 
     void add(R record, boolean awaited) {
@@ -53,7 +53,7 @@ final class Batches<R> {
             close();
         }
         begin();
-        codec.write(open, record);
+        layout.write(open, record, micros);
         records.add(record);
         pendingRecords++;
         urgent |= awaited;
@@ -123,6 +123,7 @@ final class Batches<R> {
                         own.records().subList(from, Math.min(own.records().size(), from + DECODED_RECORDS)),
                         own.micros());
             }
+            service.applied(entry.length);
             own.afterwards().forEach(Runnable::run);
             return;
         }
@@ -132,11 +133,12 @@ final class Batches<R> {
         List<R> some = new ArrayList<>(DECODED_RECORDS);
         while (in.hasMore()) {
             while (in.hasMore() && some.size() < DECODED_RECORDS) {
-                some.add(codec.read(in));
+                some.add(layout.read(in, stamp));
             }
             applyAll(some, stamp);
             some.clear();
         }
+        service.applied(entry.length);
     }
 
     private void applyAll(List<R> committed, long stamp) {

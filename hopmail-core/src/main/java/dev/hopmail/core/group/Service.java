@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * everything else, and puts its decisions into records.
  */
 public interface Service<R> {
-    Class<R> recordType();
+    RecordLayout<R> layout();
 
     /** Applies a committed record. {@code micros} is the proposing leader's clock. */
     void apply(R record, long micros);
@@ -29,6 +29,9 @@ public interface Service<R> {
 
     /** Shows the records that are about to be applied. It must change nothing. */
     default void expect(List<R> records) {}
+
+    /** Follows the last record of each entry. */
+    default void applied(int entryBytes) {}
 
     /** As {@code StateMachine.snapshot}. */
     Iterator<byte[]> snapshot(int stepBytes);

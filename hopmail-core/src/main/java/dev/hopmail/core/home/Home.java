@@ -5,6 +5,7 @@ import dev.hopmail.client.Location;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -41,8 +42,8 @@ public final class Home implements Service<HomeRecord> {
     }
 
     @Override
-    public Class<HomeRecord> recordType() {
-        return HomeRecord.class;
+    public RecordLayout<HomeRecord> layout() {
+        return RecordLayout.declaredBy(HomeRecord.class);
     }
 
     @Override

@@ -26,22 +26,27 @@ public sealed interface Entry {
 
     /** A message. {@code seq} is its sender's number, or the mailbox's own for an outside sender. */
     @Tag(1)
-    record Letter(
-            String sender,
-            long seq,
-            long sentMicros,
-            Payload payload,
-            @Nullable String traceparent) implements Entry {
+    record Letter(String sender, long seq, long sentMicros, Content content) implements Entry {
+        public Letter(String sender, long seq, long sentMicros, Payload payload, @Nullable String traceparent) {
+            this(sender, seq, sentMicros, new Content(payload, traceparent));
+        }
+
+        public Payload payload() {
+            return content.payload();
+        }
+
+        public @Nullable String traceparent() {
+            return content.traceparent();
+        }
+
         @Override
         public int bytes() {
-            return payload.bytes().length;
+            return content.bytes();
         }
 
         @Override
         public long footprint() {
-            return Footprint.ENTRY
-                    + Footprint.of(payload)
-                    + (traceparent == null ? 0 : Footprint.ITEM + traceparent.length());
+            return Footprint.ENTRY + content.footprint();
         }
 
         public boolean fromOutside() {

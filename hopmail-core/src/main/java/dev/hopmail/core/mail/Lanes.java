@@ -28,6 +28,7 @@ public final class Lanes {
             long sweeps,
             @Since(3) Map<String, Long> barred) {}
 
+    private final MailStore store;
     private final NameTable last;
     // At least the last number of every forgotten lane. Unknown mail at or below it may be a repeat.
     private long floor;
@@ -36,9 +37,11 @@ public final class Lanes {
     // For a known lane, the number up to which its sender has recalled what is unsaved.
     private Map<String, Long> barred = Map.of();
 
-    public Lanes(Image image) {
+    public Lanes(Image image, MailStore store) {
+        this.store = store;
         last = new NameTable(image.last().size());
         image.last().forEach(last::put);
+        store.lanes += last.size();
         floor = image.floor();
         sweeps = image.sweeps();
         if (!image.barred().isEmpty()) {
@@ -92,7 +95,9 @@ public final class Lanes {
     }
 
     public void advance(String sender, long seq) {
+        int before = last.size();
         last.put(sender, seq);
+        store.lanes += last.size() - before;
     }
 
     /** Forgets a lane if its sender has settled all of it, and says whether it did. */
@@ -102,6 +107,7 @@ public final class Lanes {
             return false;
         }
         last.remove(sender);
+        store.lanes--;
         floor = Math.max(floor, saved);
         if (barred.containsKey(sender)) {
             floor = Math.max(floor, barred.remove(sender));
@@ -120,8 +126,13 @@ public final class Lanes {
     }
 
     /** As {@link NameTable#peek}. */
-    public long peek(String sender) {
-        return last.peek(sender);
+    public long peek(int senderHash) {
+        return last.peek(senderHash);
+    }
+
+    /** Takes its lanes out of the totals, when its agent leaves. A parcel may still read them. */
+    public void discard() {
+        store.lanes -= last.size();
     }
 
     public long sweeps() {

@@ -1,7 +1,6 @@
 package dev.hopmail.core.mail;
 
 import dev.hopmail.api.Limits;
-import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.store.SlabQueue;
 import java.util.Collection;
 import java.util.Collections;
@@ -14,6 +13,7 @@ public final class Mailbox {
     /** A mailbox as it travels. */
     public record Image(List<Entry> entries, long numbered, boolean closed) {}
 
+    private final MailStore store;
     private final SlabQueue<Entry> entries;
     private long numbered;
     private boolean closed;
@@ -22,8 +22,9 @@ public final class Mailbox {
     private long taken;
     private long footprint;
 
-    public Mailbox(Image image, Slab slab) {
-        entries = new SlabQueue<>(slab);
+    public Mailbox(Image image, MailStore store) {
+        this.store = store;
+        entries = new SlabQueue<>(store.slab);
         image.entries().forEach(this::add);
         numbered = image.numbered();
         closed = image.closed();
@@ -40,14 +41,26 @@ public final class Mailbox {
 
     public void add(Entry entry) {
         entries.add(entry);
-        size++;
-        bytes += entry.bytes();
-        footprint += entry.footprint();
+        count(1, entry.bytes(), entry.footprint());
+    }
+
+    private void count(int more, long moreBytes, long moreFootprint) {
+        size += more;
+        bytes += moreBytes;
+        footprint += moreFootprint;
+        store.inMailboxes += more;
+        store.queuesFootprint += moreFootprint;
     }
 
     /** Nearly always the head. Mail that went to the host before it was saved may stand behind entries that run later. */
     public @Nullable Entry oldestFrom(String sender) {
-        return size == 0 ? null : entries.find(entry -> entry.sender().equals(sender));
+        if (size == 0) {
+            return null;
+        }
+        Entry head = entries.element();
+        return head.sender().equals(sender)
+                ? head
+                : entries.find(entry -> entry.sender().equals(sender));
     }
 
     public Entry takeOldestFrom(String sender) {
@@ -58,9 +71,7 @@ public final class Mailbox {
         } else {
             entries.remove(entry);
         }
-        size--;
-        bytes -= entry.bytes();
-        footprint -= entry.footprint();
+        count(-1, -entry.bytes(), -entry.footprint());
         return entry;
     }
 
@@ -79,6 +90,11 @@ public final class Mailbox {
         return taken;
     }
 
+    /** Brings the oldest entry into the cache. The result means nothing. */
+    public long peek() {
+        return entries.peek() instanceof Entry.Letter letter ? letter.seq() + letter.bytes() : 0;
+    }
+
     public boolean full() {
         return size >= Limits.MAILBOX_MESSAGES || bytes >= Limits.QUEUE_BYTES;
     }
@@ -90,9 +106,7 @@ public final class Mailbox {
     /** Frees its share of the slab, when its agent leaves. */
     public void discard() {
         entries.clear();
-        size = 0;
-        bytes = 0;
-        footprint = 0;
+        count(-size, -bytes, -footprint);
     }
 
     public void close() {

@@ -20,17 +20,20 @@ public final class Outbox {
             long issued,
             @Since(3) List<Recall> recalls) {}
 
+    private final MailStore store;
     private final Slab slab;
     // Holds the one queue itself, or a map once there have been several.
     private int slot = Slab.NONE;
     // Survives hops, so that no number is ever used twice whatever the clocks do.
     private long issued;
     private long footprint;
+    private int size;
     /** By receiver. They end when the outbox is next empty. */
     private Map<String, Recall> recalls = Map.of();
 
-    public Outbox(Image image, Slab slab) {
-        this.slab = slab;
+    public Outbox(Image image, MailStore store) {
+        this.store = store;
+        this.slab = store.slab;
         image.queues().forEach((receiver, waiting) -> waiting.forEach(outgoing -> add(receiver, outgoing)));
         issued = image.issued();
         image.recalls().forEach(this::keep);
@@ -57,10 +60,22 @@ public final class Outbox {
             queue = new ReceiverQueue(receiver);
             keep(queue);
         }
-        footprint -= queue.footprint();
+        count(queue, -1);
         queue.add(outgoing);
-        footprint += queue.footprint();
+        count(queue, 1);
         return queue;
+    }
+
+    /** Takes a queue out of the counts before it changes, with a sign of -1, or puts it back. */
+    private void count(ReceiverQueue queue, int sign) {
+        count(sign * queue.size(), sign * queue.footprint());
+    }
+
+    private void count(int more, long moreFootprint) {
+        size += more;
+        footprint += moreFootprint;
+        store.inOutboxes += more;
+        store.queuesFootprint += moreFootprint;
     }
 
     private void keep(ReceiverQueue queue) {
@@ -89,10 +104,30 @@ public final class Outbox {
         return several().get(receiver);
     }
 
-    /** Brings that receiver's queue into the cache. The result means nothing. */
-    public long peek(String receiver) {
-        ReceiverQueue queue = queueFor(receiver);
-        return queue == null ? 0 : queue.size();
+    /** The queue that holds the letter with that number. It looks at each, the oldest first. */
+    public @Nullable ReceiverQueue queueWith(long seq) {
+        if (slot == Slab.NONE) {
+            return null;
+        }
+        if (slab.get(slot) instanceof ReceiverQueue lone) {
+            return lone.indexOf(seq) >= 0 ? lone : null;
+        }
+        for (ReceiverQueue queue : several().values()) {
+            if (queue.indexOf(seq) >= 0) {
+                return queue;
+            }
+        }
+        return null;
+    }
+
+    /** Brings a lone queue into the cache. The result means nothing. */
+    public long peek() {
+        return slot != Slab.NONE && slab.get(slot) instanceof ReceiverQueue lone ? lone.peek() : 0;
+    }
+
+    /** False only if no queue is {@link ReceiverQueue#backlogged}. */
+    public boolean mayBeBacklogged() {
+        return size >= ReceiverQueue.BACKLOG_MESSAGES || footprint >= ReceiverQueue.BACKLOG_BYTES;
     }
 
     public boolean isEmpty() {
@@ -101,17 +136,17 @@ public final class Outbox {
 
     /** Removes what the receiver has saved: everything up to {@code seq}. */
     public void settle(ReceiverQueue queue, long seq) {
-        footprint -= queue.footprint();
+        count(queue, -1);
         queue.removeThrough(seq);
-        footprint += queue.footprint();
+        count(queue, 1);
         dropIfEmpty(queue);
     }
 
     /** Removes refused mail, from {@code seq} through the other number. Nothing if {@code seq} is not here. */
     public List<Outgoing> recall(ReceiverQueue queue, long seq, long through) {
-        footprint -= queue.footprint();
+        count(queue, -1);
         List<Outgoing> recalled = queue.remove(seq, through);
-        footprint += queue.footprint();
+        count(queue, 1);
         dropIfEmpty(queue);
         return recalled;
     }
@@ -130,6 +165,7 @@ public final class Outbox {
     /** Frees its share of the slab, when it is empty or its agent leaves. */
     public void discard() {
         slot = slab.release(slot);
+        count(-size, -footprint);
         if (hasRecalls()) {
             recalls = Map.of();
         }
@@ -178,10 +214,6 @@ public final class Outbox {
     }
 
     public int size() {
-        int size = 0;
-        for (ReceiverQueue queue : queues()) {
-            size += queue.size();
-        }
         return size;
     }
 }

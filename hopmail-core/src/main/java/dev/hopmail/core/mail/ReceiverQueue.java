@@ -8,10 +8,13 @@ import org.jspecify.annotations.Nullable;
 /** The part of an outbox that is for one receiver, oldest first. */
 public final class ReceiverQueue {
     /** The leader's record of what it has transmitted. */
-    public interface Tracker {}
+    public interface Tracker {
+        /** Brings it into the cache. The result means nothing. */
+        long peek();
+    }
 
-    private static final int BACKLOG_MESSAGES = 1_000;
-    private static final int BACKLOG_BYTES = 4 << 20;
+    static final int BACKLOG_MESSAGES = 1_000;
+    static final int BACKLOG_BYTES = 4 << 20;
 
     private final String receiver;
     private final List<Outbox.Outgoing> queue = new ArrayList<>(1);
@@ -38,18 +41,15 @@ public final class ReceiverQueue {
     }
 
     void removeThrough(long seq) {
-        if (seq >= highestSeq) {
-            queue.clear();
-            head = 0;
-            bytes = 0;
-            footprint = 0;
-            return;
-        }
         while (size() > 0 && seq(0) <= seq) {
+            get(0).letter().content().release();
             // The newest stands in, so that the settled letter can be collected.
             uncount(queue.set(head++, queue.getLast()));
         }
-        if (head > size()) {
+        if (size() == 0) {
+            queue.clear();
+            head = 0;
+        } else if (head > size()) {
             queue.subList(0, head).clear();
             head = 0;
         }
@@ -98,6 +98,11 @@ public final class ReceiverQueue {
             }
         }
         return low;
+    }
+
+    /** Brings its oldest letter and its tracker into the cache. The result means nothing. */
+    long peek() {
+        return get(0).letter().bytes() + (tracker == null ? 0 : tracker.peek());
     }
 
     public String receiver() {

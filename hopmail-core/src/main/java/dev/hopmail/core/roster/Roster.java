@@ -13,6 +13,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -58,8 +59,8 @@ public final class Roster implements Service<RosterRecord> {
     }
 
     @Override
-    public Class<RosterRecord> recordType() {
-        return RosterRecord.class;
+    public RecordLayout<RosterRecord> layout() {
+        return RecordLayout.declaredBy(RosterRecord.class);
     }
 
     @Override

@@ -11,6 +11,8 @@ public final class Hints {
     private static final int BUCKET_LONGS = 8;
     private static final int MAX_LONGS = 1 << 22;
 
+    private static final long MIXER = 0x9E3779B97F4A7C15L;
+
     private final long periodNanos;
     private long[] table = new long[32 * BUCKET_LONGS];
     private int evictions;
@@ -22,12 +24,23 @@ public final class Hints {
         this.agedAt = now;
     }
 
+    /** Its upper half, which picks the bucket, comes from the {@code hashCode} alone, so that {@link #peek} needs no more. */
     private static long hash(String agent) {
         long hash = 0;
         for (int i = 0; i < agent.length(); i++) {
-            hash = (Long.rotateLeft(hash, 23) + agent.charAt(i)) * 0x9E3779B97F4A7C15L;
+            hash = (Long.rotateLeft(hash, 23) + agent.charAt(i)) * MIXER;
         }
-        return hash;
+        return upperHalf(agent.hashCode()) | hash >>> 32;
+    }
+
+    private static long upperHalf(int hashCode) {
+        return (hashCode * MIXER) >>> 32 << 32;
+    }
+
+    /** Brings the bucket of the name with that {@code hashCode} into the cache. The result means nothing. */
+    public long peek(int nameHash) {
+        int bucket = bucket(upperHalf(nameHash));
+        return table[bucket] + table[bucket + BUCKET_LONGS - 1];
     }
 
     private int bucket(long hash) {

@@ -20,9 +20,11 @@ public final class Footprint {
     private Footprint() {}
 
     public static long of(Payload payload) {
-        return payload.bytes().length
-                + padding(payload.bytes().length)
-                + 2L * payload.kind().length();
+        return ofPayload(payload.kind().length(), payload.bytes().length);
+    }
+
+    public static long ofPayload(int kindChars, int bytes) {
+        return bytes + padding(bytes) + 2L * kindChars;
     }
 
     /** What the collector's regions waste around an array of that length: as much again, for one of a mebibyte. */

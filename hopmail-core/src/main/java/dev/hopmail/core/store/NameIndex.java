@@ -15,30 +15,31 @@ public final class NameIndex<T> extends AbstractCollection<T> {
 
     private final Function<T, String> nameOf;
     private int[] hashes = new int[16];
-    private List<@Nullable T> items = emptySlots(16);
+    private @Nullable Object[] items = new Object[16];
     private int size;
 
     public NameIndex(Function<T, String> nameOf) {
         this.nameOf = nameOf;
     }
 
-    private static <T> List<@Nullable T> emptySlots(int count) {
-        return new ArrayList<>(Collections.<@Nullable T>nCopies(count, null));
+    @SuppressWarnings("unchecked")
+    private @Nullable T item(int slot) {
+        return (T) items[slot];
     }
 
     /** Never {@link #FREE}. */
-    private static int hash(String name) {
-        return Probing.hash(name) | Integer.MIN_VALUE;
+    private static int hash(int nameHash) {
+        return Probing.hash(nameHash) | Integer.MIN_VALUE;
     }
 
     /** The name's slot, or the free one where it would go. */
     private int find(String name) {
-        int hash = hash(name);
+        int hash = hash(name.hashCode());
         int mask = hashes.length - 1;
         int slot = hash & mask;
         while (hashes[slot] != FREE
                 && !(hashes[slot] == hash
-                        && nameOf.apply(Objects.requireNonNull(items.get(slot))).equals(name))) {
+                        && nameOf.apply(Objects.requireNonNull(item(slot))).equals(name))) {
             slot = (slot + 1) & mask;
         }
         return slot;
@@ -46,15 +47,21 @@ public final class NameIndex<T> extends AbstractCollection<T> {
 
     public @Nullable T get(String name) {
         int slot = find(name);
-        return hashes[slot] == FREE ? null : items.get(slot);
+        return hashes[slot] == FREE ? null : item(slot);
     }
 
-    /** Probably the item of that name, without reading it. For reading ahead. */
-    public @Nullable T guess(String name) {
-        int hash = hash(name);
+    /** Brings the slot of the name with that {@code hashCode} into the cache. The result means nothing. */
+    public long peek(int nameHash) {
+        int slot = hash(nameHash) & (hashes.length - 1);
+        return hashes[slot] + (items[slot] == null ? 0L : 1L);
+    }
+
+    /** Probably the item whose name has that {@code hashCode}, without reading it. For reading ahead. */
+    public @Nullable T guess(int nameHash) {
+        int hash = hash(nameHash);
         int mask = hashes.length - 1;
         int slot = (hashes[hash & mask] == hash ? hash : hash + 1) & mask;
-        return hashes[slot] == hash ? items.get(slot) : null;
+        return hashes[slot] == hash ? item(slot) : null;
     }
 
     /** Adds an item unless its name is taken. */
@@ -63,7 +70,7 @@ public final class NameIndex<T> extends AbstractCollection<T> {
         if (3 * size >= hashes.length) {
             List<T> all = List.copyOf(this);
             hashes = new int[2 * hashes.length];
-            items = emptySlots(hashes.length);
+            items = new Object[hashes.length];
             size = 0;
             addAll(all);
         }
@@ -72,8 +79,8 @@ public final class NameIndex<T> extends AbstractCollection<T> {
         if (hashes[slot] != FREE) {
             return false;
         }
-        hashes[slot] = hash(name);
-        items.set(slot, item);
+        hashes[slot] = hash(name.hashCode());
+        items[slot] = item;
         size++;
         return true;
     }
@@ -87,12 +94,12 @@ public final class NameIndex<T> extends AbstractCollection<T> {
         for (int slot = (hole + 1) & mask; hashes[slot] != FREE; slot = (slot + 1) & mask) {
             if (Probing.fillsHole(hashes[slot], slot, hole, mask)) {
                 hashes[hole] = hashes[slot];
-                items.set(hole, items.get(slot));
+                items[hole] = items[slot];
                 hole = slot;
             }
         }
         hashes[hole] = FREE;
-        items.set(hole, null);
+        items[hole] = null;
         size--;
     }
 
@@ -102,7 +109,7 @@ public final class NameIndex<T> extends AbstractCollection<T> {
         List<T> all = new ArrayList<>(size);
         for (int slot = 0; slot < hashes.length; slot++) {
             if (hashes[slot] != FREE) {
-                all.add(Objects.requireNonNull(items.get(slot)));
+                all.add(Objects.requireNonNull(item(slot)));
             }
         }
         return Collections.unmodifiableList(all).iterator();

@@ -1,7 +1,12 @@
 package dev.hopmail.core.store;
 
 import dev.hopmail.core.node.Invariant;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.AbstractMap;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -9,137 +14,191 @@ import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 
-/** Maps names to positive numbers in two flat arrays, with linear probing. */
+/**
+ * Maps names to positive numbers in one array, with linear probing. A table of a few names is a few cache lines.
+ *
+ * <pre>
+ * array   slot*, entry*, room for more entries
+ * slot    the name's hash (4 bytes), where its entry starts (4), or 0 if the slot is free
+ * entry   value (8), the name's length (2), the name in UTF-8
+ * </pre>
+ *
+ * <p>The entry of a removed name stays, with the value {@link #ABSENT}, until the next rebuild.
+ */
 public final class NameTable {
     public static final long ABSENT = 0;
 
-    private static final int MIN_SLOTS = 16;
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+    private static final VarHandle CHAR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.nativeOrder());
 
-    // Two longs a slot: the name's hash above its offset in the text, then the value.
-    private long[] slots;
-    // Each name is its length, then its characters. A removed name stays until the next rebuild.
-    private char[] text;
-    // Kept here, so that finding a slot need not wait for the array's length.
-    private int mask;
-    private int textEnd;
+    private static final int SLOT_BYTES = 8;
+    private static final int SLOT_ENTRY = 4;
+    private static final int ENTRY_LENGTH = 8;
+    private static final int ENTRY_NAME = 10;
+    private static final int FREE = 0;
+    private static final int MIN_SLOTS = 8;
+    private static final int USUAL_ENTRY_BYTES = 24;
+    private static final int CACHE_LINE = 64;
+
+    private byte[] bytes;
+    /** Where the slots end. A power of two. */
+    private int entriesFrom;
+
+    private int entriesEnd;
     private int size;
 
     public NameTable(int expected) {
-        slots = new long[2 * capacityFor(expected)];
-        mask = slots.length - 1;
-        text = new char[12 * Math.max(expected, MIN_SLOTS / 2)];
+        entriesFrom = slotBytesFor(expected);
+        entriesEnd = entriesFrom;
+        bytes = new byte[entriesFrom + USUAL_ENTRY_BYTES * Math.max(expected + expected / 4, 5)];
     }
 
-    private static int capacityFor(int names) {
-        return Math.max(MIN_SLOTS, Integer.highestOneBit(names + names / 2) * 2);
+    private static int slotBytesFor(int names) {
+        return SLOT_BYTES * Math.max(MIN_SLOTS, Integer.highestOneBit(names + names / 2) * 2);
     }
 
-    private int start(int hash) {
-        return (hash << 1) & mask;
+    private int firstSlot(int hash) {
+        return (hash * SLOT_BYTES) & (entriesFrom - 1);
     }
 
-    private int after(int slot) {
-        return (slot + 2) & mask;
+    private int slotAfter(int slot) {
+        return (slot + SLOT_BYTES) & (entriesFrom - 1);
     }
 
-    /** The name's slot, or the empty one where it would go. */
+    private int hashIn(int slot) {
+        return (int) INT.get(bytes, slot);
+    }
+
+    private int entryIn(int slot) {
+        return (int) INT.get(bytes, slot + SLOT_ENTRY);
+    }
+
+    private void fill(int slot, int hash, int entry) {
+        INT.set(bytes, slot, hash);
+        INT.set(bytes, slot + SLOT_ENTRY, entry);
+    }
+
+    private static long value(byte[] table, int entry) {
+        return (long) LONG.get(table, entry);
+    }
+
+    private static int nameLength(byte[] table, int entry) {
+        return (char) CHAR.get(table, entry + ENTRY_LENGTH);
+    }
+
+    /** The name's slot, or the free one where it would go. */
     private int find(String name) {
-        int hash = Probing.hash(name);
-        int slot = start(hash);
-        while (slots[slot + 1] != ABSENT && !((int) (slots[slot] >> 32) == hash && matches((int) slots[slot], name))) {
-            slot = after(slot);
+        int hash = Probing.hash(name.hashCode());
+        int slot = firstSlot(hash);
+        while (entryIn(slot) != FREE && !(hashIn(slot) == hash && isNamed(entryIn(slot), name))) {
+            slot = slotAfter(slot);
         }
         return slot;
     }
 
-    private boolean matches(int offset, String name) {
-        if (text[offset] != name.length()) {
-            return false;
+    private boolean isNamed(int entry, String name) {
+        int from = entry + ENTRY_NAME;
+        int end = from + nameLength(bytes, entry);
+        if (StringCache.spellsInAscii(bytes, from, end, name)) {
+            return true;
         }
-        for (int i = 0; i < name.length(); i++) {
-            if (text[offset + 1 + i] != name.charAt(i)) {
-                return false;
-            }
-        }
-        return true;
+        byte[] encoded = name.getBytes(StandardCharsets.UTF_8);
+        return Arrays.equals(bytes, from, end, encoded, 0, encoded.length);
     }
 
     public long get(String name) {
-        return slots[find(name) + 1];
+        int entry = entryIn(find(name));
+        return entry == FREE ? ABSENT : value(bytes, entry);
     }
 
-    /** Brings what a lookup of that name will read into the cache. The result means nothing. */
-    public long peek(String name) {
-        return text[(int) slots[start(Probing.hash(name))]];
+    /** Brings the slot of the name with that {@code hashCode} into the cache, and likely entries. The result means nothing. */
+    public long peek(int nameHash) {
+        int last = entriesEnd - 1;
+        return (long) bytes[firstSlot(Probing.hash(nameHash))]
+                + bytes[Math.min(last, entriesFrom + CACHE_LINE / 2)]
+                + bytes[Math.min(last, entriesFrom + 3 * CACHE_LINE / 2)]
+                + bytes[last];
     }
 
     public void put(String name, long value) {
-        Invariant.check(value > ABSENT && name.length() <= Character.MAX_VALUE, "a positive number for a short name");
-        int slot = find(name);
-        if (slots[slot + 1] == ABSENT) {
-            if (size >= slots.length / 8 * 3 || textEnd + name.length() >= text.length) {
-                rebuild(name.length() + 1);
-                slot = find(name);
-            }
-            slots[slot] = (long) Probing.hash(name) << 32 | textEnd;
-            text[textEnd] = (char) name.length();
-            name.getChars(0, name.length(), text, textEnd + 1);
-            textEnd += name.length() + 1;
-            size++;
+        Invariant.check(value > ABSENT, "a positive number");
+        int entry = entryIn(find(name));
+        if (entry == FREE) {
+            entry = add(name);
         }
-        slots[slot + 1] = value;
+        LONG.set(bytes, entry, value);
+    }
+
+    /** Gives where its entry starts. */
+    private int add(String name) {
+        byte[] encoded = name.getBytes(StandardCharsets.UTF_8);
+        Invariant.check(encoded.length <= Character.MAX_VALUE, "a short name");
+        int length = ENTRY_NAME + encoded.length;
+        if (size >= entriesFrom / SLOT_BYTES / 4 * 3 || entriesEnd + length > bytes.length) {
+            rebuild(length);
+        }
+        fill(find(name), Probing.hash(name.hashCode()), entriesEnd);
+        CHAR.set(bytes, entriesEnd + ENTRY_LENGTH, (char) encoded.length);
+        System.arraycopy(encoded, 0, bytes, entriesEnd + ENTRY_NAME, encoded.length);
+        entriesEnd += length;
+        size++;
+        return entriesEnd - length;
     }
 
     public void remove(String name) {
         int hole = find(name);
-        if (slots[hole + 1] == ABSENT) {
+        if (entryIn(hole) == FREE) {
             return;
         }
-        for (int slot = after(hole); slots[slot + 1] != ABSENT; slot = after(slot)) {
-            if (Probing.fillsHole(start((int) (slots[slot] >> 32)), slot, hole, mask)) {
-                slots[hole] = slots[slot];
-                slots[hole + 1] = slots[slot + 1];
+        LONG.set(bytes, entryIn(hole), ABSENT);
+        for (int slot = slotAfter(hole); entryIn(slot) != FREE; slot = slotAfter(slot)) {
+            if (Probing.fillsHole(firstSlot(hashIn(slot)), slot, hole, entriesFrom - 1)) {
+                fill(hole, hashIn(slot), entryIn(slot));
                 hole = slot;
             }
         }
-        slots[hole + 1] = ABSENT;
-        if (--size < slots.length / 32 && slots.length > 8 * MIN_SLOTS) {
+        fill(hole, 0, FREE);
+        int slots = entriesFrom / SLOT_BYTES;
+        if (--size < slots / 16 && slots > 8 * MIN_SLOTS) {
             rebuild(0);
         }
     }
 
-    private void rebuild(int moreText) {
-        long[] oldSlots = slots;
-        char[] oldText = text;
+    /** Drops removed entries, and makes room for one more of that length. */
+    private void rebuild(int moreBytes) {
+        byte[] old = bytes;
+        int oldSlotsEnd = entriesFrom;
         int live = 0;
-        for (int i = 0; i < oldSlots.length; i += 2) {
-            live += oldSlots[i + 1] == ABSENT ? 0 : oldText[(int) oldSlots[i]] + 1;
+        for (int slot = 0; slot < oldSlotsEnd; slot += SLOT_BYTES) {
+            live += entryIn(slot) == FREE ? 0 : ENTRY_NAME + nameLength(old, entryIn(slot));
         }
-        slots = new long[2 * capacityFor(size + 1)];
-        mask = slots.length - 1;
-        text = new char[2 * (live + moreText) + 64];
-        textEnd = 0;
-        for (int i = 0; i < oldSlots.length; i += 2) {
-            if (oldSlots[i + 1] != ABSENT) {
-                int slot = start((int) (oldSlots[i] >> 32));
-                while (slots[slot + 1] != ABSENT) {
-                    slot = after(slot);
+        entriesFrom = slotBytesFor(size + 1);
+        entriesEnd = entriesFrom;
+        bytes = new byte[entriesFrom + 2 * (live + moreBytes)];
+        for (int oldSlot = 0; oldSlot < oldSlotsEnd; oldSlot += SLOT_BYTES) {
+            int entry = (int) INT.get(old, oldSlot + SLOT_ENTRY);
+            if (entry != FREE) {
+                int hash = (int) INT.get(old, oldSlot);
+                int slot = firstSlot(hash);
+                while (entryIn(slot) != FREE) {
+                    slot = slotAfter(slot);
                 }
-                int offset = (int) oldSlots[i];
-                slots[slot] = oldSlots[i] - offset + textEnd;
-                slots[slot + 1] = oldSlots[i + 1];
-                System.arraycopy(oldText, offset, text, textEnd, oldText[offset] + 1);
-                textEnd += oldText[offset] + 1;
+                fill(slot, hash, entriesEnd);
+                int length = ENTRY_NAME + nameLength(old, entry);
+                System.arraycopy(old, entry, bytes, entriesEnd, length);
+                entriesEnd += length;
             }
         }
     }
 
     /** Visits the names whose values pass, in no fixed order. */
     public void forEach(LongPredicate wanted, ObjLongConsumer<String> action) {
-        for (int i = 0; i < slots.length; i += 2) {
-            if (slots[i + 1] != ABSENT && wanted.test(slots[i + 1])) {
-                int offset = (int) slots[i];
-                action.accept(new String(text, offset + 1, text[offset]), slots[i + 1]);
+        for (int entry = entriesFrom; entry < entriesEnd; entry += ENTRY_NAME + nameLength(bytes, entry)) {
+            long value = value(bytes, entry);
+            if (value != ABSENT && wanted.test(value)) {
+                action.accept(
+                        new String(bytes, entry + ENTRY_NAME, nameLength(bytes, entry), StandardCharsets.UTF_8), value);
             }
         }
     }

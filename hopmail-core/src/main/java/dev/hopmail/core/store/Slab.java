@@ -1,45 +1,70 @@
 package dev.hopmail.core.store;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** Short-lived objects that long-lived ones refer to by number. The numbers are reused, so the live slots stay dense. */
+/**
+ * Short-lived objects that long-lived ones refer to by number. Each goes into the next slot of a small, new chunk, since
+ * storing into an old array would cost a memory fence. A chunk goes when its last object does.
+ *
+ * <pre>number = chunk, 5 bits of slot</pre>
+ */
 public final class Slab {
     public static final int NONE = -1;
 
-    private final List<@Nullable Object> items = new ArrayList<>();
-    private int[] free = new int[16];
-    private int freeCount;
+    private static final int SLOT_BITS = 5;
+    private static final int SLOTS = 1 << SLOT_BITS;
+    private static final @Nullable Object[] GONE = {};
+
+    private final IntArrayList freeChunks = new IntArrayList();
+    private @Nullable Object[][] chunks = {};
+    /** For each chunk, its slots that are in use or still to be used. */
+    private int[] pending = {};
+
+    private int next;
 
     public int put(Object item) {
-        if (freeCount == 0) {
-            items.add(item);
-            return items.size() - 1;
+        if (next % SLOTS == 0) {
+            next = openChunk() << SLOT_BITS;
         }
-        int slot = free[--freeCount];
-        items.set(slot, item);
-        return slot;
+        set(next, item);
+        return next++;
     }
 
-    public Object get(int slot) {
-        return Objects.requireNonNull(items.get(slot));
+    private int openChunk() {
+        if (freeChunks.isEmpty()) {
+            int count = chunks.length;
+            chunks = Arrays.copyOf(chunks, 2 * count + 4);
+            pending = Arrays.copyOf(pending, chunks.length);
+            for (int chunk = chunks.length - 1; chunk >= count; chunk--) {
+                freeChunks.addInt(chunk);
+            }
+        }
+        int chunk = freeChunks.popInt();
+        chunks[chunk] = new Object[SLOTS];
+        pending[chunk] = SLOTS;
+        return chunk;
     }
 
-    public void set(int slot, Object item) {
-        items.set(slot, item);
+    public Object get(int number) {
+        return Objects.requireNonNull(chunks[number >> SLOT_BITS][number & (SLOTS - 1)]);
+    }
+
+    public void set(int number, Object item) {
+        chunks[number >> SLOT_BITS][number & (SLOTS - 1)] = item;
     }
 
     /** Frees a slot, if it is one. Returns {@link #NONE}, for its holder to keep. */
-    public int release(int slot) {
-        if (slot != NONE) {
-            items.set(slot, null);
-            if (freeCount == free.length) {
-                free = Arrays.copyOf(free, 2 * freeCount);
+    public int release(int number) {
+        if (number != NONE) {
+            int chunk = number >> SLOT_BITS;
+            chunks[chunk][number & (SLOTS - 1)] = null;
+            if (--pending[chunk] == 0) {
+                chunks[chunk] = GONE;
+                freeChunks.addInt(chunk);
             }
-            free[freeCount++] = slot;
         }
         return NONE;
     }

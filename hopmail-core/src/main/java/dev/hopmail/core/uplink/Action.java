@@ -11,33 +11,39 @@ import org.jspecify.annotations.Nullable;
 
 /** One thing that a turn did. */
 public sealed interface Action {
+    // The tags that ActionReader knows.
+    int PUT = 1;
+    int PATCH = 2;
+    int SEND = 4;
+    int REPLY = 5;
+    int SET_TIMER = 6;
+    int HOP = 8;
+    int NOTE = 11;
+
     /** Roughly what it adds to its turn's cost, in bytes. */
     @SuppressWarnings("IfChainToSwitch") // Every turn passes here, so the commonest actions come first.
     default int weight() {
-        if (this instanceof Send send) {
-            return HostFrame.Turned.OVERHEAD + send.payload().bytes().length;
-        } else if (this instanceof Patch patch) {
-            return patch.bytes().length;
-        } else if (this instanceof Put put) {
-            return put.value().length;
-        } else if (this instanceof SetTimer timer) {
-            return timer.payload().bytes().length;
-        } else if (this instanceof Reply reply) {
-            return reply.payload().bytes().length;
-        }
-        return this instanceof Act act ? act.command().bytes().length : 0;
+        return switch (this) {
+            case Send send -> HostFrame.Turned.OVERHEAD + send.payload().bytes().length;
+            case Patch patch -> patch.bytes().length;
+            case Put put -> put.value().length;
+            case SetTimer timer -> timer.payload().bytes().length;
+            case Reply reply -> reply.payload().bytes().length;
+            case Act act -> act.command().bytes().length;
+            default -> 0;
+        };
     }
 
-    @Tag(1)
+    @Tag(PUT)
     record Put(String key, byte[] value) implements Action {}
 
-    @Tag(2)
+    @Tag(PATCH)
     record Patch(String key, int offset, byte[] bytes) implements Action {}
 
     @Tag(3)
     record Remove(String key) implements Action {}
 
-    @Tag(4)
+    @Tag(SEND)
     record Send(
             String receiver,
             Payload payload,
@@ -45,16 +51,16 @@ public sealed interface Action {
             @Nullable Spawn spawn) implements Action {}
 
     /** Answers an outside sender. */
-    @Tag(5)
+    @Tag(REPLY)
     record Reply(Payload payload) implements Action {}
 
-    @Tag(6)
+    @Tag(SET_TIMER)
     record SetTimer(String name, long dueMicros, Payload payload) implements Action {}
 
     @Tag(7)
     record CancelTimer(String name) implements Action {}
 
-    @Tag(8)
+    @Tag(HOP)
     record Hop(String host) implements Action {}
 
     /**
@@ -96,7 +102,7 @@ public sealed interface Action {
     @Tag(10)
     record Retire() implements Action {}
 
-    @Tag(11)
+    @Tag(NOTE)
     record Note(byte[] note) implements Action {}
 
     /** Whether a crash or a drain parks the agent instead of moving it. */

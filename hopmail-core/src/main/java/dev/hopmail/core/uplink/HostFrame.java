@@ -21,7 +21,11 @@ public sealed interface HostFrame extends Frame {
 
     /** A turn to commit: the agent's {@code turn}-th, which ran on the state that the one before left. A hop is its last action. */
     @Tag(72)
-    record Turned(long attachment, long turn, Input input, List<Action> actions) implements HostFrame {
+    record Turned(long attachment, long turn, Input input, Actions actions) implements HostFrame {
+        public Turned(long attachment, long turn, Input input, List<Action> actions) {
+            this(attachment, turn, input, Actions.of(actions));
+        }
+
         @Override
         public long orderKey() {
             return attachment;
@@ -32,11 +36,7 @@ public sealed interface HostFrame extends Frame {
 
         /** What it takes of its host's windows. */
         public long weight() {
-            long weight = OVERHEAD;
-            for (int i = 0; i < actions.size(); i++) {
-                weight += actions.get(i).weight();
-            }
-            return weight;
+            return OVERHEAD + actions.weight();
         }
 
         /** The failure that stands in for it if it breaks a limit. */

@@ -3,6 +3,7 @@ package dev.hopmail.core.uplink;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +39,7 @@ public final class Memory {
     private byte @Nullable [] firstValue;
     private @Nullable String secondKey;
     private byte @Nullable [] secondValue;
-    private final Map<String, byte[]> otherValues = new HashMap<>();
+    private Map<String, byte[]> otherValues = Map.of();
     private final Map<String, Slot> timers = new HashMap<>(2);
     // The last timer to end stays in the map, unset, since it is usually set again at once.
     private @Nullable Slot latest;
@@ -72,15 +73,8 @@ public final class Memory {
     /** Applies an action on values or timers. */
     public void apply(Action action) {
         switch (action) {
-            case Action.Put(String key, byte[] value) -> {
-                byte[] old = value(key);
-                if (old != null && old.length == value.length) {
-                    System.arraycopy(value, 0, old, 0, value.length);
-                } else {
-                    put(key, value.clone());
-                }
-            }
-            case Action.Patch patch -> patch(patch);
+            case Action.Put(String key, byte[] value) -> put(key, value, 0, value.length);
+            case Action.Patch(String key, int offset, byte[] patch) -> patch(key, offset, patch, 0, patch.length);
             case Action.Remove(String key) -> put(key, null);
             case Action.SetTimer timer -> set(timer);
             case Action.CancelTimer(String name) -> cancel(name);
@@ -88,18 +82,37 @@ public final class Memory {
         }
     }
 
-    public void patch(Action.Patch patch) {
-        byte[] value = value(patch.key());
-        // A sound host has checked the range. A faulty one must not be able to stop the depot.
-        if (value != null && patch.offset() >= 0 && patch.offset() <= value.length - patch.bytes().length) {
-            System.arraycopy(patch.bytes(), 0, value, patch.offset(), patch.bytes().length);
+    /** Sets a value to a copy of that range. */
+    void put(String key, byte[] source, int from, int length) {
+        byte[] old = value(key);
+        if (old != null && old.length == length) {
+            System.arraycopy(source, from, old, 0, length);
+        } else {
+            put(key, Arrays.copyOfRange(source, from, from + length));
         }
     }
 
-    /** Brings what a patch will change into the cache. The result means nothing. */
-    public long peek(Action.Patch patch) {
-        byte[] value = value(patch.key());
-        return value == null || patch.offset() < 0 || patch.offset() >= value.length ? 0 : value[patch.offset()];
+    /** Copies that range into a value. */
+    void patch(String key, int offset, byte[] source, int from, int length) {
+        byte[] value = value(key);
+        // A sound host has checked the range. A faulty one must not be able to stop the depot.
+        if (value != null && offset >= 0 && offset <= value.length - length) {
+            System.arraycopy(source, from, value, offset, length);
+        }
+    }
+
+    /** Brings its fields into the cache. The result means nothing. */
+    public long peekHeader() {
+        return bytes + (latest == null ? 0 : 1);
+    }
+
+    /** Brings the first values into the cache, as far in as that offset. The result means nothing. */
+    public long peek(int offset) {
+        return peek(firstValue, offset) + peek(secondValue, offset);
+    }
+
+    private static long peek(byte @Nullable [] value, int offset) {
+        return value == null || value.length == 0 ? 0 : value[Math.min(offset, value.length - 1)];
     }
 
     /** The same for the timer that is likeliest to fire. */
@@ -124,6 +137,7 @@ public final class Memory {
             secondKey = value == null ? null : key.intern();
             secondValue = value;
         } else {
+            otherValues = otherValues.isEmpty() ? new HashMap<>() : otherValues;
             otherValues.compute(key, (_, _) -> value);
         }
     }

@@ -99,7 +99,13 @@ public final class TurnLimits {
     }
 
     /** Checks all that does not depend on the agent's state. */
-    public static void check(List<Action> actions) {
+    public static void check(Actions.Encoded actions) {
+        if (!actions.plainAndSmall()) {
+            check(actions.list());
+        }
+    }
+
+    static void check(List<Action> actions) {
         long bytes = 0;
         for (int i = 0; i < actions.size(); i++) {
             bytes += measure(actions.get(i));
@@ -122,13 +128,13 @@ public final class TurnLimits {
     }
 
     /** Checks what a turn that has passed {@link #check} would leave. An agent far from every limit costs no pass. */
-    public static void checkResult(List<Action> actions, Input input, Memory memory, int effects) {
+    public static void checkResult(Actions.Encoded actions, Input input, Memory memory, int effects) {
         if (memory.bytes() <= Limits.STATE_BYTES - FRAME_BYTES
-                && memory.timerCount() + actions.size() <= Limits.TIMERS
-                && effects + actions.size() <= Limits.EFFECTS) {
+                && memory.timerCount() + actions.count() <= Limits.TIMERS
+                && effects + actions.count() <= Limits.EFFECTS) {
             return;
         }
-        Change change = Change.of(actions, input, memory);
+        Change change = Change.of(actions.list(), input, memory);
         checkState(memory, change.bytes);
         require(
                 change.timers <= 0 || memory.timerCount() + change.timers <= Limits.TIMERS,

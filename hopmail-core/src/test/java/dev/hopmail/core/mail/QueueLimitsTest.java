@@ -3,14 +3,13 @@ package dev.hopmail.core.mail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Payload;
-import dev.hopmail.core.store.Slab;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** The counts that docs/promises.md gives, for messages too small to reach a limit on bytes. */
 class QueueLimitsTest {
-    private final Mailbox mailbox = new Mailbox(new Mailbox.Image(List.of(), 0, false), new Slab());
+    private final Mailbox mailbox = new Mailbox(new Mailbox.Image(List.of(), 0, false), new MailStore());
     private long sent;
 
     private Entry.Letter letter() {

@@ -30,7 +30,7 @@ class ContainersTest {
         for (int step = 1; step <= STEPS; step++) {
             String name = name(random);
             assertThat(table.get(name)).isEqualTo(model.getOrDefault(name, NameTable.ABSENT));
-            table.peek(name);
+            table.peek(name.hashCode());
             if (adds(random, step)) {
                 table.put(name, step);
                 model.put(name, (long) step);
@@ -63,6 +63,23 @@ class ContainersTest {
             }
         }
         assertThat(index).containsExactlyInAnyOrderElementsOf(model.values());
+    }
+
+    @Test
+    void numberIndexActsAsAMap() {
+        Random random = new Random(4);
+        NumberIndex<String> index = new NumberIndex<>();
+        Map<Long, String> model = new HashMap<>();
+        for (int step = 1; step <= STEPS; step++) {
+            long number = random.nextInt(2_000) * 4_181L;
+            assertThat(index.get(number)).isEqualTo(model.get(number));
+            if (!adds(random, step)) {
+                index.remove(number);
+                model.remove(number);
+            } else if (number > 0 && model.putIfAbsent(number, "step " + step) == null) {
+                index.add(number, "step " + step);
+            }
+        }
     }
 
     @Test

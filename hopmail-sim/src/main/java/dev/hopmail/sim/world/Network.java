@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 
 /** Who can reach whom, and how well. */
 public final class Network {
@@ -48,6 +49,7 @@ public final class Network {
     private final List<Tap> taps = new ArrayList<>();
     private final Map<String, SimMachine> servers = new HashMap<>();
     private final Map<SimMachine, AccessLine> lines = new HashMap<>();
+    private BiFunction<SimMachine, Frame, Frame> forger = (_, frame) -> frame;
     private int fragmentBytes = Frame.FRAGMENT_BYTES;
     private Weather weather = Weather.CALM;
 
@@ -90,6 +92,11 @@ public final class Network {
 
     public void tap(Tap tap) {
         taps.add(tap);
+    }
+
+    /** Replaces each frame, given its sender, after the taps have seen it. */
+    public void forge(BiFunction<SimMachine, Frame, Frame> replacement) {
+        forger = replacement;
     }
 
     public void untap(Tap tap) {
@@ -211,7 +218,7 @@ public final class Network {
     private void hand(SimNode to, StreamLink link, Frame frame, int bytes) {
         if (!link.ended() && admit(sender(link), to.process().machine(), frame, bytes)) {
             world.trace(() -> SimNode.name(sender(link), link.peerGroup()) + " > " + to + " " + Printer.print(frame));
-            to.node().receive(link, frame);
+            to.node().receive(link, forger.apply(sender(link), frame));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.world;
 
+import dev.hopmail.core.uplink.Actions;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,7 @@ public final class Printer {
             case List<?> list -> list.stream().map(Printer::print).collect(Collectors.joining(", ", "[", "]"));
             case Map<?, ?> map -> print(List.copyOf(map.entrySet()));
             case Map.Entry<?, ?> entry -> print(entry.getKey()) + ":" + print(entry.getValue());
+            case Actions actions -> print(actions.list());
             case Record record ->
                 Arrays.stream(record.getClass().getRecordComponents())
                         .map(component -> component.getName() + "=" + print(get(record, component)))

@@ -3,6 +3,7 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.mail.MailStore;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -10,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class LaneRuleTest {
     @Test
     void aLateRepeatOfVouchedMailIsInDoubtAgainOnceItsLaneIsForgotten() {
-        Lanes lanes = new Lanes(new Lanes.Image(Map.of(), 10, 0, Map.of()));
+        Lanes lanes = new Lanes(new Lanes.Image(Map.of(), 10, 0, Map.of()), new MailStore());
         assertThat(lanes.judge("s", 5, Lanes.NONE, Lanes.UNVOUCHED)).isEqualTo(Lanes.Verdict.DOUBT);
         long vouched = lanes.sweeps();
         assertThat(lanes.judge("s", 5, Lanes.NONE, vouched)).isEqualTo(Lanes.Verdict.NEXT);

@@ -10,6 +10,7 @@ import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.TurnLimits;
 import java.util.ArrayList;
@@ -36,11 +37,17 @@ class StolenHostKeyTest {
     void forgeTheTurnsOfOneHost() {
         rig.create("victim", "host-1");
         rig.create("neighbour", "host-2");
-        rig.network.tap((from, _, frame, _) -> {
+        rig.network.forge((from, frame) -> {
             if (frame instanceof HostFrame.Turned turn && from.name().equals("host-1")) {
-                turn.actions().addAll(forged);
+                List<Action> actions = new ArrayList<>(turn.actions().list());
+                actions.addAll(forged);
+                return new HostFrame.Turned(
+                        turn.attachment(),
+                        turn.turn(),
+                        turn.input(),
+                        Actions.of(actions).encoded());
             }
-            return true;
+            return frame;
         });
     }
 
@@ -99,7 +106,9 @@ class StolenHostKeyTest {
         List<Action> recorded = new ArrayList<>();
         Runnable stop = rig.drop(frame -> {
             if (frame instanceof HostFrame.Turned turn && recorded.isEmpty()) {
-                turn.actions().stream().filter(Action.Act.class::isInstance).forEach(recorded::add);
+                turn.actions().list().stream()
+                        .filter(Action.Act.class::isInstance)
+                        .forEach(recorded::add);
             }
             return false;
         });

@@ -77,9 +77,14 @@ public final class AgentSession implements Resident.LeaderData {
     }
 
     @Override
-    public long peek() {
+    public long peekHeader() {
+        return effectsSeen + (host == null ? 0 : 1);
+    }
+
+    @Override
+    public long peekQueues() {
         EarlyDelivery.Handed first = handed.peek();
-        return first == null ? 0 : first.mail.letter().sender().length();
+        return (long) undelivered.size() + previews.size() + waiters.size() + (first == null ? 0 : first.peek());
     }
 
     public boolean timersWait() {

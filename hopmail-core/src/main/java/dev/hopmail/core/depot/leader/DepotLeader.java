@@ -46,6 +46,7 @@ import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.parcel.Parcel;
@@ -62,7 +63,9 @@ import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -335,22 +338,49 @@ public final class DepotLeader implements DepotEvents {
         return rescue.hostsDown();
     }
 
+    /** Walks every agent, and so checks what {@link #status(Consumer)} relies on. */
     public DepotStatus statusAtOnce() {
-        Census.Totals totals = new Census.Totals();
-        state.agents().forEach(totals::add);
-        return status(totals);
+        state.checkTotals();
+        Set<Resident> watched = watched();
+        Census.Alerts alerts = new Census.Alerts();
+        for (Resident agent : state.agents()) {
+            Invariant.check(watched.contains(agent) || !Census.hasAlerts(agent), "an agent with an alert is watched");
+            alerts.add(agent);
+        }
+        return status(alerts);
     }
 
-    private DepotStatus status(Census.Totals totals) {
+    /** All agents that may have an alert. */
+    private Set<Resident> watched() {
+        Set<Resident> watched = new LinkedHashSet<>(state.totals.unusual());
+        heldTurns.forEachHeld(watched::add);
+        outboxes.forEachAwaitingName(watched::add);
+        return watched;
+    }
+
+    private DepotStatus status(Census.Alerts ofAgents) {
         List<DepotStatus.Alert> heldBack = new ArrayList<>();
         admission.addAlerts(heldBack);
         outboxes.addAlerts(heldBack);
-        return Census.status(context, state, hosts, distributions, totals, heldBack);
+        return Census.status(context, state, hosts, distributions, ofAgents, heldBack);
     }
 
     public void status(Consumer<@Nullable DepotStatus> answer) {
-        Census.Totals totals = new Census.Totals();
-        rounds.walk(totals::add, () -> answer.accept(alertEvents.review(status(totals))));
+        Census.Alerts alerts = new Census.Alerts();
+        Runnable done = () -> answer.accept(alertEvents.review(status(alerts)));
+        Set<Resident> watched = watched();
+        // A shortage's alert names the largest agents, which only a walk finds.
+        if (memory.isShort() || watched.size() > AgentScan.SLICE) {
+            rounds.walk(alerts::add, done);
+        } else {
+            watched.forEach(alerts::add);
+            done.run();
+        }
+    }
+
+    @Override
+    public long peekHint(int nameHash) {
+        return router.peekHint(nameHash);
     }
 
     @Override
@@ -399,6 +429,7 @@ public final class DepotLeader implements DepotEvents {
     @Override
     public void detaching(Resident agent) {
         hosts.evict(agent);
+        outboxes.detaching(agent);
     }
 
     @Override

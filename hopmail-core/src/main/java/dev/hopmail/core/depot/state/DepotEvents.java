@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 public interface DepotEvents {
     DepotEvents NONE = new DepotEvents() {};
 
+    /** Brings the hint of the name with that {@code hashCode} into the cache. The result means nothing. */
+    default long peekHint(int nameHash) {
+        return 0;
+    }
+
     /** It became resident. {@link #seated} follows. */
     default void landed(Resident agent) {}
 

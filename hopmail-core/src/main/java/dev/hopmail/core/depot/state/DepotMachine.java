@@ -6,7 +6,7 @@ import dev.hopmail.core.group.GroupContext;
 public final class DepotMachine {
     public final Rules rules = new Rules();
 
-    public final Lookahead lookahead = new Lookahead(rules.state);
+    public final Lookahead lookahead = new Lookahead(rules);
 
     private final TurnRules turns;
     private final EffectRules effects = new EffectRules(rules);
@@ -24,6 +24,8 @@ public final class DepotMachine {
             case DepotRecord.Commit commit -> turns.commit(commit.turn(), null);
             case DepotRecord.SaveAndCommit both -> turns.commit(both.turn(), both);
             case DepotRecord.CommitPreviewed early -> turns.commitPreviewed(early);
+            case DepotRecord.Settle settle -> mail.settle(settle);
+            case DepotRecord.Forget forget -> mail.forget(forget);
             case DepotRecord.Accept accept -> mail.accept(accept.envelope());
             case DepotRecord.Fail fail -> turns.fail(fail.failure());
             case DepotRecord.Start start -> turns.start(start.starting());

@@ -82,4 +82,12 @@ public sealed interface DepotRecord {
     /** Fences a copy and starts no other. */
     @Tag(24)
     record Detach(long attachment) implements DepotRecord {}
+
+    /** Removes a sender's letter with that number, and the earlier ones to its receiver, who has saved them. */
+    @Tag(40)
+    record Settle(long attachment, long seq) implements DepotRecord {}
+
+    /** Forgets a lane, if its sender's mark covers all of it. */
+    @Tag(41)
+    record Forget(long attachment, String sender, long mark) implements DepotRecord {}
 }

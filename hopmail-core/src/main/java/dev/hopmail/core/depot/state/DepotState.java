@@ -2,12 +2,14 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.group.Chunks;
+import dev.hopmail.core.mail.Loans;
+import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.parcel.Inbound;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.store.NameIndex;
-import dev.hopmail.core.store.Slab;
+import dev.hopmail.core.store.NumberIndex;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,7 +17,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A depot's replicated state. Applying a record must never depend on the order of {@link #agents}. */
@@ -29,11 +31,14 @@ public final class DepotState {
 
     public final ArrayDeque<AuditEntry> audit = new ArrayDeque<>();
 
+    public final Totals totals = new Totals();
+    public final Loans loans = new Loans();
+
     private final NameIndex<Resident> agents = new NameIndex<>(agent -> agent.name);
-    private final Long2ObjectHashMap<Resident> attached = new Long2ObjectHashMap<>();
-    private final Slab slab = new Slab();
+    private final NumberIndex<Resident> attached = new NumberIndex<>();
+
     private long attachments;
-    private long residentsFootprint;
+
     private int snapshots;
     private @Nullable Chunks<DepotItem> snapshot;
 
@@ -49,10 +54,26 @@ public final class DepotState {
         return agents;
     }
 
+    /** As {@link NumberIndex#peek}. */
+    long peekAttached(long attachment) {
+        return attached.peek(attachment);
+    }
+
+    /** As {@link NameIndex#peek}. */
+    long peekNamed(int nameHash) {
+        return agents.peek(nameHash);
+    }
+
+    /** As {@link #attached}, but it does not read the resident, as a check of its class would. */
+    @Nullable
+    Object guessAttached(long attachment) {
+        return attached.get(attachment);
+    }
+
     /** As {@link NameIndex#guess}. */
     @Nullable
-    Resident guess(String name) {
-        return agents.guess(name);
+    Object guessNamed(int nameHash) {
+        return agents.guess(nameHash);
     }
 
     /** Precedes every change to a resident, so that a snapshot under way gets it as it was. */
@@ -74,7 +95,7 @@ public final class DepotState {
     }
 
     Resident add(AgentImage image) {
-        Resident agent = new Resident(image, slab);
+        Resident agent = new Resident(image, totals.mail);
         agent.snapshot = snapshots;
         Invariant.check(agents.add(agent), "an agent lands only where it is not");
         pointers.remove(agent.name);
@@ -82,16 +103,32 @@ public final class DepotState {
         return agent;
     }
 
-    /** Follows a change to a resident's size. */
+    /** Follows any change to a resident but a lane's, a settlement, or mail that leaves room in its mailbox. */
     void recount(Resident agent) {
-        long now = agent.footprint();
-        residentsFootprint += now - agent.counted;
-        agent.counted = now;
+        totals.count(agent);
+    }
+
+    /** For the simulator: throws unless the running totals equal sums over all agents. */
+    public void checkTotals() {
+        Invariant.check(
+                totals.mail.inMailboxes() == sum(agent -> agent.mailbox.size())
+                        && totals.mail.inOutboxes()
+                                == sum(agent -> agent.outbox.queues().stream()
+                                        .mapToLong(ReceiverQueue::size)
+                                        .sum())
+                        && totals.effects() == sum(agent -> agent.effects.size())
+                        && totals.mail.lanes() == sum(agent -> agent.lanes.size())
+                        && totals.mail.footprint() == sum(agent -> agent.footprint() - agent.footprintWithoutMail()),
+                "every change to an agent is counted");
+    }
+
+    private long sum(ToLongFunction<Resident> part) {
+        return agents.stream().mapToLong(part).sum();
     }
 
     /** The heap that all of it takes, as {@link Footprint} estimates it. */
     public long footprint() {
-        return residentsFootprint
+        return totals.footprint()
                 + (long) Footprint.NAME * pointers.size()
                 + outbound.footprint()
                 + inbound.footprint();
@@ -99,14 +136,15 @@ public final class DepotState {
 
     void remove(Resident agent) {
         agents.removeNamed(agent.name);
-        residentsFootprint -= agent.counted;
+        totals.remove(agent);
         agent.mailbox.discard();
         agent.outbox.discard();
+        agent.lanes.discard();
     }
 
     void attach(Resident agent) {
         agent.attachment = ++attachments;
-        attached.put(agent.attachment, agent);
+        attached.add(agent.attachment, agent);
     }
 
     void detach(Resident agent) {
@@ -165,7 +203,7 @@ public final class DepotState {
                 Resident agent = add(image);
                 agent.attachment = attachment;
                 if (attachment != 0) {
-                    attached.put(attachment, agent);
+                    attached.add(attachment, agent);
                 }
             }
             case DepotItem.Pointer pointer -> pointers.put(pointer.agent(), pointer);

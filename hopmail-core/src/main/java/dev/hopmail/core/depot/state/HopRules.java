@@ -39,6 +39,7 @@ final class HopRules {
         String from = agent.host;
         beginIncarnation(agent, depart);
         if (depart.depot() == depot) {
+            state.recount(agent);
             rules.events.departed(agent, from, depart, null);
             seat(agent);
             return;

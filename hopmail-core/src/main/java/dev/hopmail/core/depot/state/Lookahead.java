@@ -2,120 +2,190 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
-import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads what a batch of records is about to touch. Handled one by one, each record waits for a chain of cache misses.
- * In these short loops the processor overlaps the misses of many records.
+ * Reads what a batch of records or frames is about to touch, and changes nothing. Handled one by one, each would wait for a
+ * chain of cache misses. Here each pass reads one link of every chain, in a loop so short that the processor overlaps the
+ * misses of dozens of agents.
+ *
+ * <pre>index -> resident -> its parts and its session -> their arrays and what they hold</pre>
  */
 public final class Lookahead {
     public static final int WIDTH = 64;
 
-    private final DepotState state;
-    private final @Nullable Resident[] agents = new Resident[WIDTH];
-    private final @Nullable Resident[] receivers = new Resident[WIDTH];
-    private final @Nullable Object[] items = new Object[WIDTH];
+    // The parts of an agent that a visit needs.
+    private static final int NAME = 1;
+    private static final int MAILBOX = 2;
+    private static final int LANE = 4;
+    private static final int OUTBOX = 8;
+    private static final int MEMORY = 16;
+    private static final int TIMER = 32;
+
+    private static final int MOST_VISITS = 2 * WIDTH;
+
+    private final Rules rules;
+
+    // One element for each visit to an agent.
+    private final int[] needs = new int[MOST_VISITS];
+    /** Its attachment or, if it needs its name, that name's hash. */
+    private final long[] keys = new long[MOST_VISITS];
+
+    private final int[] senderHashes = new int[MOST_VISITS];
+    private final int[] patchOffsets = new int[MOST_VISITS];
+    private int visits;
+
+    // The names whose hints a leader will use.
+    private final int[] hintHashes = new int[WIDTH];
+    private int hints;
+
     // Stored, so that the compiler keeps the reads.
     long sink;
 
-    Lookahead(DepotState state) {
-        this.state = state;
+    Lookahead(Rules rules) {
+        this.rules = rules;
     }
 
-    /** Takes turns and envelopes, bare or in their records, and ignores anything else. */
+    /** Takes at most {@link #WIDTH} records that are about to be applied, or frames that a leader is about to handle. */
     public void read(List<?> batch) {
-        for (int from = 0; from < batch.size() - 1; from += WIDTH) {
-            int count = Math.min(WIDTH, batch.size() - from);
-            for (int i = 0; i < count; i++) {
-                items[i] = unwrap(batch.get(from + i));
-            }
-            sink += readAhead(count);
+        if (batch.size() < 2) {
+            return;
         }
+        visits = 0;
+        hints = 0;
+        for (int i = 0; i < batch.size(); i++) {
+            plan(batch.get(i));
+        }
+        sink += readIndexes();
+        @Nullable Object[] agents = find();
+        sink += readResidents(agents);
+        sink += readParts(agents);
+        sink += readArrays(agents);
+        sink += readQueues(agents);
     }
 
-    private static Object unwrap(Object item) {
+    private void plan(Object item) {
         if (item instanceof DepotRecord.SaveAndCommit both) {
-            return both.turn();
+            planTurn(both.turn(), LANE);
+        } else if (item instanceof DepotRecord.Commit commit) {
+            planTurn(commit.turn(), commit.turn().input().kind() == Input.Kind.TIMER ? TIMER : 0);
+        } else if (item instanceof DepotRecord.Settle settle) {
+            visit(settle.attachment(), OUTBOX);
+        } else if (item instanceof HostFrame.Turned turn) {
+            visit(turn.attachment(), 0);
+        } else if (item instanceof Envelope envelope) {
+            planEnvelope(envelope);
+        } else if (item instanceof DepotRecord.Forget forget) {
+            senderHashes[visits] = forget.sender().hashCode();
+            visit(forget.attachment(), LANE);
         } else if (item instanceof DepotRecord.Accept accept) {
-            return accept.envelope();
+            planEnvelope(accept.envelope());
         }
-        return item instanceof DepotRecord.Commit commit ? commit.turn() : item;
     }
 
-    /** Each stage reads what the one before has found the address of. */
-    private long readAhead(int count) {
+    private void planTurn(HostFrame.Turned turn, int inputNeeds) {
+        Actions.Encoded actions = turn.actions().encoded();
+        senderHashes[visits] = inputNeeds == LANE ? turn.input().key().hashCode() : 0;
+        patchOffsets[visits] = actions.patchOffset();
+        visit(turn.attachment(), MEMORY | MAILBOX | OUTBOX | inputNeeds);
+        if (actions.sends()) {
+            visit(actions.receiverHash(), NAME | MAILBOX);
+            hintHashes[hints++] = actions.receiverHash();
+        }
+    }
+
+    private void planEnvelope(Envelope envelope) {
+        int parts = OUTBOX;
+        if (envelope.body() instanceof Body.Mail mail) {
+            parts = MAILBOX | LANE;
+            senderHashes[visits] = mail.sender().hashCode();
+            hintHashes[hints++] = mail.sender().hashCode();
+        } else if (envelope.body() instanceof Body.Response response) {
+            hintHashes[hints++] = response.receiver().hashCode();
+        } else if (envelope.body() instanceof Body.Mark mark) {
+            parts = LANE;
+            senderHashes[visits] = mark.sender().hashCode();
+        }
+        visit(envelope.to().hashCode(), NAME | parts);
+    }
+
+    private void visit(long key, int parts) {
+        keys[visits] = key;
+        needs[visits++] = parts;
+    }
+
+    private long readIndexes() {
+        DepotState state = rules.state;
         long sum = 0;
-        for (int i = 0; i < count; i++) {
-            agents[i] = items[i] instanceof HostFrame.Turned turn
-                    ? state.attached(turn.attachment())
-                    : items[i] instanceof Envelope envelope ? state.guess(envelope.to()) : null;
-            receivers[i] = items[i] instanceof HostFrame.Turned turn ? receiverOf(turn) : null;
+        for (int i = 0; i < visits; i++) {
+            sum += (needs[i] & NAME) != 0 ? state.peekNamed((int) keys[i]) : state.peekAttached(keys[i]);
         }
-        for (int i = 0; i < count; i++) {
-            Resident agent = agents[i];
-            Resident receiver = receivers[i];
-            sum += (agent == null ? 0 : agent.turns + agent.snapshot) + (receiver == null ? 0 : receiver.snapshot);
-        }
-        for (int i = 0; i < count; i++) {
-            sum += readParts(agents[i], items[i]) + readInbox(receivers[i]);
-        }
-        for (int i = 0; i < count; i++) {
-            sum += readDetails(agents[i], items[i]);
+        for (int i = 0; i < hints; i++) {
+            sum += rules.events.peekHint(hintHashes[i]);
         }
         return sum;
     }
 
-    private @Nullable Resident receiverOf(HostFrame.Turned turn) {
-        for (int i = 0; i < turn.actions().size(); i++) {
-            if (turn.actions().get(i) instanceof Action.Send send) {
-                return state.guess(send.receiver());
+    /** Objects, since a check of their class would read them. In a new array, since an old one would cost a fence each. */
+    private @Nullable Object[] find() {
+        DepotState state = rules.state;
+        @Nullable Object[] agents = new Object[visits];
+        for (int i = 0; i < agents.length; i++) {
+            agents[i] = (needs[i] & NAME) != 0 ? state.guessNamed((int) keys[i]) : state.guessAttached(keys[i]);
+        }
+        return agents;
+    }
+
+    private static long readResidents(@Nullable Object[] agents) {
+        long sum = 0;
+        for (Object found : agents) {
+            sum += found instanceof Resident agent ? agent.snapshot + (agent.session == null ? 0 : 1) : 0;
+        }
+        return sum;
+    }
+
+    private long readParts(@Nullable Object[] agents) {
+        long sum = 0;
+        for (int i = 0; i < agents.length; i++) {
+            if (agents[i] instanceof Resident agent) {
+                int need = needs[i];
+                sum += (need & NAME) == 0 ? 0 : agent.name.length();
+                sum += (need & MAILBOX) == 0 ? 0 : agent.mailbox.size();
+                sum += (need & LANE) == 0 ? 0 : agent.lanes.size();
+                sum += (need & OUTBOX) == 0 ? 0 : agent.outbox.size();
+                sum += (need & MEMORY) == 0 ? 0 : agent.memory.peekHeader() + agent.effects.size();
+                sum += agent.session == null ? 0 : agent.session.peekHeader();
             }
         }
-        return null;
+        return sum;
     }
 
-    private static long readParts(@Nullable Resident agent, @Nullable Object item) {
-        if (agent == null) {
-            return 0;
+    private long readArrays(@Nullable Object[] agents) {
+        long sum = 0;
+        for (int i = 0; i < agents.length; i++) {
+            if (agents[i] instanceof Resident agent) {
+                int need = needs[i];
+                sum += (need & LANE) == 0 ? 0 : agent.lanes.peek(senderHashes[i]);
+                sum += (need & MEMORY) == 0 ? 0 : agent.memory.peek(patchOffsets[i]);
+                sum += (need & TIMER) == 0 ? 0 : agent.memory.peekTimer();
+            }
         }
-        long sum = agent.mailbox.size() + agent.outbox.issued();
-        if (item instanceof HostFrame.Turned) {
-            sum += agent.memory.bytes() + agent.lanes.size();
-        }
-        Resident.LeaderData session = agent.session;
-        if (session != null) {
-            sum += agent.effects.size() + agent.lanes.size();
-        }
-        return session != null || item instanceof Envelope ? sum + agent.name.length() : sum;
+        return sum;
     }
 
-    private static long readInbox(@Nullable Resident receiver) {
-        return receiver == null ? 0 : receiver.mailbox.size() + receiver.name.length();
-    }
-
-    private static long readDetails(@Nullable Resident agent, @Nullable Object item) {
-        if (agent != null && item instanceof Envelope envelope) {
-            return switch (envelope.body()) {
-                case Body.Mail mail -> agent.lanes.peek(mail.letter().sender());
-                case Body.Response response -> agent.outbox.peek(response.receiver());
-                default -> 0;
-            };
-        }
-        if (agent == null || !(item instanceof HostFrame.Turned turn)) {
-            return 0;
-        }
-        long sum = turn.input().kind() == Input.Kind.ENTRY
-                ? agent.lanes.peek(turn.input().key())
-                : agent.memory.peekTimer();
-        sum += agent.session == null ? 0 : agent.session.peek();
-        for (int i = 0; i < turn.actions().size(); i++) {
-            Action action = turn.actions().get(i);
-            sum += action instanceof Action.Patch patch ? agent.memory.peek(patch) : 0;
-            sum += action instanceof Action.Send send ? agent.outbox.peek(send.receiver()) : 0;
+    private long readQueues(@Nullable Object[] agents) {
+        long sum = 0;
+        for (int i = 0; i < agents.length; i++) {
+            if (agents[i] instanceof Resident agent) {
+                int need = needs[i];
+                sum += (need & MEMORY) == 0 ? 0 : agent.mailbox.peek();
+                sum += (need & OUTBOX) == 0 ? 0 : agent.outbox.peek();
+                sum += agent.session == null ? 0 : agent.session.peekQueues();
+            }
         }
         return sum;
     }

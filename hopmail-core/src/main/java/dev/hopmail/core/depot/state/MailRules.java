@@ -27,11 +27,7 @@ final class MailRules {
         switch (envelope.body()) {
             case Body.Mail mail -> rules.events.judged(agent, envelope, mail, save(agent, mail));
             case Body.Response response -> settle(agent, response);
-            case Body.Mark mark -> {
-                if (agent.lanes.forget(mark.sender(), mark.mark())) {
-                    rules.events.laneForgotten();
-                }
-            }
+            case Body.Mark mark -> forget(agent, mark.sender(), mark.mark());
             case Body.Query query ->
                 rules.events.answered(agent, envelope, query.ticket(), clients.apply(agent, query));
             case Body.Bar bar -> {
@@ -42,6 +38,32 @@ final class MailRules {
             case Body.AskMark _, Body.Probe _, Body.RoomRequest _ -> {}
         }
         rules.state.recount(agent);
+    }
+
+    /** One that comes after its attachment has ended does nothing. The leader has then proposed the answer itself. */
+    void settle(DepotRecord.Settle settle) {
+        Resident sender = rules.state.attached(settle.attachment());
+        ReceiverQueue queue = sender == null ? null : sender.outbox.queueWith(settle.seq());
+        if (sender != null && queue != null) {
+            rules.state.edit(sender);
+            sender.outbox.settle(queue, settle.seq());
+            rules.events.outboxChanged(sender, queue);
+            rules.endIfDrained(sender);
+        }
+    }
+
+    void forget(DepotRecord.Forget forget) {
+        Resident agent = rules.state.attached(forget.attachment());
+        if (agent != null) {
+            rules.state.edit(agent);
+            forget(agent, forget.sender(), forget.mark());
+        }
+    }
+
+    private void forget(Resident agent, String sender, long mark) {
+        if (agent.lanes.forget(sender, mark)) {
+            rules.events.laneForgotten();
+        }
     }
 
     private Body.Verdict save(Resident agent, Body.Mail mail) {

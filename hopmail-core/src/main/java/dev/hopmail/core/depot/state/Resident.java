@@ -6,12 +6,12 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.mail.MailStore;
 import dev.hopmail.core.mail.Mailbox;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.store.Footprint;
-import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.Memory;
 import dev.hopmail.core.uplink.WorkingCopy;
@@ -27,8 +27,11 @@ public final class Resident {
 
     /** What only the leader knows of a resident. It hangs here to spare each frame a lookup. */
     public interface LeaderData {
-        /** Brings what a turn will need into the cache. The result means nothing. */
-        long peek();
+        /** Brings it into the cache. The result means nothing. */
+        long peekHeader();
+
+        /** The same for the mail that it holds. */
+        long peekQueues();
     }
 
     private static final int ORDERS = 32;
@@ -73,8 +76,11 @@ public final class Resident {
     /** Retired and drained. It has no host, and stays only until its lanes are swept. */
     public boolean ended;
 
-    /** What {@link DepotState#footprint} counts for it. Not replicated. */
-    long counted;
+    // What Totals counts for it. Not replicated.
+    long countedFootprint;
+
+    int countedEffects;
+    boolean listedAsUnusual;
 
     /** The footprint of its outside lanes and of what was skipped. Not replicated. */
     long keptBytes;
@@ -84,7 +90,7 @@ public final class Resident {
     /** Present exactly while it is resident and this member leads. Not replicated. */
     public @Nullable LeaderData session;
 
-    Resident(AgentImage image, Slab slab) {
+    Resident(AgentImage image, MailStore store) {
         name = image.name();
         // What many agents have in common is shared, so that it stays in the cache and the collector need not copy it.
         type = image.type().intern();
@@ -92,9 +98,9 @@ public final class Resident {
         host = image.host().intern();
         turns = image.turns();
         memory = new Memory(image.memory());
-        mailbox = new Mailbox(image.mailbox(), slab);
-        lanes = new Lanes(image.lanes());
-        outbox = new Outbox(image.outbox(), slab);
+        mailbox = new Mailbox(image.mailbox(), store);
+        lanes = new Lanes(image.lanes(), store);
+        outbox = new Outbox(image.outbox(), store);
         image.outside().forEach((sender, lane) -> outside.put(sender, new OutsideLane(lane)));
         epochs = image.epochs();
         effects = new Effects(image.effects());
@@ -157,13 +163,11 @@ public final class Resident {
 
     /** The heap that it takes, as {@link Footprint} estimates it. */
     public long footprint() {
-        return Footprint.AGENT
-                + memory.footprint()
-                + effects.footprint()
-                + mailbox.footprint()
-                + outbox.footprint()
-                + (long) Footprint.ITEM * lanes.size()
-                + keptBytes;
+        return footprintWithoutMail() + mailbox.footprint() + outbox.footprint() + (long) Footprint.ITEM * lanes.size();
+    }
+
+    long footprintWithoutMail() {
+        return Footprint.AGENT + memory.footprint() + effects.footprint() + keptBytes;
     }
 
     void keepSkipped(List<Skips.Kept> kept) {

@@ -24,7 +24,9 @@ public final class Rules {
 
     void save(Resident agent, Entry entry) {
         agent.mailbox.add(entry);
-        state.recount(agent);
+        if (agent.mailbox.full()) {
+            state.recount(agent);
+        }
         events.saved(agent, entry);
     }
 

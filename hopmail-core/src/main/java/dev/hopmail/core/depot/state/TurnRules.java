@@ -3,12 +3,17 @@ package dev.hopmail.core.depot.state;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.Content;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.mail.Spawn;
+import dev.hopmail.core.store.StringCache;
 import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.ActionReader;
+import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.TurnLimits;
@@ -20,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class TurnRules {
     private static final byte[] NO_NOTE = {};
 
+    private final StringCache keys = new StringCache();
     private final Rules rules;
     private final DepotState state;
     private final GroupContext<DepotRecord> context;
@@ -38,10 +44,11 @@ final class TurnRules {
         }
         state.edit(agent);
         Input input = turn.input();
+        Actions.Encoded actions = turn.actions().encoded();
         boolean queued = agent.has(input);
         if (turn.turn() != agent.turns + 1
                 || !(queued || (unsaved != null && isNext(agent, unsaved)))
-                || overflows(agent, turn)) {
+                || overflows(agent, actions)) {
             // The host's copy has strayed from the committed state, so nothing that it runs can count.
             rules.events.turnFenced();
             rules.reattach(agent);
@@ -57,21 +64,19 @@ final class TurnRules {
         }
         Payload reply = null;
         byte[] note = NO_NOTE;
-        for (Action action : turn.actions()) {
-            switch (action) {
-                case Action.Patch patch -> agent.memory.patch(patch);
-                case Action.Send send -> send(agent, send);
-                case Action.Reply answer -> reply = answer.payload();
-                case Action.Hop hop -> agent.wantedHost = hop.host();
-                case Action.Act act -> agent.effects.record(act);
-                case Action.Stay stay -> Binding.stay(agent, stay.staying());
-                case Action.Retire _ -> agent.retire();
-                case Action.Note attached -> note = attached.note();
-                case Action.Put _, Action.Remove _, Action.SetTimer _, Action.CancelTimer _ ->
-                    agent.memory.apply(action);
+
+        for (ActionReader action = actions.reader(); action.next(); ) {
+            switch (action.kind()) {
+                case PUT, PATCH -> action.writeTo(agent.memory, keys);
+                case SEND -> send(agent, action.receiver(), action.content(state.loans), null);
+                case NOTE -> note = context.elected() ? action.note() : NO_NOTE;
+                case OTHER -> reply = perform(agent, action.decode(), reply);
             }
         }
         agent.handled(consumed, reply);
+        if (consumed instanceof Entry.Letter letter) {
+            letter.content().release();
+        }
         if (!agent.health.fine()) {
             boolean idle = agent.mailbox.size() == 0
                     && (turn.input().kind() == Input.Kind.TIMER || agent.memory.timerCount() == 0);
@@ -86,10 +91,29 @@ final class TurnRules {
         rules.endIfDrained(agent);
     }
 
+    /** Gives the turn's reply so far. */
+    private @Nullable Payload perform(Resident agent, Action action, @Nullable Payload reply) {
+        switch (action) {
+            case Action.Reply answer -> {
+                return answer.payload();
+            }
+            case Action.Send send ->
+                send(agent, send.receiver(), new Content(send.payload(), send.traceparent()), send.spawn());
+            case Action.Hop hop -> agent.wantedHost = hop.host();
+            case Action.Act act -> agent.effects.record(act);
+            case Action.Stay stay -> Binding.stay(agent, stay.staying());
+            case Action.Retire _ -> agent.retire();
+            case Action.Put _, Action.Patch _, Action.Remove _, Action.SetTimer _, Action.CancelTimer _ ->
+                agent.memory.apply(action);
+            case Action.Note _ -> throw new IllegalStateException("a note is read in place");
+        }
+        return reply;
+    }
+
     /** Only here is the state that the turn ran on at hand, since a host runs many turns ahead of their commits. */
     private boolean breaksLimit(Resident agent, HostFrame.Turned turn) {
         try {
-            TurnLimits.checkResult(turn.actions(), turn.input(), agent.memory, agent.effects.size());
+            TurnLimits.checkResult(turn.actions().encoded(), turn.input(), agent.memory, agent.effects.size());
             return false;
         } catch (IllegalArgumentException breach) {
             fail(turn.refused(breach));
@@ -117,12 +141,12 @@ final class TurnRules {
      * A host runs many turns ahead of its word of a backlog, so it cannot keep the outbox's cap alone. The copy that
      * replaces a rejected one is told of the backlog, and its handler waits for room.
      */
-    private static boolean overflows(Resident agent, HostFrame.Turned turn) {
-        if (agent.outbox.isEmpty()) {
+    private static boolean overflows(Resident agent, Actions actions) {
+        if (!agent.outbox.mayBeBacklogged()) {
             return false;
         }
         Map<String, Integer> sends = null;
-        for (Action action : turn.actions()) {
+        for (Action action : actions.list()) {
             ReceiverQueue queue = action instanceof Action.Send send ? agent.outbox.queueFor(send.receiver()) : null;
             if (queue != null && queue.backlogged()) {
                 sends = sends == null ? new HashMap<>() : sends;
@@ -151,20 +175,18 @@ final class TurnRules {
         }
     }
 
-    private void send(Resident sender, Action.Send send) {
-        Entry.Letter letter = new Entry.Letter(
-                sender.name, sender.outbox.issue(rules.micros), rules.micros, send.payload(), send.traceparent());
-        Resident receiver = send.spawn() == null ? state.agent(send.receiver()) : null;
+    private void send(Resident sender, String to, Content content, @Nullable Spawn spawn) {
+        Entry.Letter letter = new Entry.Letter(sender.name, sender.outbox.issue(rules.micros), rules.micros, content);
+        Resident receiver = spawn == null ? state.agent(to) : null;
         if (receiver != null
                 && !receiver.mailbox.closed()
                 && rules.takesLocalMail(receiver, sender.name)
-                && sender.outbox.queueFor(send.receiver()) == null) {
+                && sender.outbox.queueFor(to) == null) {
             // Never transmitted, so it can have no repeats and needs no lane.
             state.edit(receiver);
             rules.save(receiver, letter);
         } else {
-            rules.events.outboxChanged(
-                    sender, sender.outbox.add(send.receiver(), new Outbox.Outgoing(letter, send.spawn())));
+            rules.events.outboxChanged(sender, sender.outbox.add(to, new Outbox.Outgoing(letter, spawn)));
         }
     }
 
@@ -173,6 +195,7 @@ final class TurnRules {
         if (agent != null) {
             state.edit(agent);
             agent.health = agent.health.afterFailure(failure.input(), failure.error());
+            state.recount(agent);
             rules.detach(agent);
             rules.events.failed(agent);
         }
@@ -200,6 +223,7 @@ final class TurnRules {
         if (agent != null && agent.attachment == attach.replaces()) {
             if (attach.hostLost()) {
                 agent.health = agent.health.afterHostLoss();
+                state.recount(agent);
             }
             rules.reattach(agent);
         }

@@ -72,10 +72,11 @@ public final class Departures {
 
     /** Deciding just behind the turn that asks puts both in one commit. */
     public void turnProposed(Resident agent, HostFrame.Turned turn) {
-        List<Action> actions = turn.actions();
-        if (actions.isEmpty() || !(actions.getLast() instanceof Action.Hop hop)) {
+        if (!turn.actions().encoded().hops()) {
             return;
         }
+        List<Action> actions = turn.actions().list();
+        Action.Hop hop = (Action.Hop) actions.getLast();
         AgentSession.of(agent).hopDelay.asked(turn.input().kind());
         if (!AgentSession.of(agent).leaving
                 && actions.stream()

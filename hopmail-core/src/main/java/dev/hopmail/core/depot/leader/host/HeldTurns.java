@@ -16,6 +16,7 @@ import dev.hopmail.core.uplink.TurnLimits;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +66,7 @@ public final class HeldTurns {
         if (stay.hold != null && stay.hold.attachment() == turn.attachment()) {
             return false;
         }
-        if (turn.actions().size() <= FEW_ACTIONS && !memory.isShort()) {
+        if (turn.actions().encoded().count() <= FEW_ACTIONS && !memory.isShort()) {
             return true;
         }
         long growth = growth(agent, turn);
@@ -74,7 +75,7 @@ public final class HeldTurns {
         }
         Resident receiver = fullNeighbour(turn);
         if (receiver == null && fits(agent, growth, 0)) {
-            if (turn.actions().size() > FEW_ACTIONS) {
+            if (turn.actions().encoded().count() > FEW_ACTIONS) {
                 uncommittedGrowth += growth;
                 context.afterCommit(() -> uncommittedGrowth -= growth);
             }
@@ -91,10 +92,10 @@ public final class HeldTurns {
     }
 
     private static long growth(Resident agent, HostFrame.Turned turn) {
-        TurnLimits.Change change = TurnLimits.Change.of(turn.actions(), turn.input(), agent.memory);
+        TurnLimits.Change change = TurnLimits.Change.of(turn.actions().list(), turn.input(), agent.memory);
         long growth = change.bytes() + (long) Footprint.ITEM * change.items();
         Set<String> receivers = new HashSet<>();
-        for (Action action : turn.actions()) {
+        for (Action action : turn.actions().list()) {
             growth += switch (action) {
                 case Action.Send send -> {
                     // Passing one message on is no growth, so the first receiver's queue is free.
@@ -115,7 +116,7 @@ public final class HeldTurns {
 
     /** Mail inside a district is saved by the sending turn, so it cannot wait in an outbox as other mail does. */
     private @Nullable Resident fullNeighbour(HostFrame.Turned turn) {
-        for (Action action : turn.actions()) {
+        for (Action action : turn.actions().list()) {
             Resident receiver = action instanceof Action.Send send ? state.agent(send.receiver()) : null;
             if (receiver != null && !memory.admits(receiver, 0)) {
                 return receiver;
@@ -190,5 +191,9 @@ public final class HeldTurns {
         if (!hold.timer()) {
             context.propose(new DepotRecord.Attach(agent.name, agent.incarnation, 0, false));
         }
+    }
+
+    public void forEachHeld(Consumer<Resident> action) {
+        holds.forEach(hold -> action.accept(hold.agent()));
     }
 }

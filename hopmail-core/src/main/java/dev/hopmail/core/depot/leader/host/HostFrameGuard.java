@@ -45,7 +45,7 @@ public final class HostFrameGuard {
 
     private static HostFrame screenTurn(HostFrame.Turned turn) {
         try {
-            TurnLimits.check(turn.actions());
+            TurnLimits.check(turn.actions().encoded());
             return turn;
         } catch (IllegalArgumentException breach) {
             return turn.refused(breach);

@@ -41,6 +41,11 @@ public final class EarlyDelivery {
             this.mail = mail;
             this.tick = tick;
         }
+
+        /** Brings its letter into the cache. The result means nothing. */
+        public long peek() {
+            return mail.letter().sender().length() + envelope.seek();
+        }
     }
 
     private final GroupContext<DepotRecord> context;

@@ -97,7 +97,10 @@ public final class Mailroom {
                 && last <= mark.mark()
                 && idle
                 && context.env().nanos() - AgentSession.of(agent).doubtUntil >= 0) {
-            context.proposeLazily(new DepotRecord.Accept(envelope));
+            context.proposeLazily(
+                    agent.attachment == 0
+                            ? new DepotRecord.Accept(envelope)
+                            : new DepotRecord.Forget(agent.attachment, mark.sender(), last));
         }
     }
 }

@@ -17,6 +17,7 @@ import dev.hopmail.core.uplink.DepotFrame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -25,6 +26,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 public final class OutboxSender {
     private static final int WINDOW_LETTERS = 512;
+    private static final int FEW_LETTERS = 16;
     private static final int BULK_BYTES = 16 << 10;
     /** What one queue may send in its turn, while others wait for the channel. */
     private static final int TURN_BYTES = 32 << 10;
@@ -281,7 +283,7 @@ public final class OutboxSender {
         if (!transmission.acknowledge(seq, now)) {
             return;
         }
-        context.proposeLazily(new DepotRecord.Accept(envelope));
+        context.proposeLazily(settlement(transmission, envelope, seq));
         TransmissionList list = transmission.list;
         if (transmission.unansweredLetters > 0 && list != null) {
             list.remove(transmission);
@@ -289,6 +291,29 @@ public final class OutboxSender {
             transmission.checkedAt = now;
         }
         proceed(transmission, false);
+    }
+
+    /** The short record names no receiver, so its letter must still be there when it is applied, and be quick to find. */
+    private static DepotRecord settlement(Transmission transmission, Envelope answer, long seq) {
+        Resident sender = transmission.sender;
+        boolean findable = transmission.disputedSeq == 0
+                && sender.outbox.size() - transmission.queue.size() <= FEW_LETTERS
+                && transmission.queue.indexOf(seq) >= 0;
+        return findable && sender.attachment != 0
+                ? new DepotRecord.Settle(sender.attachment, seq)
+                : new DepotRecord.Accept(answer);
+    }
+
+    /** Its attachment ends, and with it any {@link DepotRecord.Settle} that is on its way. Nothing else would repeat those. */
+    public void detaching(Resident sender) {
+        for (ReceiverQueue queue : sender.outbox.queues()) {
+            Transmission transmission = Transmission.of(queue);
+            if (transmission != null && transmission.acknowledgedSeq >= queue.seq(0)) {
+                Body saved = new Body.Response(
+                        queue.receiver(), transmission.place, Body.Verdict.SAVED, transmission.acknowledgedSeq, 0);
+                context.proposeLazily(new DepotRecord.Accept(Envelope.of(sender.name, sender.incarnation, saved)));
+            }
+        }
     }
 
     /** The mail was not saved, and nobody has kept it. */
@@ -371,6 +396,11 @@ public final class OutboxSender {
         }
         backstop.tick(channels, now, transmission -> proceed(transmission, false));
         waitlists.tick(now);
+    }
+
+    /** Visits the senders whose mail has for some time found no agent of its receiver's name. */
+    public void forEachAwaitingName(Consumer<Resident> action) {
+        waitlists.forEachAwaitingName(action);
     }
 
     /** Says what is being held back, and why. */

@@ -53,6 +53,11 @@ public final class Router {
         hints.learn(agent, place.depot(), place.incarnation());
     }
 
+    /** As {@link Hints#peek}. */
+    public long peekHint(int nameHash) {
+        return hints.peek(nameHash);
+    }
+
     public void stop() {
         stopped = true;
     }

@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.leader.mail;
 
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.route.Holding;
 import dev.hopmail.core.route.RouteFrame;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 
 /**
  * This depot's senders whose receiver has no room for them, or does not exist yet. However many they are, the receiver's
@@ -196,5 +198,15 @@ final class Waitlists {
                         "mail-held",
                         list.key.receiver(),
                         list.senders.size() + " senders wait, because " + list.reason())));
+    }
+
+    void forEachAwaitingName(Consumer<Resident> action) {
+        for (Waitlist list : lists.values()) {
+            for (Transmission next = list.awaitsUnknownName() ? list.senders.first() : null;
+                    next != null;
+                    next = next.after) {
+                action.accept(next.sender);
+            }
+        }
     }
 }

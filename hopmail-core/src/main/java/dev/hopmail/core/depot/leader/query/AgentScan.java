@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /** Passes over all residents for operators, a slice at a time, so that watching a depot does not hold up its mail. */
 public final class AgentScan {
-    private static final int SLICE = 500;
+    public static final int SLICE = 500;
     private static final long GAP_NANOS = 100_000;
     /** On a busy thread slices grow to end the pass in this time, or its leader would be reported as down. */
     private static final long PASS_NANOS = 200_000_000;

@@ -125,25 +125,18 @@ public final class Census {
         }
     }
 
-    /** Sums over the residents. Each kind of alert has its own cap, so that a flood of one hides no other. */
-    public static final class Totals {
+    /** Gathers residents' alerts. Each kind has its own cap, so that a flood of one hides no other. */
+    public static final class Alerts {
         private final Map<String, List<DepotStatus.Alert>> alerts = new TreeMap<>();
         private final List<DepotStatus.Alert> found = new ArrayList<>();
         private final MemoryAlerts memory = new MemoryAlerts();
-        private long mailbox;
-        private long outbox;
-        private long effects;
-        private long lanes;
 
         public void add(Resident agent) {
             if (agent.session == null) {
                 return;
             }
             memory.consider(agent);
-            mailbox += agent.mailbox.size();
-            outbox += agent.outbox.size();
-            effects += agent.effects.size();
-            lanes += agent.lanes.size();
+
             addAlerts(agent, found);
             for (DepotStatus.Alert alert : found) {
                 List<DepotStatus.Alert> ofKind = alerts.computeIfAbsent(alert.kind(), _ -> new ArrayList<>());
@@ -153,6 +146,12 @@ public final class Census {
             }
             found.clear();
         }
+    }
+
+    public static boolean hasAlerts(Resident agent) {
+        List<DepotStatus.Alert> alerts = new ArrayList<>();
+        addAlerts(agent, alerts);
+        return !alerts.isEmpty();
     }
 
     private static void addAlerts(Resident agent, List<DepotStatus.Alert> alerts) {
@@ -194,10 +193,10 @@ public final class Census {
             DepotState state,
             HostSessions hosts,
             Distributions distributions,
-            Totals totals,
+            Alerts ofAgents,
             List<DepotStatus.Alert> heldBack) {
         List<DepotStatus.Alert> alerts = new ArrayList<>(heldBack);
-        totals.memory.addForDepot(context, state, alerts);
+        ofAgents.memory.addForDepot(context, state, alerts);
         List<DepotStatus.HostStatus> described = new ArrayList<>();
         for (ClusterMap.Host host : context.topology().district(context.group())) {
             HostSession session = hosts.session(host.name());
@@ -217,13 +216,13 @@ public final class Census {
             }
         }
         alerts.addAll(ExpiryAlerts.of(context, hosts));
-        totals.alerts.values().forEach(alerts::addAll);
+        ofAgents.alerts.values().forEach(alerts::addAll);
         return new DepotStatus(
                 described,
-                totals.mailbox,
-                totals.outbox,
-                totals.effects,
-                totals.lanes,
+                state.totals.mail.inMailboxes(),
+                state.totals.mail.inOutboxes(),
+                state.totals.effects(),
+                state.totals.mail.lanes(),
                 state.pointers.size(),
                 state.outbound.parcels().size(),
                 distributions.legs(),

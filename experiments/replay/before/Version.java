@@ -1,0 +1,15 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.core.codec.*;
+import dev.hopmail.core.route.*;
+
+final class Version {
+    static final Codec<DepotRecord> CODEC = Codec.of(DepotRecord.class);
+    static void write(Out out, DepotRecord record, long micros) { CODEC.write(out, record); }
+    static DepotRecord read(In in, long micros) { return CODEC.read(in); }
+    static DepotRecord copy(DepotRecord record, long micros) { Out out = new Out(512); write(out, record, micros); return read(new In(out.toBytes()), micros); }
+    static DepotRecord settle(Resident agent, String receiver, long seq) { return accept(agent, new Body.Response(receiver, new Place(2, 1), Body.Verdict.SAVED, seq, 0)); }
+    static DepotRecord forget(Resident agent, String sender, long seq) { return accept(agent, new Body.Mark(sender, seq)); }
+    static DepotRecord accept(Resident agent, Body body) { return new DepotRecord.Accept(Envelope.hinted(agent.name, new Place(1, 1), body)); }
+    static void applied(DepotMachine machine, int bytes) {}
+}

@@ -1,0 +1,113 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.In;
+import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.group.RecordLayout;
+import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.uplink.Actions;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.Input;
+
+/**
+ * Short forms of the records that every message needs. Any other record is written as it is declared.
+ *
+ * <pre>
+ * turn on saved mail   128, sender, age,                   attachment, turn, actions
+ * turn on lone mail    129, sender, age,                   attachment, turn, actions    no prev, and unvouched
+ * turn on other mail   130, sender, age, seq - prev, vouched, attachment, turn, actions
+ * turn on a timer      131, timer,                         attachment, turn, actions
+ * settle               132, attachment, age
+ * forget               133, attachment, sender, age
+ * </pre>
+ *
+ * <p>A message's number is drawn from a clock, so it is written as its age: the entry's clock, less the number.
+ */
+public final class CompactRecords implements RecordLayout<DepotRecord> {
+    private static final int SAVED_MAIL = 128;
+    private static final int LONE_MAIL = 129;
+    private static final int OTHER_MAIL = 130;
+    private static final int TIMER = 131;
+    private static final int SETTLE = 132;
+    private static final int FORGET = 133;
+
+    private static final Codec<DepotRecord> DECLARED = Codec.of(DepotRecord.class);
+    private static final Codec<Actions> ACTIONS = Codec.of(Actions.class);
+
+    @Override
+    public void write(Out out, DepotRecord record, long micros) {
+        if (record instanceof DepotRecord.Settle(long attachment, long seq)) {
+            out.writeByte(SETTLE);
+            out.writeLong(attachment);
+            out.writeLong(micros - seq);
+        } else if (record instanceof DepotRecord.SaveAndCommit(HostFrame.Turned turn, long prev, long vouched)
+                && turn.input().kind() == Input.Kind.ENTRY) {
+            boolean lone = prev == Lanes.NONE && vouched == Lanes.UNVOUCHED;
+            writeMail(out, lone ? LONE_MAIL : OTHER_MAIL, turn.input(), micros);
+            if (!lone) {
+                out.writeLong(turn.input().seq() - prev);
+                out.writeLong(vouched);
+            }
+            writeTurn(out, turn);
+        } else if (record instanceof DepotRecord.Commit(HostFrame.Turned turn)
+                && turn.input().kind() == Input.Kind.ENTRY) {
+            writeMail(out, SAVED_MAIL, turn.input(), micros);
+            writeTurn(out, turn);
+        } else if (record instanceof DepotRecord.Commit(HostFrame.Turned turn)
+                && turn.input().equals(Input.timer(turn.input().key()))) {
+            out.writeByte(TIMER);
+            out.writeString(turn.input().key());
+            writeTurn(out, turn);
+        } else if (record instanceof DepotRecord.Forget(long attachment, String sender, long mark)) {
+            out.writeByte(FORGET);
+            out.writeLong(attachment);
+            out.writeString(sender);
+            out.writeLong(micros - mark);
+        } else {
+            DECLARED.write(out, record);
+        }
+    }
+
+    private static void writeMail(Out out, int tag, Input input, long micros) {
+        out.writeByte(tag);
+        out.writeString(input.key());
+        out.writeLong(micros - input.seq());
+    }
+
+    private static void writeTurn(Out out, HostFrame.Turned turn) {
+        out.writeLong(turn.attachment());
+        out.writeLong(turn.turn());
+        ACTIONS.write(out, turn.actions());
+    }
+
+    @Override
+    public DepotRecord read(In in, long micros) {
+        int start = in.position();
+        return switch (in.readByte()) {
+            case SAVED_MAIL -> new DepotRecord.Commit(readTurn(in, readMail(in, micros)));
+            case LONE_MAIL ->
+                new DepotRecord.SaveAndCommit(readTurn(in, readMail(in, micros)), Lanes.NONE, Lanes.UNVOUCHED);
+            case OTHER_MAIL -> {
+                Input input = readMail(in, micros);
+                long prev = input.seq() - in.readLong();
+                long vouched = in.readLong();
+                yield new DepotRecord.SaveAndCommit(readTurn(in, input), prev, vouched);
+            }
+            case TIMER -> new DepotRecord.Commit(readTurn(in, Input.timer(in.readString())));
+            case SETTLE -> new DepotRecord.Settle(in.readLong(), micros - in.readLong());
+            case FORGET -> new DepotRecord.Forget(in.readLong(), in.readString(), micros - in.readLong());
+            default -> {
+                in.seek(start);
+                yield DECLARED.read(in);
+            }
+        };
+    }
+
+    private static Input readMail(In in, long micros) {
+        return new Input(Input.Kind.ENTRY, in.readString(), micros - in.readLong());
+    }
+
+    private static HostFrame.Turned readTurn(In in, Input input) {
+        return new HostFrame.Turned(in.readLong(), in.readLong(), input, Actions.borrow(in));
+    }
+}

@@ -1,0 +1,207 @@
+package dev.hopmail.core.uplink;
+
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.CodedBy;
+import dev.hopmail.core.codec.In;
+import dev.hopmail.core.codec.Out;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a turn did. Its host lists the actions. A depot keeps them as they were encoded, from its uplink through its log
+ * to its state, and reads them with an {@link ActionReader}.
+ *
+ * <pre>actions = count, action*</pre>
+ */
+@CodedBy(Actions.Coder.class)
+public abstract sealed class Actions {
+    /** Far below every limit on the size of a message or a turn, and on the messages that a turn may send. */
+    private static final int SMALL_BYTES = 64 << 10;
+
+    private Actions() {}
+
+    /** The list must not change afterwards. */
+    public static Actions of(List<Action> actions) {
+        return new Listed(actions);
+    }
+
+    /** Reads actions from an array that will never change, without copying them. */
+    public static Encoded borrow(In in) {
+        return new Encoded(in);
+    }
+
+    /** On a depot this decodes them, so it is for rare paths. */
+    public abstract List<Action> list();
+
+    /** On a depot this is itself. */
+    public abstract Encoded encoded();
+
+    /** The sum of their {@link Action#weight}s. */
+    public abstract long weight();
+
+    abstract void write(Out out);
+
+    @Override
+    public final boolean equals(@Nullable Object other) {
+        return other instanceof Actions that && Arrays.equals(encode(), that.encode());
+    }
+
+    @Override
+    public final int hashCode() {
+        return Arrays.hashCode(encode());
+    }
+
+    final byte[] encode() {
+        return Codec.of(Actions.class).encode(this);
+    }
+
+    private static final class Listed extends Actions {
+        private final List<Action> actions;
+
+        Listed(List<Action> actions) {
+            this.actions = actions;
+        }
+
+        @Override
+        public List<Action> list() {
+            return actions;
+        }
+
+        @Override
+        public Encoded encoded() {
+            return new Encoded(new In(encode()));
+        }
+
+        @Override
+        public long weight() {
+            long weight = 0;
+            for (int i = 0; i < actions.size(); i++) {
+                weight += actions.get(i).weight();
+            }
+            return weight;
+        }
+
+        @Override
+        void write(Out out) {
+            out.writeInt(actions.size());
+            for (int i = 0; i < actions.size(); i++) {
+                ActionReader.ACTIONS.write(out, actions.get(i));
+            }
+        }
+    }
+
+    /** Actions that are known to be well-formed, with what one pass over them has found. */
+    public static final class Encoded extends Actions {
+        private byte[] bytes;
+        private int from;
+        private final int length;
+        private int count;
+        private long weight;
+        private boolean plain = true;
+        private boolean hops;
+        private boolean sends;
+        private int receiverHash;
+        private int patchOffset;
+
+        private Encoded(In in) {
+            bytes = in.array();
+            from = in.position();
+            for (ActionReader action = new ActionReader(in); action.next(); count++) {
+                weight += action.weight();
+                plain &= action.plain();
+                hops = action.hops();
+                if (action.kind() == ActionReader.Kind.PATCH) {
+                    patchOffset = Math.max(patchOffset, action.offset());
+                } else if (action.kind() == ActionReader.Kind.SEND && !sends) {
+                    sends = true;
+                    receiverHash = action.receiverHash();
+                }
+            }
+            length = in.position() - from;
+        }
+
+        private Encoded copyBytes() {
+            bytes = Arrays.copyOfRange(bytes, from, from + length);
+            from = 0;
+            return this;
+        }
+
+        public ActionReader reader() {
+            return new ActionReader(new In(bytes, from, length));
+        }
+
+        public int count() {
+            return count;
+        }
+
+        /** Whether they are certain to pass {@link TurnLimits#check}. */
+        boolean plainAndSmall() {
+            return plain && length <= SMALL_BYTES;
+        }
+
+        /** Whether the last is a hop. */
+        public boolean hops() {
+            return hops;
+        }
+
+        /** For reading ahead: whether there is a {@link #receiverHash}. */
+        public boolean sends() {
+            return sends;
+        }
+
+        /** For reading ahead: the {@code hashCode} of the first receiver's name. */
+        public int receiverHash() {
+            return receiverHash;
+        }
+
+        /** For reading ahead: the furthest that a patch starts into its value. */
+        public int patchOffset() {
+            return patchOffset;
+        }
+
+        @Override
+        public List<Action> list() {
+            return readList(new In(bytes, from, length));
+        }
+
+        @Override
+        public Encoded encoded() {
+            return this;
+        }
+
+        @Override
+        public long weight() {
+            return weight;
+        }
+
+        @Override
+        void write(Out out) {
+            out.writeRaw(bytes, from, length);
+        }
+    }
+
+    private static List<Action> readList(In in) {
+        List<Action> actions = new ArrayList<>();
+        for (int left = in.readCount(); left > 0; left--) {
+            actions.add(ActionReader.ACTIONS.read(in));
+        }
+        return actions;
+    }
+
+    /** Copies what it reads, since a link uses its buffer again. Actions of an older format are encoded afresh. */
+    public static final class Coder extends Codec<Actions> {
+        @Override
+        public void write(Out out, Actions actions) {
+            actions.write(out);
+        }
+
+        @Override
+        public Actions read(In in) {
+            return in.format() == FORMAT
+                    ? borrow(in).copyBytes()
+                    : Actions.of(readList(in)).encoded();
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package dev.hopmail.core.uplink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.MalformedException;
+import dev.hopmail.core.mail.Content;
+import dev.hopmail.core.mail.Loans;
+import dev.hopmail.core.mail.Spawn;
+import dev.hopmail.core.store.StringCache;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Reading actions in place must agree with decoding them, on any bytes, since followers trust what a leader let in. */
+public class ActionsTest {
+    private static final Codec<Actions> ENCODED = Codec.of(Actions.class);
+    private static final Codec<Content> CONTENTS = Codec.of(Content.class);
+    private static final Codec<Memory.Image> IMAGES = Codec.of(Memory.Image.class);
+
+    /** The oracle: actions as their declarations alone would read them. */
+    public record Declared(List<Action> actions) {}
+
+    private final Random random = new Random(1);
+    private final StringCache keys = new StringCache();
+    private final Memory inPlace = new Memory(new Memory.Image(Map.of(), List.of()));
+    private final Memory decoded = new Memory(new Memory.Image(Map.of(), List.of()));
+    private int plain;
+    private int borrowed;
+
+    @Test
+    void soundAndDamagedTurnsAreReadAsTheyAreDeclared() {
+        int malformed = 0;
+        for (int round = 0; round < 60_000; round++) {
+            byte[] sound = ENCODED.encode(Actions.of(actions()));
+            byte[] bytes = round % 4 == 0 ? sound : damage(sound);
+            Declared expected = unlessMalformed(() -> Codec.of(Declared.class).decode(bytes));
+            Actions actual = unlessMalformed(() -> ENCODED.decode(bytes));
+            assertThat(actual == null).isEqualTo(expected == null);
+            if (expected != null && actual != null) {
+                compare(actual.encoded(), expected.actions());
+            } else {
+                malformed++;
+            }
+        }
+        assertThat(List.of(malformed, plain, borrowed)).allMatch(count -> count > 2_000);
+    }
+
+    @Test
+    void aLargeTurnOfPlainActionsIsCheckedInFull() {
+        Action large = new Action.Send("receiver", new Payload("", new byte[Limits.MESSAGE_BYTES + 1]), null, null);
+        assertThat(Actions.of(List.of(large)).encoded().plainAndSmall()).isFalse();
+    }
+
+    private void compare(Actions.Encoded actual, List<Action> expected) {
+        assertThat(actual.count()).isEqualTo(expected.size());
+        assertThat(actual.weight()).isEqualTo(Actions.of(expected).weight());
+        assertThat(actual.hops()).isEqualTo(!expected.isEmpty() && expected.getLast() instanceof Action.Hop);
+        if (actual.plainAndSmall()) {
+            plain++;
+            TurnLimits.check(expected);
+        }
+        ActionReader reader = actual.reader();
+        for (Action action : expected) {
+            assertThat(reader.next()).isTrue();
+            assertThat(ActionReader.ACTIONS.encode(reader.decode())).isEqualTo(ActionReader.ACTIONS.encode(action));
+            switch (reader.kind()) {
+                case PUT, PATCH -> {
+                    reader.writeTo(inPlace, keys);
+                    decoded.apply(action);
+                }
+                case SEND -> compare(reader, (Action.Send) action);
+                case NOTE -> assertThat(reader.note()).isEqualTo(((Action.Note) action).note());
+                case OTHER -> assertThat(action).isNotInstanceOf(Action.Note.class);
+            }
+        }
+        assertThat(reader.next()).isFalse();
+        assertThat(IMAGES.encode(inPlace.image())).isEqualTo(IMAGES.encode(decoded.image()));
+        for (String key : decoded.values().size() > 8 ? decoded.values().keySet() : List.<String>of()) {
+            inPlace.apply(new Action.Remove(key));
+            decoded.apply(new Action.Remove(key));
+        }
+    }
+
+    private void compare(ActionReader reader, Action.Send send) {
+        borrowed++;
+        Content content = reader.content(new Loans());
+        Content expected = new Content(send.payload(), send.traceparent());
+        assertThat(send.spawn()).isNull();
+        assertThat(reader.receiver()).isEqualTo(send.receiver());
+        assertThat(reader.receiverHash()).isEqualTo(send.receiver().hashCode());
+        assertThat(content.bytes()).isEqualTo(expected.bytes());
+        // Members that have and have not decoded it must cut a parcel into the same bytes.
+        assertThat(CONTENTS.encode(content)).isEqualTo(CONTENTS.encode(expected));
+        assertThat(content).isEqualTo(expected);
+    }
+
+    private static <T> @Nullable T unlessMalformed(Supplier<T> reading) {
+        try {
+            return reading.get();
+        } catch (MalformedException e) {
+            return null;
+        }
+    }
+
+    private byte[] damage(byte[] sound) {
+        int at = random.nextInt(sound.length);
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        out.write(sound, 0, at);
+        switch (random.nextInt(5)) {
+            case 0 -> out.write(random.nextInt(256));
+            case 1 -> out.write(sound[at] ^ (1 << random.nextInt(8)));
+            // The same number, spelled with a byte to spare.
+            case 2 -> out.writeBytes(new byte[] {(byte) (sound[at] | 0x80), 0});
+            case 3 -> out.write(sound[at] + 1);
+            default -> {}
+        }
+        out.write(sound, at + 1, sound.length - at - 1);
+        return out.toByteArray();
+    }
+
+    private List<Action> actions() {
+        List<Action> actions = new ArrayList<>();
+        for (int left = random.nextInt(5); left > 0; left--) {
+            actions.add(
+                    switch (random.nextInt(20)) {
+                        case 0, 1, 2 -> new Action.Put(text(), bytes());
+                        case 3, 4, 5 -> new Action.Patch(text(), random.nextInt(8) - 1, bytes());
+                        case 6 -> new Action.Remove(text());
+                        case 7 -> new Action.Reply(payload());
+                        case 8 -> new Action.SetTimer(text(), random.nextLong(), payload());
+                        case 9 -> new Action.CancelTimer(text());
+                        case 10 -> new Action.Hop(text());
+                        case 11 -> new Action.Retire();
+                        case 12 -> new Action.Note(bytes());
+                        case 13 -> new Action.Send(text(), payload(), null, new Spawn(text(), text()));
+                        default -> new Action.Send(text(), payload(), random.nextBoolean() ? text() : null, null);
+                    });
+        }
+        return actions;
+    }
+
+    private String text() {
+        return switch (random.nextInt(40)) {
+            case 0 -> "";
+            case 1 -> "@outside";
+            case 2 -> "n".repeat(Limits.NAME_CHARS + random.nextInt(2));
+            case 3 -> "étoile";
+            case 4 -> "a\n";
+            case 5 -> "a\u007f";
+            default -> "key" + random.nextInt(4);
+        };
+    }
+
+    private Payload payload() {
+        return new Payload(random.nextBoolean() ? "" : text(), bytes());
+    }
+
+    private byte[] bytes() {
+        byte[] bytes = new byte[random.nextInt(8)];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+}
