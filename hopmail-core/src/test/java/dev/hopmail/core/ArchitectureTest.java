@@ -3,6 +3,7 @@ package dev.hopmail.core;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -39,6 +40,22 @@ final class ArchitectureTest {
         forbid("java\\.lang\\.System\\.(nanoTime|currentTimeMillis).*|java\\.time\\.(\\w+\\.now|Clock\\.).*");
         forbid("java\\.util\\.(Splittable)?Random\\.<init>\\(\\)|.*\\.(ThreadLocalRandom|SecureRandom)\\..*");
         forbid("java\\.lang\\.Math\\.random.*|java\\.util\\.UUID\\.randomUUID.*");
+    }
+
+    @Test
+    void itsPackagesFormNoCycle() {
+        slices().matching("dev.hopmail.core.(*)..").should().beFreeOfCycles().check(CORE);
+    }
+
+    @Test
+    void replicatedStateKnowsNothingOfTheLeader() {
+        noClasses()
+                .that()
+                .resideInAPackage("..depot.state..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("..depot.leader..")
+                .check(CORE);
     }
 
     private static void forbid(String members) {

@@ -1,12 +1,20 @@
 package dev.hopmail.core.codec;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes an interface as the tag of an alternative and then that record. */
 final class UnionCodec extends Codec<Object> {
+    private static final Map<Class<?>, List<Class<?>>> UNSEALED = ServiceLoader.load(
+                    Unions.class, Unions.class.getClassLoader())
+            .findFirst()
+            .orElseThrow()
+            .alternatives();
+
     private final Class<?> type;
     private final @Nullable Class<?>[] types = new Class<?>[256];
     // Filled on first use: a process makes codecs only for the records that it meets.
@@ -29,9 +37,9 @@ final class UnionCodec extends Codec<Object> {
             tags.put(alternative, tag);
             return;
         }
-        Union union = alternative.getAnnotation(Union.class);
-        Class<?>[] members = union != null ? union.value() : alternative.getPermittedSubclasses();
-        for (Class<?> member : Objects.requireNonNull(members, alternative + " must be sealed or a @Union")) {
+        Class<?>[] permitted = alternative.getPermittedSubclasses();
+        List<Class<?>> members = permitted != null ? List.of(permitted) : UNSEALED.get(alternative);
+        for (Class<?> member : Objects.requireNonNull(members, alternative + " must be sealed, or listed in Unions")) {
             add(member);
         }
     }

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.MalformedException;
-import dev.hopmail.core.codec.Union;
 import dev.hopmail.core.link.FrameQueue;
 import dev.hopmail.core.link.FrameReader;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.wire.WireTypes;
 import java.io.ByteArrayOutputStream;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
@@ -147,8 +147,9 @@ final class FrameFuzzTest {
                             .toArray(Class<?>[]::new))
                     .newInstance(values);
         }
-        Union union = type.getAnnotation(Union.class);
-        Class<?>[] alternatives = union != null ? union.value() : type.getPermittedSubclasses();
-        return draw(alternatives[random.nextInt(alternatives.length)], random);
+        List<Class<?>> alternatives = type.isSealed()
+                ? List.of(type.getPermittedSubclasses())
+                : new WireTypes().alternatives().get(type);
+        return draw(alternatives.get(random.nextInt(alternatives.size())), random);
     }
 }

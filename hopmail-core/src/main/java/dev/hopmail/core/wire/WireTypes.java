@@ -1,0 +1,52 @@
+package dev.hopmail.core.wire;
+
+import dev.hopmail.core.call.AgentAnswer;
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.codec.Unions;
+import dev.hopmail.core.depot.state.AgentImage;
+import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.core.link.TrunkFrame;
+import dev.hopmail.core.log.LogFrame;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.parcel.Cargo;
+import dev.hopmail.core.parcel.Newborn;
+import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.RosterFrame;
+import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.SupervisorRequest;
+import dev.hopmail.core.route.RouteFrame;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
+import java.util.List;
+import java.util.Map;
+
+/** Every kind of frame, request, answer and cargo. */
+public final class WireTypes implements Unions {
+    @Override
+    public Map<Class<?>, List<Class<?>>> alternatives() {
+        return Map.of(
+                // Tags: log 1 to 29, calls 30 to 39, peers 40 to 69, uplinks 70 to 109, roster 110 on, trunks 130 on.
+                Frame.class,
+                        List.of(
+                                LogFrame.class,
+                                CallFrame.class,
+                                GroupFrame.class,
+                                RosterFrame.class,
+                                RouteFrame.class,
+                                ParcelFrame.class,
+                                HostFrame.class,
+                                DepotFrame.class,
+                                TrunkFrame.class),
+                // Tags of requests and of answers: servers 1 to 19, agents 20 to 49, roster 50 on.
+                Request.class,
+                        List.of(ServerRequest.class, RosterRequest.class, SupervisorRequest.class, AgentRequest.class),
+                Answer.class, List.of(ServerAnswer.class, RosterAnswer.class, AgentAnswer.class),
+                Cargo.class, List.of(Newborn.class, AgentImage.class));
+    }
+}
