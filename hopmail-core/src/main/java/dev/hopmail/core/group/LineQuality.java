@@ -7,13 +7,22 @@ import java.util.Set;
  * What a server has measured of its lines to other servers.
  *
  * @param slow those that have been much further away than usual for a while, and not because of this server's load
+ * @param delayed those that have been, whatever the cause
  * @param congested those toward which a queue stands in the network now
  */
-public record LineQuality(Set<String> slow, Set<String> congested) {
-    public static final LineQuality GOOD = new LineQuality(Set.of(), Set.of());
+public record LineQuality(Set<String> slow, Set<String> delayed, Set<String> congested) {
+    public static final LineQuality GOOD = new LineQuality(Set.of(), Set.of(), Set.of());
 
     /** Whether every majority of a group that includes this server needs a slow line. */
     boolean slowFor(List<String> members) {
-        return members.stream().filter(slow::contains).count() > (members.size() - 1) / 2;
+        return needsOneOf(slow, members);
+    }
+
+    boolean delayedFor(List<String> members) {
+        return needsOneOf(delayed, members);
+    }
+
+    private static boolean needsOneOf(Set<String> lines, List<String> members) {
+        return members.stream().filter(lines::contains).count() > (members.size() - 1) / 2;
     }
 }

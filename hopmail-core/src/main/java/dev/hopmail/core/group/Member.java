@@ -102,7 +102,7 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     public void linesMeasured(LineQuality lines) {
         boolean slow = lines.slowFor(topology.members(group));
-        succession.setSlow(slow);
+        succession.setLines(slow, lines.delayedFor(topology.members(group)));
         log.linesMeasured(slow, lines.congested());
     }
 

@@ -24,6 +24,7 @@ final class Succession {
     private @Nullable String candidate;
     private int streak;
     private boolean slow;
+    private boolean delayed;
     private boolean hasLeft;
     private long leftAt;
     private long restNanos;
@@ -32,12 +33,14 @@ final class Succession {
         reports.put(member, new Report(hearing.hosts(), hearing.well(), now));
     }
 
-    void setSlow(boolean slow) {
+    /** A member whose lines are {@code delayed}, even by load alone, would be no relief to another. */
+    void setLines(boolean slow, boolean delayed) {
         this.slow = slow;
+        this.delayed = delayed;
     }
 
     boolean well(long now) {
-        return !slow && (!hasLeft || now - leftAt >= restNanos);
+        return !delayed && (!hasLeft || now - leftAt >= restNanos);
     }
 
     /** While this member is slow: those that are well, and hear about as many hosts. */

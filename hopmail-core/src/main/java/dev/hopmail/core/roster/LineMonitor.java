@@ -23,6 +23,7 @@ final class LineMonitor {
     // In beats: how long the logs' growth is summed, and how long its effect on the lines may take to show or to pass.
     private static final int WINDOW = 20;
     private static final int ONSET = 5;
+    private static final int SPELL = 8;
     private static final int DRAINING = 50;
 
     private final Env env;
@@ -63,7 +64,9 @@ final class LineMonitor {
         long now = env.nanos();
         weighLoad(groups);
         LineQuality found = new LineQuality(
-                fellowsThat(trips -> trips.slow() && excusedBeats == 0), fellowsThat(trips -> trips.congested(now)));
+                fellowsThat(trips -> trips.slow() && excusedBeats == 0),
+                fellowsThat(RoundTrips::slow),
+                fellowsThat(trips -> trips.congested(now)));
         // Bad news is repeated for members that have just started.
         if (!found.equals(told) || !found.equals(LineQuality.GOOD)) {
             told = found;
@@ -94,13 +97,21 @@ final class LineMonitor {
         quickBeats = fellowsThat(RoundTrips::delayed).size() > fellows.size() / 2 ? 0 : Math.min(ONSET, quickBeats + 1);
         if (quickBeats == ONSET) {
             carriedBytes = appendedInWindow(ONSET);
-        } else if (appendedInWindow(0) > carriedBytes * 3 / 2 + (256 << 10)) {
+        } else if (appendedInWindow(0) > carriedBytes * 3 / 2 + (256 << 10) || carriesAsMuchThroughAQueue()) {
             excusedBeats = DRAINING;
         } else if (appendedInWindow(0) > carriedBytes * 9 / 8 + (32 << 10)) {
             // A line that was already well used cannot take much more. A rise this small may be chance, so it soon
             // lapses.
             excusedBeats = Math.max(excusedBeats, ONSET);
         }
+    }
+
+    /** A line that is full at the rate that it always carried has not become worse. */
+    private boolean carriesAsMuchThroughAQueue() {
+        long lately = appendedByBeat.getFirst() - appendedByBeat.get(Math.min(SPELL, appendedByBeat.size() - 1));
+        return carriedBytes > (256 << 10)
+                && lately * WINDOW / SPELL >= carriedBytes * 7 / 8
+                && !fellowsThat(RoundTrips::queued).isEmpty();
     }
 
     private long appendedInWindow(int beatsAgo) {

@@ -1,6 +1,7 @@
 package dev.hopmail.core.roster;
 
 import java.util.ArrayDeque;
+import java.util.LongSummaryStatistics;
 
 /** The times of one server's pings to another, and what they say about the line. */
 final class RoundTrips {
@@ -47,6 +48,15 @@ final class RoundTrips {
     /** Answers that a pause held up come all at once, and make no spell. */
     boolean slow() {
         return delayed && recent.getLast().at - delayedSince >= SPELL_NANOS;
+    }
+
+    /** Whether the spell's delay has been a queue's, which varies, and not a longer line's. */
+    boolean queued() {
+        LongSummaryStatistics spell = recent.stream()
+                .filter(sample -> sample.at - delayedSince >= 0)
+                .mapToLong(Sample::nanos)
+                .summaryStatistics();
+        return slow() && spell.getMax() - spell.getMin() > MARGIN_NANOS;
     }
 
     /** Measured against the last few seconds, since a line that has grown longer holds no queue. */
