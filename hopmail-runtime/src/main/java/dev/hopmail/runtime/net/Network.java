@@ -41,6 +41,7 @@ public final class Network implements AutoCloseable {
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final Set<String> recentWarnings = new HashSet<>();
     private final Exchange exchange;
+    private volatile @Nullable LoopThread sharedThread;
     private long warningsSince = System.nanoTime();
     private volatile Set<Identity> revoked = Set.of();
     private volatile BiConsumer<String, String> onDialFailure = (_, _) -> {};
@@ -74,12 +75,20 @@ public final class Network implements AutoCloseable {
 
     /** A loop for a node that only dials: a host or a client. */
     public NodeLoop loop(String name) {
-        return add(new NodeLoop(this, name, Link.SUPERVISOR, false));
+        return add(new NodeLoop(this, new LoopThread(name), true, Link.SUPERVISOR, false));
     }
 
     /** A loop for a server's node. Once started, it gets the incoming links that want that group. */
     public NodeLoop loop(String name, int group) {
-        return add(new NodeLoop(this, name, group, true));
+        return add(new NodeLoop(this, new LoopThread(name), true, group, true));
+    }
+
+    /** The same on the exchange's thread, for a node that does less in a burst than a wake-up would cost. */
+    public synchronized NodeLoop sharedLoop(int group) {
+        if (sharedThread == null) {
+            sharedThread = new LoopThread("exchange");
+        }
+        return add(new NodeLoop(this, sharedThread, false, group, true));
     }
 
     private NodeLoop add(NodeLoop loop) {
@@ -92,7 +101,7 @@ public final class Network implements AutoCloseable {
         SslContext accepting =
                 tls(SslContextBuilder.forServer(credentials.keyManager()).clientAuth(ClientAuth.REQUIRE));
         if (!exchange.isOpen()) {
-            NodeLoop loop = loop("exchange", Exchange.GROUP);
+            NodeLoop loop = sharedLoop(Exchange.GROUP);
             loop.start(exchange.open(loop));
         }
         Listener listener = new Listener(this, accepting, address);
@@ -137,6 +146,10 @@ public final class Network implements AutoCloseable {
     public void close() {
         listeners.forEach(Listener::close);
         loops.forEach(NodeLoop::close);
+        LoopThread shared = sharedThread;
+        if (shared != null) {
+            shared.close();
+        }
     }
 
     LinkHook hook() {

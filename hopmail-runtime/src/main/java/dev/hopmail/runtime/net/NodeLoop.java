@@ -17,13 +17,14 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One node's thread, with all its links, timers and tasks. Each burst reads the sockets, runs what is due, lets the
+ * One node's links, timers and tasks, on a thread that other nodes may share. Each burst reads the sockets, runs what is due, lets the
  * node flush, and then writes once to each link that has something to send.
  */
 public final class NodeLoop implements LinkOwner, AutoCloseable {
@@ -42,9 +43,10 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     private final int group;
     private final boolean accepts;
     private final Clocks clocks;
-    private final Pacer pacer = new Pacer();
+    private final LoopThread thread;
+    private final boolean ownsThread;
     private final SteppedEventLoop io;
-    private final LoopHandover handover;
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final PriorityQueue<Timer> timers = new PriorityQueue<>();
     private final Set<SocketLink> links = new HashSet<>();
@@ -56,27 +58,29 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     private Runnable afterFlush = () -> {};
     private long timersSet;
     private boolean hasOwnTasks;
+    private boolean stirred;
     private @Nullable Node node;
     private volatile boolean hasTasks;
     private volatile boolean closing;
 
-    NodeLoop(Network network, String name, int group, boolean accepts) {
+    NodeLoop(Network network, LoopThread thread, boolean ownsThread, int group, boolean accepts) {
         this.network = network;
         this.group = group;
         this.accepts = accepts;
         this.circuits = new Circuits(this, network.exchange(), group);
         this.clocks = network.faults().clocks();
-        io = new SteppedEventLoop(Sockets.poller(), () -> !hasTasks && !closing);
-        handover = new LoopHandover(name, io, this::run);
+        this.thread = thread;
+        this.ownsThread = ownsThread;
+        this.io = thread.io;
     }
 
-    /** Starts the thread, which calls {@link Node#start} first. */
+    /** Gives the node to its thread, which calls {@link Node#start} first. */
     public void start(Node started) {
         node = started;
         schedule(0, started::start);
         circuits.start();
         every(SECOND, () -> List.copyOf(links).forEach(SocketLink::everySecond));
-        handover.start();
+        thread.add(this);
         if (accepts) {
             network.route(group, this);
         }
@@ -93,12 +97,12 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
 
     /** As {@link LoopHandover#risk}. Only from the task that follows each flush. */
     public void risk(Runnable task) {
-        handover.risk(task);
+        thread.handover.risk(task);
     }
 
     /** As {@link LoopHandover#renew}. Only from the task that follows each flush. */
     public void renewThread() {
-        handover.renew();
+        thread.handover.renew();
     }
 
     @Override
@@ -137,6 +141,16 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         timers.add(new Timer(nanos() + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 4), timersSet++, task));
     }
 
+    /** At multiples of the interval, so that the thread's ticks coincide. */
+    @Override
+    public void every(long intervalNanos, Runnable task) {
+        long late = Math.floorMod(nanos() + thread.phaseNanos, intervalNanos);
+        schedule(intervalNanos - late + (late > intervalNanos / 2 ? intervalNanos : 0), () -> {
+            task.run();
+            every(intervalNanos, task);
+        });
+    }
+
     /** A task given after {@link #close} never runs. */
     @Override
     public void execute(Runnable task) {
@@ -168,26 +182,27 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         return link;
     }
 
-    private void run() {
-        if (node != null) {
-            for (burst(); !closing; burst()) {
-                pacer.rest(node.paceNanos(), hasOwnTasks);
-                io.step(untilNextTimer());
-            }
-            runTasks();
-            circuits.flush();
-            circuits.close();
-        }
+    void end() {
+        // A node that is closed at once has still to start.
+        burst();
+        runTasks();
+        circuits.flush();
+        circuits.close();
         List.copyOf(links).forEach(SocketLink::close);
-        io.stop();
+        ended.complete(null);
     }
 
-    private void burst() {
+    void burst() {
         long now = nanos();
         long newest = timersSet;
         // A timer set by one of these waits for the next burst, however short its delay.
         while (!timers.isEmpty() && timers.peek().due() <= now && timers.peek().order() < newest) {
+            stir();
             timers.remove().task().run();
+        }
+        stirred |= hasTasks;
+        if (!stirred) {
+            return;
         }
         if (work()) {
             // So a host's turns go out with this burst's write, and need no poll of their own.
@@ -198,6 +213,7 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
             dirty.get(i).write();
         }
         dirty.clear();
+        stirred = false;
     }
 
     /** Says whether what follows the flush left the only tasks. */
@@ -227,7 +243,24 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         spareTasks = due;
     }
 
-    private long untilNextTimer() {
+    boolean idle() {
+        return !hasTasks && !closing;
+    }
+
+    boolean hasOwnTasks() {
+        return hasOwnTasks;
+    }
+
+    boolean closing() {
+        return closing;
+    }
+
+    /** A socket has given the node something, so it must flush. */
+    void stir() {
+        stirred = true;
+    }
+
+    long untilNextTimer() {
         return timers.isEmpty() ? SECOND : clocks.realNanos(timers.peek().due() - nanos());
     }
 
@@ -265,6 +298,7 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
 
     void writeLater(SocketLink link) {
         dirty.add(link);
+        stir();
     }
 
     void forget(SocketLink link) {
@@ -293,11 +327,11 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     public void close() {
         network.forget(this);
         closing = true;
-        // Even if it never served, since only its own thread can free the poller.
-        handover.start();
-        if (!isOwnThread()) {
+        if (ownsThread) {
+            thread.close();
+        } else if (node != null && !isOwnThread()) {
             io.wakeUp();
-            handover.awaitEnd();
+            CompletableFuture.anyOf(ended, thread.ended).join();
         }
     }
 }

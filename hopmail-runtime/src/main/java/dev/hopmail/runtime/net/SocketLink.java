@@ -223,6 +223,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver {
 
     @Override
     public void received(ByteBuf bytes) {
+        loop.stir();
         secondsSinceRead = 0;
         if (phase != Phase.ENDED) {
             Sockets.copy(bytes, reader);

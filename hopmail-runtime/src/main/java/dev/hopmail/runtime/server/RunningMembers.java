@@ -24,7 +24,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 
-/** A server's members, each on a thread of its own, over the server's one store. */
+/** A server's members, over its one store. Homes share the exchange's thread. A depot may need a whole core, and the roster
+ * takes long steps, so each of those has its own. */
 final class RunningMembers implements Members {
     private final String server;
     private final Network network;
@@ -54,7 +55,9 @@ final class RunningMembers implements Members {
 
     void start(ClusterMap.Group group, Topology topology, Storage disk) {
         String thread = group.label().replace(' ', '-');
-        NodeLoop loop = network.loop(thread, group.id());
+        NodeLoop loop = group.kind() == ClusterMap.Kind.HOME
+                ? network.sharedLoop(group.id())
+                : network.loop(thread, group.id());
         ReplicatedLog.Factory log = Raft.factory(disk, server, group.founders());
         Member<?> member = switch (group.kind()) {
             case ROSTER -> new Member<>(loop, group.id(), server, topology, log, Roster::new, observer, tuning, memory);

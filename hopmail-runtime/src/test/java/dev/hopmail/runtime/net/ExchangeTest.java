@@ -67,6 +67,27 @@ final class ExchangeTest {
         return link;
     }
 
+    @Test
+    void membersOnTheExchangesThreadComeAndGoWithoutDisturbingEachOther() throws InterruptedException {
+        Probe leaving = new Probe(far.sharedLoop(8), true);
+        Probe staying = new Probe(far.sharedLoop(9), true);
+        Link toLeaving = caller.dial("far", farAddress, 8);
+        Link toStaying = caller.dial("far", farAddress, 9);
+        caller.send(toLeaving, 1, "");
+        caller.expect(1);
+        assertThat(leaving.next().thread()).isEqualTo("exchange");
+
+        leaving.loop().close();
+        caller.expectEnd(toLeaving);
+        caller.send(toStaying, 2, "");
+        caller.expect(2);
+        assertThat(staying.next().thread()).isEqualTo("exchange");
+
+        var _ = new Probe(far.sharedLoop(8), true);
+        caller.send(caller.dial("far", farAddress, 8), 3, "");
+        caller.expect(3);
+    }
+
     private static Carriage carriageOf(int from, byte[] frame) {
         byte[] record = ByteBuffer.allocate(2 + frame.length)
                 .putShort((short) frame.length)
