@@ -13,6 +13,7 @@ public record Arrival(Cause cause, String from) {
         HOPPED,
         /** The host asked for was gone by the time the agent got there. */
         DIVERTED,
+        /** The last host was drained, or the agent was sent back to the host that it chose, after an outage. */
         DRAINED,
         /** The last host failed. */
         RECOVERED
