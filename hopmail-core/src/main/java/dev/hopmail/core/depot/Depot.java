@@ -22,6 +22,7 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ public final class Depot implements Service<DepotRecord> {
     private final List<Frame> burst = new ArrayList<>();
     private final List<Uplinks.@Nullable Uplink> sources = new ArrayList<>();
     private final Cadence cadence;
+    private final Hints hints;
     private DepotMachine machine;
     private @Nullable DepotLeader leader;
 
@@ -50,6 +52,9 @@ public final class Depot implements Service<DepotRecord> {
                 context.env()::load,
                 context.tuning().batchMicros() * 1000L,
                 context.env().nanos());
+        // Hints last a quarter as long as pointers, at most. One that is several hops old is slower than the home.
+        this.hints = new Hints(
+                context.tuning().pointerTtlMillis() * 125_000L, context.env().nanos());
         this.machine = new DepotMachine(context);
     }
 
@@ -95,7 +100,7 @@ public final class Depot implements Service<DepotRecord> {
 
     @Override
     public void lead() {
-        leader = new DepotLeader(context, machine.rules.state, uplinks, distributions);
+        leader = new DepotLeader(context, machine.rules.state, uplinks, hints, distributions);
         machine.rules.events = leader;
         leader.start();
     }
@@ -189,6 +194,7 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public void tick() {
         uplinks.tick();
+        hints.tick(context.env().nanos());
         if (leader != null) {
             leader.tick();
         }
@@ -197,6 +203,31 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public long paceNanos(Tuning tuning) {
         return cadence.paceNanos(context.env().nanos());
+    }
+
+    @Override
+    public boolean behind() {
+        return Objects.requireNonNull(leader).admission().behind();
+    }
+
+    @Override
+    public Iterator<byte[]> briefing() {
+        return hints.pieces();
+    }
+
+    @Override
+    public void briefed(byte[] piece) {
+        hints.merge(piece);
+    }
+
+    @Override
+    public void finishWork(Runnable finished) {
+        Objects.requireNonNull(leader).windDown().begin(finished);
+    }
+
+    @Override
+    public void resumeWork() {
+        Objects.requireNonNull(leader).windDown().cancel();
     }
 
     @Override

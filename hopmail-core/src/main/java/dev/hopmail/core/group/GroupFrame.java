@@ -19,6 +19,10 @@ public sealed interface GroupFrame extends Frame {
     @Tag(38)
     record MemoryUse(long budget, long others) implements GroupFrame, Control {}
 
+    /** From a leader to the member that it is about to hand over to: a piece of {@link Service#briefing}. */
+    @Tag(49)
+    record Briefing(byte[] piece) implements GroupFrame {}
+
     /** From a group's heir to other groups, whose leaders answer with {@link Leading}. */
     @Tag(39)
     record Scouting() implements GroupFrame, Control {}

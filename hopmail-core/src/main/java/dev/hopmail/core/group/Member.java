@@ -52,6 +52,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final EventLog events;
     private Topology topology;
     private boolean leading;
+    private @Nullable Handover handover;
 
     public Member(
             Env env,
@@ -124,6 +125,9 @@ public final class Member<R> implements Node, GroupContext<R> {
         batches.tick();
         headroom.tick((member, frame) -> peers.send(peers.peer(member, group), frame));
         service.tick();
+        if (handover != null && !handover.tick()) {
+            handover = null;
+        }
         if (leading) {
             leaders.tick(service.hostsDown(), service.grant(usualGrant()));
         }
@@ -144,9 +148,12 @@ public final class Member<R> implements Node, GroupContext<R> {
                         server + " gives up the lead, since its lines to the other members are slow");
                 return;
             }
-            String successor = succession.successor(topology.members(group), service.hostsHeard(), env.nanos());
-            if (successor != null) {
-                log.transferTo(successor);
+            Succession.Choice choice = succession.successor(
+                    topology.members(group), service.hostsHeard(), service.behind(), log::couldTransferTo, env.nanos());
+            if (choice != null && choice.urgent()) {
+                log.transferTo(choice.member());
+            } else if (choice != null && handover == null) {
+                handover = new Handover(service, log, peers, peers.peer(choice.member(), group));
             }
         } else if (leader != null) {
             standBy(leader);
@@ -187,6 +194,11 @@ public final class Member<R> implements Node, GroupContext<R> {
                 }
             }
             case GroupFrame.Hearing hearing -> succession.heard(peer.server, hearing, env.nanos());
+            case GroupFrame.Briefing briefing -> {
+                if (peer.group == group) {
+                    service.briefed(briefing.piece());
+                }
+            }
             case GroupFrame.MemoryUse use -> headroom.heard(peer.server, use);
             case GroupFrame.Scouting _ -> {
                 if (leading) {
@@ -274,6 +286,9 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (leading) {
             service.flush();
             batches.flush(log);
+        }
+        if (handover != null) {
+            handover.flush();
         }
         log.flush();
     }
@@ -440,6 +455,7 @@ public final class Member<R> implements Node, GroupContext<R> {
                 return;
             }
             leading = leads;
+            handover = null;
             batches.abandon();
             event(
                     leads ? "leader-elected" : "leader-ended",

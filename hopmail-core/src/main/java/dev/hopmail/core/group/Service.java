@@ -7,6 +7,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Tuning;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -67,6 +68,27 @@ public interface Service<R> {
     default long paceNanos(Tuning tuning) {
         return tuning.batchMicros() * 1000L;
     }
+
+    /** Whether it has a backlog, to which a change of leader would add. Only while leading. */
+    default boolean behind() {
+        return false;
+    }
+
+    /** What the next leader would otherwise have to find out, in small pieces. No promise may rest on it. */
+    default Iterator<byte[]> briefing() {
+        return Collections.emptyIterator();
+    }
+
+    /** Takes a piece of its leader's {@link #briefing}. */
+    default void briefed(byte[] piece) {}
+
+    /** Stops starting work, and calls back once what was under way has committed. Only while leading. */
+    default void finishWork(Runnable finished) {
+        finished.run();
+    }
+
+    /** Undoes {@link #finishWork}, whose callback is dropped. Only while leading. */
+    default void resumeWork() {}
 
     /** Another group has a new leader. Only while leading. */
     default void leaderChanged(int group) {}

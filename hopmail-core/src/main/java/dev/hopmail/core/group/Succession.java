@@ -3,6 +3,7 @@ package dev.hopmail.core.group;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +16,13 @@ final class Succession {
     private static final int DEAF_PATIENCE = 2;
     private static final int RETURN_PATIENCE = 50;
 
+    // A backlog may be there because this server leads too much, so it puts a return off only for so long.
+    private static final int BEHIND_PATIENCE = 150;
     private static final long FIRST_REST_NANOS = 20_000_000_000L;
     private static final long LONGEST_REST_NANOS = 600_000_000_000L;
+
+    /** An {@code urgent} change cannot wait for a {@link Handover}. */
+    record Choice(String member, boolean urgent) {}
 
     private record Report(int hosts, boolean well, long at) {}
 
@@ -72,10 +78,10 @@ final class Succession {
 
     /** Called once an interval while leading. Gives the member to hand over to, or null. */
     @Nullable
-    String successor(List<String> members, int ownHosts, long now) {
+    Choice successor(List<String> members, int ownHosts, boolean behind, Predicate<String> caughtUp, long now) {
         forgetOldReports(now);
         String best = null;
-        int patience = RETURN_PATIENCE;
+        int patience = behind ? BEHIND_PATIENCE : RETURN_PATIENCE;
         int most = withMargin(ownHosts);
         for (String member : members) {
             Report report = reports.get(member);
@@ -92,10 +98,11 @@ final class Succession {
         }
         streak = best != null && best.equals(candidate) ? streak + 1 : 1;
         candidate = best;
-        if (streak < patience) {
+        boolean urgent = patience == DEAF_PATIENCE;
+        if (best == null || streak < patience || !(urgent || caughtUp.test(best))) {
             return null;
         }
         streak = 0;
-        return best;
+        return new Choice(best, urgent);
     }
 }

@@ -200,7 +200,7 @@ final class Leader implements Role {
         }
         String wanted = successor;
         successor = null;
-        if (wanted != null && canSucceed(wanted)) {
+        if (wanted != null && couldSucceed(wanted) && canWin(wanted)) {
             handOver(wanted);
         } else if (!leading && replica.verified && replica.applier.replaying()) {
             spareTheReplay();
@@ -223,8 +223,8 @@ final class Leader implements Role {
     }
 
     /** Its disk must keep up with the quorum's, or it would step aside again and leadership would swing. */
-    private boolean canSucceed(String member) {
-        return canWin(member) && caughtUp(member) && peer(member).match() >= mustHaveApplied.value();
+    boolean couldSucceed(String member) {
+        return couldBeElected(member) && caughtUp(member) && peer(member).match() >= mustHaveApplied.value();
     }
 
     private boolean canWin(String member) {

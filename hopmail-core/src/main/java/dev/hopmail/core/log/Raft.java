@@ -108,6 +108,11 @@ public final class Raft implements ReplicatedLog {
     }
 
     @Override
+    public boolean couldTransferTo(String member) {
+        return replica().role() instanceof Leader leader && leader.couldSucceed(member);
+    }
+
+    @Override
     public void transferTo(String member) {
         if (replica().role() instanceof Leader leader) {
             leader.transferTo(member);

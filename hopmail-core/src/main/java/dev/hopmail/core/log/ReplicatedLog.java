@@ -43,6 +43,9 @@ public interface ReplicatedLog {
     /** Runs the action once a quorum has confirmed, after this call, that this member leads. Dropped if it does not. */
     void confirm(Runnable action);
 
+    /** Whether this member leads, and that one is verified and caught up. */
+    boolean couldTransferTo(String member);
+
     /** Hands leadership to that member, if it is verified and caught up. */
     void transferTo(String member);
 

@@ -1,5 +1,9 @@
 package dev.hopmail.core.route;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +14,8 @@ public final class Hints {
     // A bucket is one cache line: four entries, each a hash and then incarnation (40 bits), depot (16), period (8).
     private static final int BUCKET_LONGS = 8;
     private static final int MAX_LONGS = 1 << 22;
+    // Under a link's fragment.
+    private static final int PIECE_LONGS = 2_000;
 
     private static final long MIXER = 0x9E3779B97F4A7C15L;
 
@@ -65,6 +71,40 @@ public final class Hints {
         if (incarnation != 0) {
             store(hash(agent), incarnation << 24 | (long) (depot & 0xFFFF) << 8 | (period & 0xFF));
         }
+        growIfCrowded();
+    }
+
+    /** Its entries, a few hundred at a time, for {@link #merge}. Those learnt meanwhile may be left out. */
+    public Iterator<byte[]> pieces() {
+        long[] source = table;
+        return IntStream.range(0, Math.ceilDiv(source.length, PIECE_LONGS))
+                .mapToObj(number -> piece(source, number * PIECE_LONGS))
+                .iterator();
+    }
+
+    /** An entry travels with its age in place of its period, since each cache counts its own. */
+    private byte[] piece(long[] source, int from) {
+        ByteBuffer piece = ByteBuffer.allocate(PIECE_LONGS * Long.BYTES);
+        for (int i = from; i < Math.min(source.length, from + PIECE_LONGS); i += 2) {
+            if (fresh(source[i + 1])) {
+                piece.putLong(source[i]).putLong(mirrored(source[i + 1]));
+            }
+        }
+        return Arrays.copyOf(piece.array(), piece.position());
+    }
+
+    private long mirrored(long entry) {
+        return (entry & ~0xFFL) | ((period - entry) & 0xFF);
+    }
+
+    public void merge(byte[] piece) {
+        for (ByteBuffer in = ByteBuffer.wrap(piece); in.remaining() >= 2 * Long.BYTES; ) {
+            store(in.getLong(), mirrored(in.getLong()));
+            growIfCrowded();
+        }
+    }
+
+    private void growIfCrowded() {
         if (evictions > table.length / 256 && table.length < MAX_LONGS) {
             long[] old = table;
             table = new long[2 * old.length];

@@ -22,6 +22,7 @@ import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Releases;
 import dev.hopmail.core.depot.leader.host.Uplinks;
+import dev.hopmail.core.depot.leader.host.WindDown;
 import dev.hopmail.core.depot.leader.mail.EarlyDelivery;
 import dev.hopmail.core.depot.leader.mail.EarlyPosts;
 import dev.hopmail.core.depot.leader.mail.Mailroom;
@@ -55,6 +56,7 @@ import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.route.Ticket;
@@ -89,6 +91,7 @@ public final class DepotLeader implements DepotEvents {
     private final HeldTurns heldTurns;
     private final StateCopies copies;
     private final HostSessions hosts;
+    private final WindDown windDown;
     private final Shipper shipper;
     private final Reports reports;
     private final Departures departures;
@@ -103,13 +106,17 @@ public final class DepotLeader implements DepotEvents {
     private long ticks;
 
     public DepotLeader(
-            GroupContext<DepotRecord> context, DepotState state, Uplinks uplinks, Distributions distributions) {
+            GroupContext<DepotRecord> context,
+            DepotState state,
+            Uplinks uplinks,
+            Hints hints,
+            Distributions distributions) {
         this.context = context;
         this.state = state;
         this.uplinks = uplinks;
         this.distributions = distributions;
         desk = new Desk(context);
-        router = new Router(context, state, this::deliver, this::fromGroup);
+        router = new Router(context, state, hints, this::deliver, this::fromGroup);
         memory = new MemoryGuard(context);
         copies = new StateCopies(context);
         heldTurns = new HeldTurns(context, state, memory);
@@ -119,6 +126,7 @@ public final class DepotLeader implements DepotEvents {
         earlyDelivery = new EarlyDelivery(context);
         mailroom = new Mailroom(context, router, earlyDelivery, memory);
         hosts = new HostSessions(context, state, earlyDelivery, outboxes::loaded);
+        windDown = new WindDown(context, hosts, admission);
         shipper = new Shipper(context, state.outbound, id -> context.proposeLazily(new DepotRecord.Landed(id)));
         reports = new Reports(context, state);
         departures = new Departures(context, hosts, reports, shipper);
@@ -252,7 +260,7 @@ public final class DepotLeader implements DepotEvents {
             case HostFrame.Beat _ -> uplink.link.send(admission.pulse(session));
             case HostFrame.Offer offer -> {
                 if (offer.term() == context.term()) {
-                    context.afterCommit(() -> hosts.reconcile(session, uplink, offer, releases::restart));
+                    context.afterCommit(() -> hosts.offered(session, uplink, offer, releases::restart));
                 }
             }
             case HostFrame.Turned turn -> takeTurn(session, turn);
@@ -300,6 +308,14 @@ public final class DepotLeader implements DepotEvents {
 
     public Grant grant(Grant usual) {
         return admission.grant(usual).withLargestParcel(memory.largestParcel());
+    }
+
+    public Admission admission() {
+        return admission;
+    }
+
+    public WindDown windDown() {
+        return windDown;
     }
 
     public void leaderChanged(int group) {

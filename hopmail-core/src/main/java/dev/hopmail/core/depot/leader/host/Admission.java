@@ -28,6 +28,7 @@ public final class Admission {
     private final DepotState state;
     private final DelayWindow timers;
     private int turnBytes;
+    private boolean closed;
     private long keptUpAt;
     private long heldBackAt;
     private int agentsThen;
@@ -75,9 +76,15 @@ public final class Admission {
         }
     }
 
+    /** While it is closed, each pulse tells its host to start no more turns. */
+    void setClosed(boolean closed) {
+        this.closed = closed;
+    }
+
     public DepotFrame.Pulse pulse(HostSession session) {
         session.timerBytesTold = (int) timers.size();
-        return new DepotFrame.Pulse(context.term(), session.turnsApplied, turnBytes, session.timerBytesTold);
+        return new DepotFrame.Pulse(
+                context.term(), session.turnsApplied, closed ? 0 : turnBytes, session.timerBytesTold);
     }
 
     /** Whether it has been holding timers back for a while. */

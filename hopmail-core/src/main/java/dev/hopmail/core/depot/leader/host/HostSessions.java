@@ -14,6 +14,7 @@ import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.WorkingCopy;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -21,11 +22,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's sessions with hosts: which copies they keep, loading agents, and feeding them their mail. */
 public final class HostSessions {
 
+    private static final int RECONCILED_AT_ONCE = 4_096;
+    private static final long RECONCILING_PAUSE_NANOS = 200_000;
     private static final int RELOADS_PER_TICK = 256;
     private static final int RELOAD_BACKLOG_BYTES = 2 << 20;
     // About 350 Mbit/s. Faster, the pieces queue below the socket, where every other link of the server waits too.
@@ -39,6 +43,8 @@ public final class HostSessions {
     private final Consumer<Resident> onLoaded;
     private final Parking parking;
     private final Map<String, HostSession> sessions = new LinkedHashMap<>();
+    private final ArrayDeque<IntSupplier> offers = new ArrayDeque<>();
+    private int reconciledSincePause;
 
     public HostSessions(
             GroupContext<DepotRecord> context,
@@ -96,7 +102,33 @@ public final class HostSessions {
     }
 
     /** Answers an offer, once every turn of the host's earlier sessions has been applied or lost. */
-    public void reconcile(HostSession session, Uplinks.Uplink uplink, HostFrame.Offer offer, Consumer<Resident> each) {
+    public void offered(HostSession session, Uplinks.Uplink uplink, HostFrame.Offer offer, Consumer<Resident> each) {
+        offers.add(() -> {
+            reconcile(session, uplink, offer, each);
+            return session.agents.size();
+        });
+        if (reconciledSincePause < RECONCILED_AT_ONCE) {
+            answerOffers();
+        }
+    }
+
+    /** A new leader gets every host's offer at once. In one go they could keep it silent until it was deposed. */
+    private void answerOffers() {
+        while (!offers.isEmpty() && reconciledSincePause < RECONCILED_AT_ONCE) {
+            reconciledSincePause += offers.remove().getAsInt();
+        }
+        if (reconciledSincePause >= RECONCILED_AT_ONCE) {
+            long term = context.term();
+            context.env().schedule(RECONCILING_PAUSE_NANOS, () -> {
+                if (context.leading() && context.term() == term) {
+                    reconciledSincePause = 0;
+                    answerOffers();
+                }
+            });
+        }
+    }
+
+    private void reconcile(HostSession session, Uplinks.Uplink uplink, HostFrame.Offer offer, Consumer<Resident> each) {
         if (session.uplink != uplink || !uplink.open || session.ready) {
             return;
         }

@@ -33,6 +33,7 @@ public final class Router {
     public Router(
             GroupContext<DepotRecord> context,
             DepotState state,
+            Hints hints,
             BiConsumer<Resident, Envelope> deliver,
             BiConsumer<Integer, RouteFrame> own) {
         this.context = context;
@@ -40,9 +41,7 @@ public final class Router {
         this.deliver = deliver;
         this.own = own;
         this.forwarding = new Forwarding(context, this::route);
-        // Hints last a quarter as long as pointers, at most. One that is several hops old is slower than the home.
-        this.hints = new Hints(
-                context.tuning().pointerTtlMillis() * 125_000L, context.env().nanos());
+        this.hints = hints;
     }
 
     public Place placeOf(Resident agent) {
@@ -178,7 +177,6 @@ public final class Router {
 
     public void tick() {
         long now = context.env().nanos();
-        hints.tick(now);
         for (Envelope envelope : awaitingParcels.expire(now)) {
             // The agent may have retired here. If the home itself sent it, the parcel is slow, and the sender must
             // wait.
