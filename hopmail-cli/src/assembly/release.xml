@@ -19,6 +19,7 @@
         <include>README.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>experiments/**</include>
         <include>journal/**</include>
         <include>scripts/find-jdk.sh</include>
         <include>workloads/**</include>

@@ -1,8 +1,10 @@
 package dev.hopmail.bench.workload;
 
+import dev.hopmail.runtime.cluster.Durations;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -10,14 +12,17 @@ import java.util.stream.Collectors;
 /** Reads and writes times, sizes and words. Bad text throws {@link IllegalArgumentException}. */
 public final class Units {
     private static final Pattern QUANTITY = Pattern.compile("(-?\\d{1,15}) *([A-Za-z]+)");
-    private static final Map<String, Long> TIMES = Map.of("us", 1L, "ms", 1_000L, "s", 1_000_000L, "m", 60_000_000L);
     private static final Map<String, Long> SIZES = Map.of("B", 1L, "KiB", 1L << 10, "MiB", 1L << 20, "GiB", 1L << 30);
     private static final long LARGEST = 1L << 50;
 
     private Units() {}
 
+    /** In microseconds. */
     static long signedTime(String text) {
-        return quantity(text, TIMES, "a time: an integer and us, ms, s or m, such as \"250ms\"");
+        String bare = text.strip();
+        boolean negative = bare.startsWith("-");
+        long micros = TimeUnit.MICROSECONDS.convert(Durations.parse(negative ? bare.substring(1) : bare));
+        return (negative ? -1 : 1) * scaled(text, micros, 1);
     }
 
     static long time(String text) {
@@ -25,16 +30,16 @@ public final class Units {
     }
 
     static long size(String text) {
-        return notNegative(text, quantity(text, SIZES, "a size: an integer and B, KiB, MiB or GiB, such as \"4KiB\""));
+        Matcher match = QUANTITY.matcher(text.strip());
+        Long unit = match.matches() ? SIZES.get(match.group(2)) : null;
+        if (unit == null) {
+            throw new IllegalArgumentException(
+                    "\"" + text + "\" is not a size: an integer and B, KiB, MiB or GiB, such as \"4KiB\"");
+        }
+        return notNegative(text, scaled(text, Long.parseLong(match.group(1)), unit));
     }
 
-    private static long quantity(String text, Map<String, Long> units, String wanted) {
-        Matcher match = QUANTITY.matcher(text.strip());
-        Long unit = match.matches() ? units.get(match.group(2)) : null;
-        if (unit == null) {
-            throw new IllegalArgumentException("\"" + text + "\" is not " + wanted);
-        }
-        long number = Long.parseLong(match.group(1));
+    private static long scaled(String text, long number, long unit) {
         if (Math.abs(number) > LARGEST / unit) {
             throw new IllegalArgumentException("\"" + text + "\" is too large");
         }

@@ -43,7 +43,7 @@ public final class InspectCommand extends AgentCommand {
         DiagnosisText diagnosis = DiagnosisText.of(found);
         Map<String, JsonNode> state = new TreeMap<>();
         try {
-            stored.join().values().forEach((key, bytes) -> state.put(key, Json.of(bytes)));
+            stored.join().values().forEach((key, bytes) -> state.put(key, PayloadJson.of(bytes)));
         } catch (CompletionException e) {
             // The agent that has filled its servers' memory is the very one that an operator needs to see.
             if (!(e.getCause() instanceof HopmailException refusal && refusal.problem() == Problem.CONFLICT)) {

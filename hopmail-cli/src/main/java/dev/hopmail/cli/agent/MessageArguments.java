@@ -38,7 +38,8 @@ final class MessageArguments {
             throw new IllegalArgumentException("give the message's JSON or --file, not both");
         }
         byte[] json = file == null
-                ? Json.compact(Objects.requireNonNullElse(fields, "{}").getBytes(StandardCharsets.UTF_8), "the message")
+                ? PayloadJson.compact(
+                        Objects.requireNonNullElse(fields, "{}").getBytes(StandardCharsets.UTF_8), "the message")
                 : read(file);
         return Limits.checkSize(new Payload(kind, json));
     }
@@ -52,7 +53,7 @@ final class MessageArguments {
                 throw new IllegalArgumentException(
                         source + " is over a message's limit of " + Limits.MESSAGE_BYTES + " bytes");
             }
-            return Json.compact(text, source);
+            return PayloadJson.compact(text, source);
         }
     }
 }

@@ -61,7 +61,7 @@ public final class DrainCommand extends OperatorCommand {
     private static String parked(long count) {
         return count == 0
                 ? ""
-                : "\nParked there: " + count + (count == 1 ? " agent" : " agents")
+                : " Parked there: " + count + (count == 1 ? " agent" : " agents")
                         + " that asked to stay. Mail is kept, and waits for the drain to end or for \"hopmail move\".";
     }
 }

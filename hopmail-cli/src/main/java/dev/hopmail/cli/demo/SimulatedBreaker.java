@@ -2,26 +2,22 @@ package dev.hopmail.cli.demo;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.hopmail.api.Connector;
+import dev.hopmail.api.Payload;
+import dev.hopmail.bench.breaker.Breaker;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A breaker behind a webhook that stores ids. It drops every tenth reply after acting, to force retries. */
+/** The bench's {@link Breaker} behind a webhook. It drops every tenth reply after acting, to force retries. */
 final class SimulatedBreaker implements AutoCloseable {
     private final HttpServer server;
-    private final Set<String> ids = new HashSet<>();
-    private final Map<String, Long> incarnations = new HashMap<>();
-    private final Map<String, List<Integer>> operations = new HashMap<>();
-    private int repeats;
+    private final Breaker breaker = new Breaker();
+    private int operated;
 
     SimulatedBreaker() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", this::handle);
@@ -33,33 +29,33 @@ final class SimulatedBreaker implements AutoCloseable {
     }
 
     /** The orders for which it moved on that agent's command, oldest first. */
-    synchronized List<Integer> operations(String agent) {
-        return List.copyOf(operations.getOrDefault(agent, List.of()));
+    List<Integer> operations(String agent) {
+        return breaker.operations().stream()
+                .map(Breaker.Operation::command)
+                .filter(command -> command.agent().equals(agent))
+                .map(command -> command.payload().as(Integer.class))
+                .toList();
     }
 
-    synchronized int repeats() {
-        return repeats;
+    int repeats() {
+        return Math.toIntExact(breaker.repeats());
     }
 
     private synchronized void handle(HttpExchange exchange) throws IOException {
         try (exchange) {
             JsonNode body = JsonMapper.shared().readTree(exchange.getRequestBody());
-            String id = body.get("id").asString();
-            String agent = body.get("agent").asString();
             int order = body.get("command").get("order").asInt();
-            long incarnation = Long.parseLong(exchange.getRequestHeaders().getFirst("Hopmail-Incarnation"));
-            boolean fenced = incarnations.merge(agent, incarnation, Math::max) > incarnation;
-            if (ids.contains(id)) {
-                repeats++;
-                confirm(exchange, order);
-            } else if (fenced) {
+            long repeats = breaker.repeats();
+            Connector.Result result = breaker.perform(new Connector.Command(
+                    body.get("id").asString(),
+                    body.get("agent").asString(),
+                    Long.parseLong(exchange.getRequestHeaders().getFirst("Hopmail-Incarnation")),
+                    body.get("device").asString(),
+                    Payload.of(order)));
+            if (!result.confirmed()) {
                 exchange.sendResponseHeaders(412, -1);
-            } else {
-                ids.add(id);
-                operations.computeIfAbsent(agent, _ -> new ArrayList<>()).add(order);
-                if (ids.size() % 10 != 0) {
-                    confirm(exchange, order);
-                }
+            } else if (breaker.repeats() > repeats || ++operated % 10 != 0) {
+                confirm(exchange, order);
             }
         }
     }

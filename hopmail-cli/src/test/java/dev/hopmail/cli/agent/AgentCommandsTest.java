@@ -35,7 +35,7 @@ class AgentCommandsTest {
         device.start();
         cli = new Cli(
                 folder,
-                Map.of("hook.url", "http://127.0.0.1:" + device.getAddress().getPort()));
+                Map.of("hook.url", "http://127.0.0.1:" + device.getAddress().getPort(), "hook.devices", "pump, valve"));
         cli.ok("deploy", cli.jar(Scribe.class));
     }
 
@@ -43,6 +43,29 @@ class AgentCommandsTest {
     static void stop() {
         device.stop(0);
         cli.close();
+    }
+
+    @Test
+    void anAgentFindsHostsByTheirDevices() throws InterruptedException {
+        cli.ok("spawn", "finder", "Scribe");
+
+        Cli.until(() -> cli.ok("send", "finder", "Find", say("valve"), "--wait").contains("host-0 host-1 host-2"));
+        assertThat(cli.ok("send", "finder", "Find", say("pipe"), "--wait")).doesNotContain("host-");
+    }
+
+    @Test
+    void aDrainSaysWhatItParksAndTheHostCannotBeRemoved() {
+        cli.ok("spawn", "rooted", "Scribe", "--host", "host-2");
+        cli.ok("send", "rooted", "Stay", say(""), "--wait");
+        try {
+            assertThat(cli.ok("drain", "host-2")).contains("Safe to switch off", "Parked there: 1 agent ");
+            assertThat(cli.ok("agents", "--phase", "parked")).containsPattern("rooted +Scribe +host-2");
+            assertThat(cli.fails("hosts", "remove", "host-2")).contains("parked agents (1)");
+            cli.ok("send", "rooted", "Say", say("kept"));
+        } finally {
+            cli.ok("drain", "host-2", "--undo");
+        }
+        assertThat(cli.ok("send", "rooted", "Say", say("!"), "--wait")).contains("kept!");
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.hopmail.cli.agent;
 
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Effect;
+import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Turn;
@@ -18,6 +19,9 @@ public final class Scribe implements Agent {
         switch (message.payload().kind()) {
             case "Fail" -> throw new IllegalStateException(text);
             case "Operate" -> turn.effect(Effect.of("hook", text, true));
+            case "Stay" -> turn.stay();
+            case "Find" ->
+                turn.set(HEARD, String.join(" ", turn.hosts(HostFilter.all().withDevice(text))));
             default -> turn.set(HEARD, turn.get(HEARD, "") + text);
         }
         turn.reply(new Say(turn.get(HEARD, "")));

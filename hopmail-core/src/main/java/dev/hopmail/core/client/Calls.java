@@ -50,7 +50,7 @@ final class Calls {
     private final long timeoutNanos;
     private final Lines lines;
     private final Hints hints;
-    private final Backstop backstop;
+    private final RepeatPolicy backstop;
     private final HeldPosts held = new HeldPosts();
     private final Map<Integer, Window> windows = new LinkedHashMap<>();
     private final Map<Long, Attempt> pending = new LinkedHashMap<>();
@@ -70,7 +70,7 @@ final class Calls {
         this.timeoutNanos = timeoutNanos;
         this.lines = new Lines(env, seeds);
         this.hints = new Hints(HINT_NANOS, env.nanos());
-        this.backstop = new Backstop(env.nanos());
+        this.backstop = new RepeatPolicy(env.nanos());
         this.refreshedAt = env.nanos() - REFRESH_NANOS;
     }
 
@@ -435,11 +435,11 @@ final class Calls {
         if (doubtful && call.doubtedAt == null) {
             call.doubtedAt = now;
         }
-        long wait = Backstop.backedOff(PAUSE_NANOS, call);
+        long wait = RepeatPolicy.backedOff(PAUSE_NANOS, call);
         long age = now - call.startedAt;
         boolean waits = (problem == call.passing && age < call.passingNanos)
                 || (doubtful && now - Objects.requireNonNull(call.doubtedAt) < DOUBT_NANOS);
-        if (waits && age + wait < call.timeoutNanos - 2 * Backstop.MIN_PATIENCE_NANOS) {
+        if (waits && age + wait < call.timeoutNanos - 2 * RepeatPolicy.MIN_PATIENCE_NANOS) {
             call.waits++;
             pause(call, now + wait);
             if (problem == Problem.OUT_OF_ORDER) {

@@ -194,8 +194,8 @@ public final class Operator {
         if (progress.parked() > 0) {
             throw new HopmailException(
                     Problem.CONFLICT,
-                    progress.parked()
-                            + " agents are parked on those hosts; list them with: hopmail agents --phase parked,"
+                    "those hosts have parked agents (" + progress.parked()
+                            + "); list them with: hopmail agents --phase parked,"
                             + " and give each another host with: hopmail move");
         }
         ask(new RosterRequest.RemoveHosts(hosts));

@@ -2,17 +2,23 @@ package dev.hopmail.runtime.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.link.FrameQueue;
 import dev.hopmail.core.link.FrameReader;
+import dev.hopmail.core.mail.Content;
+import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.wire.WireTypes;
 import java.io.ByteArrayOutputStream;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -134,6 +140,16 @@ final class FrameFuzzTest {
             byte[] bytes = new byte[random.nextInt(20) == 0 ? 5_000 : random.nextInt(8)];
             random.nextBytes(bytes);
             return bytes;
+        } else if (type == Actions.class) {
+            List<Action> actions = new ArrayList<>();
+            for (int left = random.nextInt(3); left > 0; left--) {
+                actions.add((Action) draw(Action.class, random));
+            }
+            return Actions.of(actions);
+        } else if (type == Content.class) {
+            return new Entry.Letter("", 0, 0, (Payload) draw(Payload.class, random), null).content();
+        } else if (type == Instant.class) {
+            return Instant.ofEpochSecond(random.nextInt(), random.nextInt(1_000_000_000));
         } else if (type.isEnum()) {
             return type.getEnumConstants()[random.nextInt(type.getEnumConstants().length)];
         } else if (type.isRecord()) {

@@ -206,7 +206,9 @@ public final class Census {
             described.add(new DepotStatus.HostStatus(host.name(), session.inSession(), others, parked, offset));
             if (parked > 0 && !host.draining()) {
                 alerts.add(new DepotStatus.Alert(
-                        "parked", host.name(), parked + " agents stay until it returns, or until they are moved"));
+                        "parked",
+                        host.name(),
+                        "its parked agents (" + parked + ") wait for it to return, or to be moved"));
             }
             if (session.down && others > 0) {
                 alerts.add(new DepotStatus.Alert("unseated", host.name(), others + " agents wait for a live host"));

@@ -9,14 +9,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class JsonTest {
+class PayloadJsonTest {
     @ParameterizedTest
     @CsvSource({"UTF-8", "UTF-16LE", "UTF-16BE"})
     void readsFilesAsEditorsSaveThem(Charset charset) {
         byte[] saved =
                 "\uFEFF{\r\n  \"site\" : \"Béziers\",\r\n\t\"kv\": 11.10000000000000000010 }\r\n\r\n".getBytes(charset);
 
-        assertThat(Json.compact(saved, "a.json"))
+        assertThat(PayloadJson.compact(saved, "a.json"))
                 .asString(UTF_8)
                 .isEqualTo("{\"site\":\"Béziers\",\"kv\":11.10000000000000000010}");
     }
@@ -31,12 +31,12 @@ class JsonTest {
             """)
     void namesTheLineOfAMistake(String text, String cause) {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> Json.compact(text.replace("~", "\r\n").getBytes(UTF_8), "a.json"))
+                .isThrownBy(() -> PayloadJson.compact(text.replace("~", "\r\n").getBytes(UTF_8), "a.json"))
                 .withMessageContainingAll("a.json", cause);
     }
 
     @Test
     void showsBytesThatAreNotJsonAsBase64() {
-        assertThat(Json.of(new byte[] {1, 2, 3}).toString()).isEqualTo("{\"base64\":\"AQID\"}");
+        assertThat(PayloadJson.of(new byte[] {1, 2, 3}).toString()).isEqualTo("{\"base64\":\"AQID\"}");
     }
 }

@@ -4,7 +4,7 @@ package dev.hopmail.core.client;
  * Decides when an unanswered call is asked after. Links lose nothing while they last, so waiting mostly means a queue,
  * which repeats would only lengthen. But a call can be lost beyond its link, between a home and a depot.
  */
-final class Backstop {
+final class RepeatPolicy {
     static final long MIN_PATIENCE_NANOS = 125_000_000;
 
     private static final long MAX_PATIENCE_NANOS = 2_000_000_000;
@@ -17,7 +17,7 @@ final class Backstop {
     private long usualNanos;
     private long spentUntil;
 
-    Backstop(long now) {
+    RepeatPolicy(long now) {
         spentUntil = now - BURST_NANOS;
     }
 

@@ -8,7 +8,7 @@ import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** JSON as people write it, and stored bytes as JSON. */
-final class Json {
+final class PayloadJson {
     // Decimals are kept as written, so that the agent gets the very number that was typed.
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -16,7 +16,7 @@ final class Json {
             .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .build();
 
-    private Json() {}
+    private PayloadJson() {}
 
     /** Checks one JSON value and gives it without spacing, so that a retry from a reformatted file is the same message. */
     static byte[] compact(byte[] text, String source) {
