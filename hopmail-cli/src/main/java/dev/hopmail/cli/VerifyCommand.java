@@ -69,6 +69,11 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(names = "--rate", paramLabel = "N", description = "Pipelined messages a second. Default: 200.")
     private int rate = 200;
 
+    // It adds faults under overload and the return of goodput. It is off because the flood takes every core and crowds
+    // out the usual load's rarer races, so run the check both ways. See journal/checking-overload.md.
+    @Option(names = "--overload", description = "Flood the cluster while the faults last, and see goodput return.")
+    private boolean overload;
+
     @Option(
             names = "--district-size",
             split = ",",
@@ -100,7 +105,7 @@ public final class VerifyCommand implements Callable<Integer> {
         if (rate < 1 || rate > 10_000 || !duration.isPositive()) {
             throw new IllegalArgumentException("--rate must be from 1 to 10000, and --duration more than 0s");
         }
-        Verification verification = new Verification(seed, duration, rate, output::progress);
+        Verification verification = new Verification(seed, duration, rate, overload, output::progress);
         if (running != null) {
             Target target = target(running);
             InetSocketAddress devices = Addresses.parse(running.devices);

@@ -33,8 +33,9 @@ import java.util.function.Consumer;
  * @param seed fixes the faults. The errands also depend on how threads interleave.
  * @param duration the least time that the load lasts
  * @param rate pipelined messages a second
+ * @param overload whether a flood runs beside the faults
  */
-public record Verification(long seed, Duration duration, int rate, Consumer<String> progress) {
+public record Verification(long seed, Duration duration, int rate, boolean overload, Consumer<String> progress) {
     private static final List<Integer> REGION_HOSTS = List.of(2, 2, 2);
 
     /**
@@ -57,7 +58,7 @@ public record Verification(long seed, Duration duration, int rate, Consumer<Stri
             try (LocalCluster cluster = LocalCluster.of(folder).testing().build()) {
                 cluster.start();
                 try (ClientNode client = cluster.connect();
-                        Load load = new Load(target, devices, recorder, seed)) {
+                        Load load = new Load(target, devices, recorder, seed, overload)) {
                     WitnessJar.deploy(client, 0);
                     Nemesis nemesis = new Nemesis(cluster, client, recorder, seed);
                     return load.run(rate, () -> nemesis.run(faults, duration), nemesis);
@@ -73,7 +74,7 @@ public record Verification(long seed, Duration duration, int rate, Consumer<Stri
         }
         Recorder recorder = new Recorder(progress);
         try (Devices devices = new Devices(devicesAddress, recorder, seed);
-                Load load = new Load(target, devices, recorder, seed)) {
+                Load load = new Load(target, devices, recorder, seed, overload)) {
             return load.run(rate, () -> sitOut(recorder), HostClocks.UNTOUCHED);
         }
     }

@@ -23,6 +23,12 @@ public record Errand(String id, List<Task> tasks) {
         OPERATE,
         /** An effect on a device that stores none. */
         OPERATE_PLAIN,
+        /** A read of a device that stores ids. */
+        READ,
+        /** Compare the stored {@link Sample} with what was written, and store another. */
+        COMPARE,
+        /** Start a {@link Flood} to the target. */
+        FLOOD,
         RETIRE,
         /** Hop now, and again in each of the next arrivals, among the hosts that the target lists. */
         ROAM,
@@ -39,7 +45,7 @@ public record Errand(String id, List<Task> tasks) {
     /**
      * One call on the turn.
      *
-     * @param target an agent, a host, a timer or a device
+     * @param target an agent, a host, a timer or a device, which is bound to a host if its name ends in {@code @HOST}
      * @param millis a timer's delay, a stall's length, or an effect's deadline with 0 for none
      * @param then the tasks of the errand that this one sends, or leaves with its timer
      */

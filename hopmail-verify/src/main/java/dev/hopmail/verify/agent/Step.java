@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number counts from 0
  * @param nonce drawn afresh by each run of a handler, so it tells the run that committed from those that did not
+ * @param millis when it ran, by the machine's clock
  * @param subject the id of the errand or effect, or the host of a hop
  * @param detail the sender, the timer's name, the receiver of returned mail, or how it arrived or ended
  * @param inline whether the handler ran on the host's network thread
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record Step(
         int number,
         int nonce,
+        long millis,
         long incarnation,
         String host,
         boolean inline,
@@ -33,15 +35,16 @@ public record Step(
         HOP_FAILED,
         OUTCOME,
         RETURNED,
-        COPY
+        COPY,
+        READING
     }
 
     /**
      * A task that was done.
      *
-     * @param effect the id that an effect was given, or else empty
+     * @param effect the id that an effect or a read was given, or how a comparison ended, or else empty
      * @param due when its timer falls due, or its effect's deadline, by its host's clock, in milliseconds since 1970, or else 0
-     * @param setAt when that timer was set, by the machine's clock, which no fault moves and Hopmail does not supply
+     * @param setAt when that was set, by the machine's clock, which no fault moves and Hopmail does not supply
      */
     public record Act(Errand.Verb verb, String target, String effect, long due, long setAt) {}
 

@@ -1,5 +1,7 @@
 package dev.hopmail.verify.agent;
 
+import dev.hopmail.api.DeviceReading;
+import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Effect;
@@ -32,6 +34,11 @@ public final class Witness implements Agent {
     public static final String TYPE = Witness.class.getSimpleName();
     public static final String CONNECTOR = "verify-ids";
     public static final String PLAIN_CONNECTOR = "verify-plain";
+    /** A device that is always busy, so its commands are repeated until their deadline or their withdrawal. */
+    public static final String STUBBORN = "stubborn";
+
+    public static final String STEP_KEY = "step-";
+    public static final char AT_HOST = '@';
     public static final char MORTAL = '~';
     public static final StateKey<Integer> COUNT = StateKey.of("count", Integer.class);
     public static final StateKey<Tour> TOUR = StateKey.of("tour", Tour.class);
@@ -50,7 +57,12 @@ public final class Witness implements Agent {
     public record Command(String token) {}
 
     public static StateKey<Step> step(int number) {
-        return StateKey.of("step-" + number, Step.class);
+        return StateKey.of(STEP_KEY + number, Step.class);
+    }
+
+    /** The host that a device's name binds its commands to, or empty. */
+    public static String namedHost(String device) {
+        return device.indexOf(AT_HOST) < 0 ? "" : device.substring(device.indexOf(AT_HOST) + 1);
     }
 
     public static boolean isMortal(String agent) {
@@ -59,6 +71,10 @@ public final class Witness implements Agent {
 
     @Override
     public void onMessage(Turn turn, Message message) {
+        if (message.is(Flood.Drop.class)) {
+            Flood.take(turn, message.as(Flood.Drop.class));
+            return;
+        }
         if (message.is(Step.class)) {
             take(turn, Cause.COPY, "", message.sender(), List.of(), message.as(Step.class));
             return;
@@ -72,6 +88,10 @@ public final class Witness implements Agent {
 
     @Override
     public void onTimer(Turn turn, Timer timer) {
+        if (timer.name().equals(Flood.TIMER)) {
+            Flood.pour(turn, timer.payload().as(String.class));
+            return;
+        }
         Errand errand = timer.payload().as(Errand.class);
         take(turn, Cause.TIMER, errand.id(), timer.name(), errand.tasks(), null);
     }
@@ -89,6 +109,11 @@ public final class Witness implements Agent {
     @Override
     public void onOutcome(Turn turn, Outcome outcome) {
         note(turn, Cause.OUTCOME, outcome.id(), outcome.status().name());
+    }
+
+    @Override
+    public void onReading(Turn turn, DeviceReading reading) {
+        note(turn, Cause.READING, reading.id(), reading.answered() ? reading.as(Long.class).toString() : reading.status().name());
     }
 
     @Override
@@ -143,7 +168,7 @@ public final class Witness implements Agent {
         }
         boolean bundled = !Objects.equals(Witness.class.getClassLoader(), Agent.class.getClassLoader());
         Step step = new Step(
-                number, nonce, turn.incarnation(), turn.host(), inline(), bundled, cause, subject, detail, acts, copy);
+                number, nonce, System.currentTimeMillis(), turn.incarnation(), turn.host(), inline(), bundled, cause, subject, detail, acts, copy);
         turn.set(step(number), step);
         if (isMortal(turn.self())) {
             turn.send(turn.self().substring(0, turn.self().indexOf(MORTAL)), step);
@@ -179,9 +204,19 @@ public final class Witness implements Agent {
             case POISON -> throw new IllegalStateException(POISONED);
             case SLEEP, SPIN -> stall(task);
             case PAD -> {}
+            case FLOOD -> Flood.pour(turn, task.target());
+            case COMPARE -> effectId = Sample.compareAndReplace(turn);
+            case READ -> {
+                Instant deadline = turn.now().plusMillis(task.millis());
+                effectId = turn.read(DeviceRead.of(CONNECTOR, task.target(), new Command(token)).before(deadline));
+                due = deadline.toEpochMilli();
+            }
             case OPERATE, OPERATE_PLAIN -> {
                 String connector = task.verb() == Errand.Verb.OPERATE ? CONNECTOR : PLAIN_CONNECTOR;
                 Effect effect = Effect.of(connector, task.target(), new Command(token));
+                if (!namedHost(task.target()).isEmpty()) {
+                    effect = effect.at(namedHost(task.target()));
+                }
                 if (task.millis() != 0) {
                     Instant deadline = turn.now().plusMillis(task.millis());
                     effect = effect.before(deadline);

@@ -1,5 +1,6 @@
 package dev.hopmail.verify.check;
 
+import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.api.Outcome.Status;
 import dev.hopmail.verify.agent.Errand.Verb;
 import dev.hopmail.verify.agent.Step.Cause;
@@ -20,13 +21,10 @@ final class EffectChecks {
         List<Operation> operations = ledger.evidence.operations().stream()
                 .filter(operation -> operation.storesIds() == storesIds)
                 .toList();
-        Map<String, List<Operation>> byToken = new HashMap<>();
-        operations.forEach(operation -> byToken.computeIfAbsent(operation.token(), _ -> new ArrayList<>())
-                .add(operation));
         Map<String, Places.Place> places = Places.of(ledger);
         for (Output effect : ledger.outputs.values()) {
             if (effect.act().verb() == (storesIds ? Verb.OPERATE : Verb.OPERATE_PLAIN)) {
-                List<Operation> got = byToken.getOrDefault(effect.token(), List.of());
+                List<Operation> got = ledger.attempts(effect);
                 List<Status> heard = outcomes(ledger, effect);
                 verdict.saw(heard.isEmpty() ? "no outcome" : heard.getFirst());
                 Places.Place place = Objects.requireNonNull(places.get(effect.token()));
@@ -38,7 +36,7 @@ final class EffectChecks {
                                                 .equals(got.getFirst().host())),
                         () -> effect + " is for " + place.hosts() + ", and went to " + got);
                 boolean mayGiveUp =
-                        !storesIds || effect.act().due() != 0 || place.displaced() || movedMeanwhile(ledger, effect);
+                        !storesIds || effect.act().due() != 0 || effect.act().target().equals(Witness.STUBBORN) || place.displaced() || movedMeanwhile(ledger, effect);
                 verdict.require(
                         got.stream().allMatch(operation -> isFor(effect, operation))
                                 && agree(heard, got, storesIds, mayGiveUp),
@@ -59,8 +57,8 @@ final class EffectChecks {
                 .anyMatch(taken -> taken.step().incarnation() != effect.step().incarnation());
     }
 
-    private static boolean isFor(Output effect, Operation operation) {
-        return operation.id().equals(effect.act().effect())
+    static boolean isFor(Output effect, Operation operation) {
+        return operation.storesIds() == (effect.act().verb() != Verb.OPERATE_PLAIN) && operation.id().equals(effect.act().effect())
                 && operation.agent().equals(effect.agent())
                 && operation.device().equals(effect.act().target())
                 && operation.incarnation() >= effect.step().incarnation();

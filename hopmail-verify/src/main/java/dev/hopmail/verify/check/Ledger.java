@@ -23,6 +23,15 @@ final class Ledger {
         boolean isMail() {
             return act.verb() == Verb.SEND || act.verb() == Verb.CREATE;
         }
+
+        boolean isForDevice() {
+            return act.verb() == Verb.OPERATE || act.verb() == Verb.OPERATE_PLAIN || act.verb() == Verb.READ;
+        }
+
+        /** Commands with the same one go one at a time. Reads use the connector that stores ids. */
+        List<Object> queue() {
+            return List.of(agent, act.verb() == Verb.OPERATE_PLAIN, act.target());
+        }
     }
 
     final Evidence evidence;
@@ -35,8 +44,13 @@ final class Ledger {
 
     private final Map<Cause, Map<String, List<Taken>>> bySubject = new EnumMap<>(Cause.class);
 
+    private final Map<String, List<Integer>> placesByToken = new HashMap<>();
+
     Ledger(Evidence evidence) {
         this.evidence = evidence;
+        for (int i = 0; i < evidence.operations().size(); i++) {
+            placesByToken.computeIfAbsent(evidence.operations().get(i).token(), _ -> new ArrayList<>()).add(i);
+        }
         evidence.sends().forEach(send -> sends.put(send.errand().id(), send));
         histories.putAll(evidence.histories());
         evidence.histories().values().stream().flatMap(List::stream).forEach(step -> {
@@ -65,6 +79,28 @@ final class Ledger {
 
     List<Taken> applied(String errand) {
         return steps(Cause.MAIL, errand);
+    }
+
+    List<Evidence.Guard> guards(Evidence.Trial trial) {
+        return evidence.guards().stream().filter(guard -> guard.trial() == trial).toList();
+    }
+
+    /** The places in the list of operations of the attempts at that effect or read. */
+    List<Integer> places(Output act) {
+        return placesByToken.getOrDefault(act.token(), List.of());
+    }
+
+    List<Evidence.Operation> attempts(Output act) {
+        return places(act).stream().map(evidence.operations()::get).toList();
+    }
+
+    /** How an effect or a read ended, and then how it was resolved. */
+    List<Step> endings(Output act) {
+        return steps(act.act().verb() == Verb.READ ? Cause.READING : Cause.OUTCOME, act.act().effect()).stream().map(Taken::step).toList();
+    }
+
+    boolean endedAs(Output act, Enum<?> status) {
+        return !endings(act).isEmpty() && endings(act).getFirst().detail().equals(status.name());
     }
 
     List<Step> history(String agent) {

@@ -1,5 +1,9 @@
 package dev.hopmail.verify.check;
 
+import dev.hopmail.verify.agent.Errand.Verb;
+import dev.hopmail.client.Problem;
+import java.util.stream.Collectors;
+import java.util.Set;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.agent.Step.Cause;
@@ -21,6 +25,7 @@ final class MailChecks {
     static void saved(Ledger ledger, Verdict verdict) {
         verdict.needs(Via.SENDER, Via.JAVA, Via.HTTP);
         GuardChecks.expect(ledger, verdict, Trial.AUDITED_SKIP, Guard.ACCEPTED);
+        GuardChecks.expect(ledger, verdict, Trial.SKIPPED_REPLY, Problem.SKIPPED.name());
         for (Send send : ledger.evidence.sends()) {
             if (send.acknowledged()) {
                 verdict.saw(send.via());
@@ -46,17 +51,63 @@ final class MailChecks {
         }
     }
 
+    static void notSaved(Ledger ledger, Verdict verdict) {
+        verdict.needs(Via.JAVA, Via.HTTP);
+        for (Guard guard : ledger.guards(Trial.NOT_SAVED)) {
+            verdict.saw(guard.via());
+            verdict.require(ledger.applied(guard.subject()).isEmpty(), () -> "the mail was applied in " + guard);
+        }
+    }
+
+    static void firstMessage(Ledger ledger, Verdict verdict) {
+        for (Send send : ledger.evidence.sends()) {
+            if (send.via() == Via.CREATION) {
+                comesFirst(ledger, verdict, send.errand().id(), "from clients");
+            }
+        }
+        for (Output mail : ledger.outputs.values()) {
+            if (mail.act().verb() == Verb.CREATE) {
+                comesFirst(ledger, verdict, mail.token(), "from agents");
+            }
+        }
+    }
+
+    /** What its creator had sent to the name before stays ahead of it. */
+    private static void comesFirst(Ledger ledger, Verdict verdict, String errand, String kind) {
+        for (Taken first : ledger.applied(errand)) {
+            verdict.saw(kind);
+            verdict.require(
+                    ledger.history(first.agent()).stream()
+                            .filter(step -> step.cause() == Cause.MAIL && step.number() < first.step().number())
+                            .allMatch(step -> ledger.outputs.containsKey(errand) && step.detail().equals(first.step().detail())),
+                    () -> "other mail came before " + first);
+        }
+    }
+
+    static void recalled(Ledger ledger, Verdict verdict) {
+        for (Guard guard : ledger.guards(Trial.RECALLED_MAIL)) {
+            for (Taken turn : ledger.applied(guard.subject())) {
+                String mail = turn.step().token(turn.agent(), 0);
+                verdict.saw("recalled");
+                verdict.require(
+                        ledger.applied(mail).isEmpty() && ledger.steps(Cause.RETURNED, mail).size() == 1,
+                        () -> "the mail of " + turn + " did not come back once");
+            }
+        }
+    }
+
     static void betweenAgents(Ledger ledger, Verdict verdict) {
+        Set<String> recalled = ledger.guards(Trial.RECALL).stream().map(Guard::subject).collect(Collectors.toSet());
         for (Output mail : ledger.outputs.values()) {
             if (mail.isMail()) {
                 List<Taken> applied = ledger.applied(mail.token());
                 List<Taken> returned = ledger.steps(Cause.RETURNED, mail.token());
-                verdict.saw(returned.isEmpty() ? "applied" : "returned");
+                verdict.saw(returned.isEmpty() ? "applied" : Witness.isMortal(mail.act().target()) ? "returned" : "recalled");
                 verdict.require(
                         applied.size() + returned.size() == 1
                                 && Ledger.allAt(mail.act().target(), applied)
                                 && Ledger.allAt(mail.agent(), returned)
-                                && (returned.isEmpty()
+                                && (returned.isEmpty() || recalled.contains(mail.agent())
                                         || Witness.isMortal(mail.act().target())),
                         () -> mail + " was applied as " + applied + " and returned as " + returned);
             }

@@ -1,5 +1,6 @@
 package dev.hopmail.verify.check;
 
+import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.verify.agent.Errand.Verb;
 import dev.hopmail.verify.agent.Step;
@@ -10,7 +11,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Where each effect may act: on the host that its agent last chose. That is the host of its turn, unless a fault or a
+ * Where each effect may act: on the host that it names, or else that its agent last chose. That is the host of its turn, unless a fault or a
  * drain put the agent there. Then it is one of those asked for, since the agent may have passed one without a turn.
  */
 final class Places {
@@ -52,7 +53,9 @@ final class Places {
                     wanted = Set.copyOf(List.of(act.target().split(",")));
                     asked.addAll(wanted);
                 } else if (!act.effect().isEmpty()) {
-                    places.put(step.token(agent, i), place);
+                    String named = Witness.namedHost(act.target());
+                    boolean here = place.hosts().equals(Set.of(named)) && !place.displaced();
+                    places.put(step.token(agent, i), named.isEmpty() ? place : new Place(Set.of(named), !here));
                 }
             }
         }

@@ -14,11 +14,19 @@ public enum Promise {
     EFFECTS_ONCE("Effects act once, with ids", (ledger, verdict) -> EffectChecks.check(ledger, verdict, true)),
     EFFECTS_AT_MOST_ONCE(
             "Effects act at most once, without ids", (ledger, verdict) -> EffectChecks.check(ledger, verdict, false)),
+    DEADLINES("Deadlines and withdrawals hold", DeadlineChecks::check),
+    DEVICE_READS("A device's reading is its own", DeviceReadChecks::check),
+    VALUES("Values read as written", TurnChecks::values),
+    FIRST_MESSAGE("A creation's message is first", MailChecks::firstMessage),
+    NOT_SAVED("Not saved means never", MailChecks::notSaved),
+    RECALL("Recalled mail comes back", MailChecks::recalled),
     CURRENT_READS("Reads are current", ReadChecks::current),
     NO_FALSE_RECEIPT("No false receipt", GuardChecks::receipts),
     NAMES("Names are used once", GuardChecks::names),
     ROLES("Roles and sender names", GuardChecks::roles),
-    RECOVERY("Faults cost only time", TurnChecks::recovery);
+    RECOVERY("Faults cost only time", TurnChecks::recovery),
+    FLOOD("A flood loses nothing", OverloadChecks::flood),
+    GOODPUT("Goodput returns", OverloadChecks::goodput);
 
     final String title;
 
@@ -28,5 +36,9 @@ public enum Promise {
     Promise(String title, BiConsumer<Ledger, Verdict> check) {
         this.title = title;
         this.check = check;
+    }
+
+    boolean needsOverload() {
+        return this == FLOOD || this == GOODPUT;
     }
 }

@@ -1,5 +1,7 @@
 package dev.hopmail.verify.check;
 
+import dev.hopmail.verify.agent.Sample;
+import java.util.HashSet;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Errand.Task;
 import dev.hopmail.verify.agent.Errand.Verb;
@@ -123,6 +125,17 @@ final class TurnChecks {
                         follow(ledger, verdict, new Errand(token, tasks.get(i).then()));
                     }
                 });
+    }
+
+    static void values(Ledger ledger, Verdict verdict) {
+        Set<String> compared = new HashSet<>();
+        for (Ledger.Output output : ledger.outputs.values()) {
+            if (output.act().verb() == Verb.COMPARE) {
+                String due = compared.add(output.agent()) ? Sample.FIRST : Sample.EQUAL;
+                verdict.saw(due);
+                verdict.require(output.act().effect().equals(due), () -> "a value changed before " + output);
+            }
+        }
     }
 
     /** Replays each history against a table of the timers that are set. */

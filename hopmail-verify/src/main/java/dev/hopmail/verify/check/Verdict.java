@@ -30,18 +30,22 @@ public final class Verdict {
         this.promise = promise;
     }
 
-    /** One verdict for each promise, in their order. */
+    /** One verdict for each promise, in their order. Those about overload are left out of a run without it. */
     public static List<Verdict> of(Evidence evidence) {
         Ledger ledger = new Ledger(evidence);
         List<Verdict> verdicts =
-                Arrays.stream(Promise.values()).map(Verdict::new).toList();
+                Arrays.stream(Promise.values()).filter(promise -> !promise.needsOverload() || !evidence.flows().isEmpty()).map(Verdict::new).toList();
         verdicts.forEach(verdict -> verdict.promise.check.accept(ledger, verdict));
         return verdicts;
     }
 
     /** Counts one observation of that kind. */
     void saw(Object kind) {
-        observed.merge(label(kind), 1L, Long::sum);
+        saw(kind, 1);
+    }
+
+    void saw(Object kind, long times) {
+        observed.merge(label(kind), times, Long::sum);
     }
 
     /** Leaves the promise unchecked unless there are observations of each of those kinds. */

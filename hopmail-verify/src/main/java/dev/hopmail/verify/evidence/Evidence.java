@@ -1,5 +1,6 @@
 package dev.hopmail.verify.evidence;
 
+import dev.hopmail.verify.agent.Flood;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Step;
@@ -15,6 +16,8 @@ import tools.jackson.databind.json.JsonMapper;
  * @param histories the steps in each lasting agent's state, read after the faults had ended
  * @param endings for each agent, empty if it came to rest, or else what it was still waiting for
  * @param moves for each agent, every host that an operator asked to move it to
+ * @param wrongClocks when a fault had clocks jump
+ * @param goodput measured only in a run with overload, as are {@code flows}
  * @param faults what was done to the cluster, for people to read
  */
 public record Evidence(
@@ -25,6 +28,9 @@ public record Evidence(
         Map<String, List<Step>> histories,
         Map<String, String> endings,
         Map<String, Set<String>> moves,
+        List<Span> wrongClocks,
+        List<Goodput> goodput,
+        List<Flow> flows,
         List<String> faults) {
     public enum Via {
         /** The Java client's {@code Sender}. */
@@ -92,10 +98,19 @@ public record Evidence(
         /** It knew the id, and gave its first answer again. */
         REPEATED,
         /** It had seen a later incarnation. */
-        FENCED
+        FENCED,
+        /** It turned the attempt away, and kept nothing of it. */
+        BUSY,
+        /** It answered a read, with the operation's place in the list. */
+        READ
     }
 
-    /** One command that reached a host's device. They are listed in order of arrival. */
+    /**
+     * One command or read that reached a host's device. They are listed in order of arrival.
+     *
+     * @param millis when it arrived, in milliseconds since 1970
+     * @param deadline the one that came with it, likewise, or 0
+     */
     public record Operation(
             boolean storesIds,
             String host,
@@ -104,7 +119,34 @@ public record Evidence(
             long incarnation,
             String device,
             String token,
-            Reaction reaction) {}
+            Reaction reaction,
+            long millis,
+            long deadline) {}
+
+    /** In milliseconds since 1970. */
+    public record Span(long from, long until) {}
+
+    public enum Stage {
+        USUAL_LOAD,
+        FLOOD,
+        FLOOD_AFTER_FAULTS,
+        USUAL_LOAD_AFTER_FLOOD
+    }
+
+    /**
+     * A few seconds of the agents that bear that stage's load.
+     *
+     * @param backlog the mail that waited for them at the end
+     */
+    public record Goodput(Stage stage, long turnsPerSecond, long backlog) {
+        /** Half, since the two are measured minutes apart, on cores that others may share. A collapse is far below that. */
+        public boolean regains(long before) {
+            return 2 * turnsPerSecond >= before;
+        }
+    }
+
+    /** The totals at both ends of a flood, once they had come to rest. */
+    public record Flow(String source, Flood.Totals sent, Flood.Totals applied) {}
 
     /** Calls that have only one right answer. */
     public enum Trial {
@@ -126,7 +168,17 @@ public record Evidence(
         FOREIGN_LANE,
         TAKEN_NAME,
         /** A look in the audit trail for a skip that was confirmed. */
-        AUDITED_SKIP
+        AUDITED_SKIP,
+        /** A wait for the reply to a message that was skipped. */
+        SKIPPED_REPLY,
+        /** Every request with this errand was answered, and none as saved or unknown. The answer is the last problem. */
+        NOT_SAVED,
+        /** An effect was withdrawn. The answer is when that was confirmed, in milliseconds since 1970. */
+        WITHDRAWAL,
+        /** A recall of this agent's outbox was asked for. */
+        RECALL,
+        /** This errand's mail for a name that did not exist was recalled, and had left the outbox. */
+        RECALLED_MAIL
     }
 
     /** The answer to such a call: a problem's name, a receipt's status, or {@link #ACCEPTED}. */

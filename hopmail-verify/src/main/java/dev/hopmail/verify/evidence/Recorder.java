@@ -35,6 +35,8 @@ public final class Recorder {
     private final Queue<String> faults = new ConcurrentLinkedQueue<>();
     private final Map<String, String> stuck = new ConcurrentHashMap<>();
     private final Map<String, Set<String>> moves = new ConcurrentHashMap<>();
+    private final Queue<Evidence.Span> wrongClocks = new ConcurrentLinkedQueue<>();
+    private final Queue<Evidence.Goodput> goodput = new ConcurrentLinkedQueue<>();
     private final Consumer<String> progress;
 
     public Recorder(Consumer<String> progress) {
@@ -83,6 +85,20 @@ public final class Recorder {
         guards.add(new Guard(via, trial, subject, answer));
     }
 
+    /** Whether a call of that kind has been answered. */
+    public boolean hasTried(Trial trial) {
+        return guards.stream().anyMatch(guard -> guard.trial() == trial);
+    }
+
+    public void clocksWereWrong(long fromMillis, long untilMillis) {
+        wrongClocks.add(new Evidence.Span(fromMillis, untilMillis));
+    }
+
+    public void measured(Evidence.Goodput measure) {
+        goodput.add(measure);
+        tell(String.format(Locale.ROOT, "%s: %,d turns a second, %,d waiting", measure.stage(), measure.turnsPerSecond(), measure.backlog()));
+    }
+
     public void fault(String what) {
         faults.add(tell(what));
     }
@@ -100,7 +116,7 @@ public final class Recorder {
         return line;
     }
 
-    public Evidence finish(Map<String, List<Step>> histories, Map<String, String> endings) {
+    public Evidence finish(Map<String, List<Step>> histories, Map<String, String> endings, List<Evidence.Flow> flows) {
         Map<String, String> allEndings = new TreeMap<>(endings);
         allEndings.putAll(stuck);
         return new Evidence(
@@ -113,6 +129,9 @@ public final class Recorder {
                 histories,
                 allEndings,
                 new TreeMap<>(moves),
+                List.copyOf(wrongClocks),
+                List.copyOf(goodput),
+                flows,
                 List.copyOf(faults));
     }
 }

@@ -266,6 +266,7 @@ public final class Nemesis implements HostClocks {
         all(List.of(jumpClock(server, serverSeconds), jumpClock(host, hostSeconds)));
         return () -> {
             all(List.of(server.clock(Duration.ZERO, 0), host.clock(Duration.ZERO, 0)));
+            recorder.clocksWereWrong(from, System.currentTimeMillis() + HANDLER_LAG.toMillis());
             if (hostSeconds > 0) {
                 leads.add(new Lead(host.name(), hostSeconds, from, System.currentTimeMillis()));
             }
@@ -287,6 +288,7 @@ public final class Nemesis implements HostClocks {
 
     @Override
     public void advanceClocks() {
+        recorder.clocksWereWrong(System.currentTimeMillis(), Long.MAX_VALUE);
         int mostSecondsAhead = leads.stream().mapToInt(Lead::seconds).max().orElse(0);
         recorder.fault(
                 "the clocks of all hosts jump by %+d s, for the timers that are left".formatted(mostSecondsAhead));

@@ -1,5 +1,7 @@
 package dev.hopmail.verify.fault;
 
+import dev.hopmail.verify.agent.Sample;
+import dev.hopmail.verify.agent.Flood;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.runtime.bundle.Bundles;
@@ -32,7 +34,7 @@ public final class WitnessJar {
     private static Path write(Path file, long edition) throws IOException {
         try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(file))) {
             jar.putNextEntry(new JarEntry("edition-" + edition));
-            for (Class<?> outer : List.of(Witness.class, Errand.class, Step.class)) {
+            for (Class<?> outer : List.of(Witness.class, Errand.class, Step.class, Flood.class, Sample.class)) {
                 for (Class<?> type : outer.getNestMembers()) {
                     String name = type.getName().replace('.', '/') + ".class";
                     jar.putNextEntry(new JarEntry(name));

@@ -1,5 +1,6 @@
 package dev.hopmail.verify.load;
 
+import java.time.Instant;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.hopmail.verify.agent.Witness;
@@ -25,6 +26,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Two webhook endpoints that write down each command, and stand for a pair of devices at each host:
  * {@code /ids} follows the rules for a device that stores ids, and
  * {@code /plain} acts on whatever it is sent. Both refuse a few commands, and hang up instead of giving a few answers.
+ * Neither minds a deadline, so a late attempt shows. {@code /read} reads the first.
  */
 public final class Devices implements AutoCloseable {
     private static final double REFUSED_SHARE = 0.05;
@@ -38,6 +40,9 @@ public final class Devices implements AutoCloseable {
     private final Map<List<String>, Integer> firstAnswers = new HashMap<>();
     private final Map<List<String>, Long> incarnations = new HashMap<>();
     private final Set<String> acted = new HashSet<>();
+    private long operations;
+
+    private record Answer(int status, long place) {}
 
     public Devices(InetSocketAddress address, Recorder recorder, long seed) throws IOException {
         this.recorder = recorder;
@@ -48,6 +53,7 @@ public final class Devices implements AutoCloseable {
             throw new IOException("the devices cannot listen on " + address + ": " + e.getMessage(), e);
         }
         server.createContext("/ids", exchange -> serve(exchange, true));
+        server.createContext("/read", exchange -> serve(exchange, true));
         server.createContext("/plain", exchange -> serve(exchange, false));
         server.setExecutor(threads);
         server.start();
@@ -58,6 +64,7 @@ public final class Devices implements AutoCloseable {
         String url = "http://127.0.0.1:" + server.getAddress().getPort();
         return Map.of(
                 Witness.CONNECTOR + ".url", url + "/ids",
+                Witness.CONNECTOR + ".read_url", url + "/read",
                 Witness.CONNECTOR + ".stores_ids", "true",
                 Witness.PLAIN_CONNECTOR + ".url", url + "/plain");
     }
@@ -74,20 +81,33 @@ public final class Devices implements AutoCloseable {
             long incarnation = Long.parseLong(exchange.getRequestHeaders().getFirst("Hopmail-Incarnation"));
             String host =
                     URLDecoder.decode(exchange.getRequestHeaders().getFirst("Hopmail-Host"), StandardCharsets.UTF_8);
-            int status = react(storesIds, host, body, incarnation);
-            if (status != NO_ANSWER) {
-                exchange.sendResponseHeaders(status, -1);
+            String deadline = exchange.getRequestHeaders().getFirst("Hopmail-Deadline");
+            Answer answer = react(storesIds, host, body, incarnation, deadline == null ? 0 : Instant.parse(deadline).toEpochMilli());
+            if (answer.status() == 200) {
+                byte[] value = JsonMapper.shared().writeValueAsBytes(answer.place());
+                exchange.getResponseHeaders().set("Content-Type", "application/json");
+                exchange.sendResponseHeaders(200, value.length);
+                exchange.getResponseBody().write(value);
+            } else if (answer.status() != NO_ANSWER) {
+                exchange.sendResponseHeaders(answer.status(), -1);
             }
         }
     }
 
-    private synchronized int react(boolean storesIds, String host, JsonNode body, long incarnation) {
+    private synchronized Answer react(boolean storesIds, String host, JsonNode body, long incarnation, long deadline) {
         String id = body.path("id").asString();
         String agent = body.path("agent").asString();
         List<String> key = List.of(host, id);
         Reaction reaction;
         int status;
-        if (storesIds && firstAnswers.containsKey(key)) {
+        String device = body.path("device").asString();
+        if (device.equals(Witness.STUBBORN)) {
+            reaction = Reaction.BUSY;
+            status = 429;
+        } else if (body.has("query")) {
+            reaction = Reaction.READ;
+            status = 200;
+        } else if (storesIds && firstAnswers.containsKey(key)) {
             reaction = Reaction.REPEATED;
             status = firstAnswers.get(key);
         } else if (storesIds && incarnation < incarnations.merge(List.of(host, agent), incarnation, Math::max)) {
@@ -101,10 +121,10 @@ public final class Devices implements AutoCloseable {
         if (reaction == Reaction.ACTED) {
             acted.add(id);
         }
-        String token = body.path("command").path("token").asString();
+        String token = body.path(body.has("query") ? "query" : "command").path("token").asString();
         recorder.operated(new Operation(
-                storesIds, host, id, agent, incarnation, body.path("device").asString(), token, reaction));
-        return random.nextDouble() < UNANSWERED_SHARE ? NO_ANSWER : status;
+                storesIds, host, id, agent, incarnation, device, token, reaction, System.currentTimeMillis(), deadline));
+        return new Answer(random.nextDouble() < UNANSWERED_SHARE ? NO_ANSWER : status, operations++);
     }
 
     @Override

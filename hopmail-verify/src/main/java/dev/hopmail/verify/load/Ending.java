@@ -1,5 +1,7 @@
 package dev.hopmail.verify.load;
 
+import dev.hopmail.verify.evidence.Evidence.Trial;
+import dev.hopmail.verify.evidence.Evidence.Via;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Client;
@@ -44,12 +46,15 @@ final class Ending {
         this.devices = devices;
     }
 
-    /** Inspects an agent, resolves its unknown effects, and resumes it if it threw because it was asked to. */
+    /** Inspects an agent, resolves its unknown effects, withdraws endless ones, and resumes it if it threw because it was asked to. */
     AgentInfo attend(String agent) {
         AgentInfo info = watcher.inspect(client, agent);
         for (AgentInfo.PendingEffect effect : info.effects()) {
             if (effect.unknown()) {
                 JavaDoor.await(client.resolve(agent, effect.id(), devices.hasActed(effect.id())));
+            } else if (effect.device().equals(Witness.STUBBORN) && effect.deadline() == null && effect.attempts() > 1) {
+                JavaDoor.await(client.withdraw(agent, effect.id()));
+                watcher.recorder().tried(Via.JAVA, Trial.WITHDRAWAL, effect.id(), Long.toString(System.currentTimeMillis()));
             }
         }
         if (info.phase() == AgentInfo.Phase.PAUSED && info.problem().contains(Witness.TANTRUM)) {
@@ -106,6 +111,9 @@ final class Ending {
         AgentInfo info = attend(agent);
         if (Skipper.mustSkip(info)) {
             Skipper.skip(client, agent);
+        }
+        if (script.sinks.contains(agent) && info.phase() == AgentInfo.Phase.PAUSED) {
+            JavaDoor.await(client.resume(agent));
         }
         Long before = turns.put(agent, info.turns());
         boolean idle = info.phase() == AgentInfo.Phase.RUNNING

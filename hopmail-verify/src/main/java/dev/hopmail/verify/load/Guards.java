@@ -14,6 +14,13 @@ import java.util.function.Consumer;
 
 /** Calls that must be turned down, made with the run's own credentials on its own agents. */
 record Guards(Script script, Recorder recorder, String admin, String sender, String reader) {
+    /** Call it only if no earlier request with that errand was left in doubt. */
+    static void noteIfNotSaved(Recorder recorder, Via via, Errand errand, Receipt receipt) {
+        if (receipt.status() == Receipt.Status.REFUSED) {
+            recorder.tried(via, Trial.NOT_SAVED, errand.id(), answer(receipt));
+        }
+    }
+
     static String answer(Receipt receipt) {
         return Objects.toString(receipt.problem(), receipt.status().name());
     }

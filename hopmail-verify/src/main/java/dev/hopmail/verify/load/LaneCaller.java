@@ -65,8 +65,13 @@ final class LaneCaller<L> implements Runnable {
         Errand errand = script.anyErrand();
         Consumer<Receipt> done = recorder.sending(door.via(), sender, agent, errand);
         Receipt receipt = door.post(open, next, errand);
+        boolean alwaysRefused = receipt.status() == Receipt.Status.REFUSED;
         while (!receipt.acknowledged() && script.chance(0.7)) {
             receipt = door.post(open, next, errand);
+            alwaysRefused &= receipt.status() == Receipt.Status.REFUSED;
+        }
+        if (alwaysRefused) {
+            Guards.noteIfNotSaved(recorder, door.via(), errand, receipt);
         }
         if (!receipt.acknowledged()) {
             inDoubt = done;

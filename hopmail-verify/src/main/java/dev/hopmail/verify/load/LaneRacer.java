@@ -90,7 +90,8 @@ final class LaneRacer<L> implements Runnable {
             Errand errand = script.anyErrand();
             Consumer<Receipt> done = recorder.sending(door.via(), sender, agent, errand);
             Receipt receipt = door.post(opened.lane(), opened.next(), errand);
-            done.accept(lastWord(receipt));
+            done.accept(receipt);
+                Guards.noteIfNotSaved(recorder, door.via(), errand, receipt);
             recorder.tried(door.via(), Trial.FRESH_LANE, sender, Guards.answer(receipt));
             if (!receipt.acknowledged()) {
                 throw new HopmailException(Problem.TIMEOUT, "no receipt for " + errand.id());
@@ -103,19 +104,13 @@ final class LaneRacer<L> implements Runnable {
             Consumer<Receipt> done = recorder.sending(door.via(), sender, agent, errand);
             return () -> {
                 Receipt receipt = door.post(lane, number, errand);
-                done.accept(lastWord(receipt));
+                done.accept(receipt);
+                Guards.noteIfNotSaved(recorder, door.via(), errand, receipt);
                 if (receipt.acknowledged()) {
                     long start = recorder.now();
                     new Watcher(recorder).replied(door.via(), agent, start, errand, door.reply(lane, number));
                 }
             };
         }
-    }
-
-    /** After any refusal but that of a reused number, an earlier attempt of the same call may still land. */
-    private static Receipt lastWord(Receipt receipt) {
-        return receipt.acknowledged() || receipt.problem() == Problem.NUMBER_REUSED
-                ? receipt
-                : new Receipt(Receipt.Status.UNKNOWN, 0, receipt.problem(), "");
     }
 }

@@ -1,5 +1,7 @@
 package dev.hopmail.verify.load;
 
+import dev.hopmail.verify.evidence.Evidence.Trial;
+import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
@@ -41,19 +43,21 @@ public final class Load implements AutoCloseable {
     private final Guards guards;
     private final Mailer usher;
     private final Ending ending;
+    private final Overload overload;
 
-    public Load(Target target, Devices devices, Recorder recorder, long seed) {
+    public Load(Target target, Devices devices, Recorder recorder, long seed, boolean overloaded) {
         this.target = target;
         this.recorder = recorder;
         patient = connect(target.admin(), LONG_TIMEOUT);
         ClusterMap map = JavaDoor.await(patient.topology()).map();
         httpAddresses = map.seeds().stream().map(Names::httpAddressOf).toList();
         String run = "verify-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
-        script = new Script(run, map.hosts().stream().map(ClusterMap.Host::name).toList(), seed);
+        script = new Script(run, map.hosts().stream().map(ClusterMap.Host::name).toList(), seed, overloaded);
         watcher = new Watcher(recorder);
         guards = new Guards(script, recorder, nameIn(target.admin()), nameIn(target.sender()), nameIn(target.reader()));
         usher = mailer(patient, guards.admin());
         ending = new Ending(patient, script, watcher, usher, devices);
+        overload = new Overload(patient, mailer(patient, guards.admin()), script, recorder);
     }
 
     /**
@@ -70,19 +74,26 @@ public final class Load implements AutoCloseable {
         }
         try (Crew crew = new Crew()) {
             hire(crew, rate);
-            recorder.tell("the load has started");
-            faults.run();
+            Runnable announced = () -> {
+                recorder.tell("the load has started");
+                faults.run();
+            };
+            if (script.sinks.isEmpty()) {
+                announced.run();
+            } else {
+                overload.around(announced);
+            }
             awaitAnswers();
         }
         recorder.tell("waiting for the agents to come to rest");
         Map<String, String> endings = ending.settle(() -> mailers.stream().allMatch(Mailer::hasAllReceipts), clocks);
-        return recorder.finish(ending.histories(), endings);
+        return recorder.finish(ending.histories(), endings, overload.flows());
     }
 
     /** A slow machine may not have answered at each door yet, which would leave a promise unchecked. */
     private void awaitAnswers() {
         long deadline = System.nanoTime() + Ending.PATIENCE.toNanos();
-        while (!(recorder.hasAnswers(Via.JAVA) && recorder.hasAnswers(Via.HTTP)) && System.nanoTime() - deadline < 0) {
+        while (!(recorder.hasAnswers(Via.JAVA) && recorder.hasAnswers(Via.HTTP) && recorder.hasTried(Trial.WITHDRAWAL) && recorder.hasTried(Trial.RECALLED_MAIL)) && System.nanoTime() - deadline < 0) {
             Crew.sleep(millis(500));
         }
     }
@@ -116,7 +127,22 @@ public final class Load implements AutoCloseable {
         crew.repeat(millis(1_000), this::tour);
         crew.repeat(millis(5_000), () -> usher.send(script.any(script.agents), script.huge()));
         crew.repeat(millis(300), new BatchCaller(httpSender, guards.sender(), script, recorder));
-        crew.repeat(millis(500), new Skipper(patient, mailer(patient, guards.admin()), script, recorder));
+        crew.repeat(millis(500), new Skipper(patient, guards.admin(), script, recorder));
+        crew.repeat(millis(1_000), new Recaller(patient, mailer(patient, guards.admin()), script, recorder));
+        crew.repeat(millis(200), () -> {
+            AgentInfo fitter = ending.attend(script.fitter);
+            if (fitter.mailbox() + fitter.unfinishedEffects() == 0) {
+                usher.deliver(script.fitter, script.hopeless());
+            }
+        });
+        if (!script.sinks.isEmpty()) {
+            String full = overload.fullSink();
+            Mailer knocker = mailer(hastySender, guards.sender());
+            crew.repeat(millis(100), () -> knocker.send(full, script.errand()));
+            crew.repeat(millis(150), new LaneCaller<>(sender, guards.sender(), full, script, recorder));
+            crew.repeat(millis(150), new LaneCaller<>(httpSender, guards.sender(), full, script, recorder));
+            crew.repeat(millis(200), () -> ending.attend(full));
+        }
         hireOnlookers(crew);
         for (Door<?> door : List.of(reader, httpReader, admin)) {
             crew.repeat(millis(200), () -> watcher.state(door, script.any(script.agents), script.chance(0.5)));

@@ -1,5 +1,6 @@
 package dev.hopmail.verify.load;
 
+import java.util.concurrent.CompletableFuture;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
@@ -49,8 +50,14 @@ final class Mailer {
 
     /** Waits for the receipt, and returns whether the errand was acknowledged. */
     boolean deliver(String agent, Errand errand) {
-        Consumer<Receipt> done = recorder.sending(Via.SENDER, name, agent, errand);
-        Receipt receipt = sender.send(agent, errand).join();
+        Consumer<Receipt> done;
+        CompletableFuture<Receipt> sent;
+        // Another thread's send must not come between its place in the record and its place in the lane.
+        synchronized (this) {
+            done = recorder.sending(Via.SENDER, name, agent, errand);
+            sent = sender.send(agent, errand);
+        }
+        Receipt receipt = sent.join();
         done.accept(receipt);
         return receipt.acknowledged();
     }

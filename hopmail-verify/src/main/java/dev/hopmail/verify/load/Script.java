@@ -18,6 +18,7 @@ final class Script {
     private static final int AGENTS = 48;
     private static final int HOT_AGENTS = 2;
     private static final int SITTERS = 6;
+    private static final int FLOODS = 18;
     private static final int DEPTH = 3;
     private static final int BULKY_CHARS = 66_000;
 
@@ -27,6 +28,14 @@ final class Script {
     final List<String> sitters;
     /** Its only failures are poisoned errands, so a skip that arrives late drops nothing else. */
     final String taster;
+    /** It commands the stubborn device, which would hold up another's hops. */
+    final String fitter;
+    /** Its outbox is recalled. */
+    final String clerk;
+    /** Each floods the sink in the same place. There are none in a run without overload. */
+    final List<String> sources;
+
+    final List<String> sinks;
     /** All but the mortals. */
     final List<String> lasting;
 
@@ -37,7 +46,7 @@ final class Script {
     private final AtomicLong ids = new AtomicLong();
 
     /** Names are used once, so {@code run} must be new to the cluster. */
-    Script(String run, List<String> hosts, long seed) {
+    Script(String run, List<String> hosts, long seed, boolean overload) {
         this.run = run;
         this.hosts = hosts;
         random = new Random(seed);
@@ -46,7 +55,11 @@ final class Script {
         sitters =
                 IntStream.range(0, SITTERS).mapToObj(i -> run + "-sitter-" + i).toList();
         taster = run + "-taster";
-        lasting = Stream.of(agents, sitters, List.of(taster))
+        fitter = run + "-fitter";
+        clerk = run + "-clerk";
+        sources = IntStream.range(0, overload ? FLOODS : 0).mapToObj(i -> run + "-source-" + i).toList();
+        sinks = IntStream.range(0, sources.size()).mapToObj(i -> run + "-sink-" + i).toList();
+        lasting = Stream.of(agents, sitters, List.of(taster, fitter, clerk), sources, sinks)
                 .flatMap(List::stream)
                 .toList();
     }
@@ -107,6 +120,15 @@ final class Script {
         return errand(new Task(Verb.SET_TIMER, "timer-" + upTo(6), upTo(100), outputs()), effect());
     }
 
+    /** Commands that are repeated until their deadline or their withdrawal, and others whose deadline has passed or passes while they wait. */
+    Errand hopeless() {
+        return errand(
+                new Task(Verb.OPERATE, Witness.STUBBORN, chance(0.5) ? 0 : 300 + upTo(1_000), List.of()),
+                new Task(Verb.OPERATE, Witness.STUBBORN, 1 + upTo(200), List.of()),
+                new Task(Verb.READ, Witness.STUBBORN, 1_500, List.of()),
+                new Task(Verb.OPERATE_PLAIN, "device-0", -500, List.of()));
+    }
+
     /** Too large to be shown to a host before it is saved. */
     Errand bulky() {
         return errand(padding(BULKY_CHARS));
@@ -142,6 +164,18 @@ final class Script {
         }
         if (chance(0.06)) {
             tasks.add(effect());
+        }
+        if (chance(0.02)) {
+            tasks.add(effect());
+            tasks.add(new Task(Verb.READ, tasks.getLast().target(), chance(0.2) ? 1 + upTo(50) : 2_000, List.of()));
+        }
+        if (chance(0.005)) {
+            String host = host();
+            tasks.add(Task.of(Verb.OPERATE, "device" + Witness.AT_HOST + host));
+            tasks.add(chance(0.5) ? Task.of(Verb.HOP, host) : hop());
+        }
+        if (chance(0.02)) {
+            tasks.add(Task.of(Verb.COMPARE, ""));
         }
         if (chance(0.003)) {
             tasks.add(new Task(chance(0.5) ? Verb.SLEEP : Verb.SPIN, "", 50 + upTo(450), List.of()));

@@ -1,5 +1,11 @@
 package dev.hopmail.verify.load;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import dev.hopmail.verify.agent.Errand;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.client.Lane;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.Failure;
@@ -21,15 +27,19 @@ final class Skipper implements Runnable {
     /** The audit trail is not promised to be current, so it is read for longer than a deposed leader lasts. */
     private static final int AUDIT_SECONDS = 10;
 
+    private static final int POISONED_NUMBER = 2;
+
     private final ClientNode client;
-    private final Mailer mailer;
+    private final String identity;
     private final Script script;
     private final Recorder recorder;
     private final Set<AuditEntry> audited = new HashSet<>();
+    /** The lane of the latest errands, if its poisoned one was saved. */
+    private @Nullable Lane poisoned;
 
-    Skipper(ClientNode client, Mailer mailer, Script script, Recorder recorder) {
+    Skipper(ClientNode client, String identity, Script script, Recorder recorder) {
         this.client = client;
-        this.mailer = mailer;
+        this.identity = identity;
         this.script = script;
         this.recorder = recorder;
     }
@@ -53,11 +63,36 @@ final class Skipper implements Runnable {
         if (mustSkip(info)) {
             skip(client, script.taster);
             recorder.tried(Via.JAVA, Trial.AUDITED_SKIP, script.taster, findsNewSkip() ? Guard.ACCEPTED : "no entry");
+            awaitSkippedReply();
         } else if (info.mailbox() == 0) {
             Task letter = Task.of(Verb.SEND, script.any(script.agents));
-            mailer.send(script.taster, script.errand(letter));
-            mailer.send(script.taster, script.errand(letter, Task.of(Verb.POISON, "")));
-            mailer.send(script.taster, script.errand(letter, script.hop()));
+            String sender = identity + "/" + script.unique();
+            Lane lane = new JavaDoor(client).open(sender, script.taster).lane();
+            if (post(sender, lane, 1, script.errand(letter)) && post(sender, lane, POISONED_NUMBER, script.errand(letter, Task.of(Verb.POISON, "")))) {
+                poisoned = lane;
+                post(sender, lane, 3, script.errand(letter, script.hop()));
+            }
+        }
+    }
+
+    private boolean post(String sender, Lane lane, long number, Errand errand) {
+        Consumer<Receipt> done = recorder.sending(Via.JAVA, sender, script.taster, errand);
+        Receipt receipt = new JavaDoor(client).post(lane, number, errand);
+        done.accept(receipt);
+        return receipt.acknowledged();
+    }
+
+    private void awaitSkippedReply() {
+        Lane lane = poisoned;
+        poisoned = null;
+        if (lane != null) {
+            String answer = Guard.ACCEPTED;
+            try {
+                new JavaDoor(client).reply(lane, POISONED_NUMBER);
+            } catch (HopmailException e) {
+                answer = e.problem().name();
+            }
+            recorder.tried(Via.JAVA, Trial.SKIPPED_REPLY, script.taster, answer);
         }
     }
 

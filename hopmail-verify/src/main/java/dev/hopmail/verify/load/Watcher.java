@@ -50,7 +50,7 @@ record Watcher(Recorder recorder) {
 
     static int stepsIn(AgentState state) {
         return (int) state.values().keySet().stream()
-                .filter(key -> !key.equals(Witness.COUNT.name()) && !key.equals(Witness.TOUR.name()))
+                .filter(key -> key.startsWith(Witness.STEP_KEY))
                 .count();
     }
 

@@ -1,0 +1,141 @@
+package dev.hopmail.verify.load;
+
+import java.util.function.Function;
+import dev.hopmail.api.Limits;
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.Client;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.verify.agent.Errand.Task;
+import dev.hopmail.verify.agent.Errand.Verb;
+import dev.hopmail.verify.agent.Flood;
+import dev.hopmail.verify.evidence.Evidence.Flow;
+import dev.hopmail.verify.evidence.Evidence.Goodput;
+import dev.hopmail.verify.evidence.Evidence.Stage;
+import dev.hopmail.verify.evidence.Recorder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Offers more than the cluster can commit for as long as the faults last, and measures goodput before and after. The first
+ * sink is paused until its mailbox is full, again and again, so it is left out of the measures.
+ */
+final class Overload {
+    private static final Duration WINDOW = Duration.ofSeconds(5);
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    private final Client client;
+    private final Mailer mailer;
+    private final Script script;
+    private final Recorder recorder;
+    private final Watcher watcher;
+
+    Overload(Client client, Mailer mailer, Script script, Recorder recorder) {
+        this.client = client;
+        this.mailer = mailer;
+        this.script = script;
+        this.recorder = recorder;
+        watcher = new Watcher(recorder);
+    }
+
+    String fullSink() {
+        return script.sinks.getFirst();
+    }
+
+    /** Call it while the usual load runs. */
+    void around(Runnable faults) {
+        List<String> sinks = script.sinks.subList(1, script.sinks.size());
+        Crew.sleep(WINDOW);
+        long usual = measure(Stage.USUAL_LOAD, script.agents, 0);
+        try (Crew crew = new Crew()) {
+            tellSources(source -> Task.of(Verb.FLOOD, script.sinks.get(script.sources.indexOf(source))));
+            crew.repeat(Duration.ofSeconds(3), this::fillMailbox);
+            crew.repeat(Duration.ofSeconds(1), () -> mailer.send(script.any(script.sources), script.errand(script.hop())));
+            crew.repeat(Duration.ofSeconds(2), this::moveSink);
+            Crew.sleep(WINDOW.multipliedBy(2));
+            long peak = measure(Stage.FLOOD, sinks, 0);
+            faults.run();
+            measure(Stage.FLOOD_AFTER_FAULTS, sinks, peak);
+            tellSources(_ -> Task.of(Verb.CANCEL_TIMER, Flood.TIMER));
+        }
+        within(Ending.PATIENCE, () -> sum(sinks).backlog() == 0);
+        measure(Stage.USUAL_LOAD_AFTER_FLOOD, script.agents, usual);
+    }
+
+    private void tellSources(Function<String, Task> task) {
+        try (Crew crew = new Crew()) {
+            script.sources.forEach(source -> crew.once(() -> within(PATIENCE, () -> mailer.deliver(source, script.errand(task.apply(source))))));
+        }
+    }
+
+    private void moveSink() {
+        String sink = script.any(script.sinks);
+        String host = script.host();
+        recorder.moving(sink, host);
+        JavaDoor.await(client.move(sink, host));
+    }
+
+    private void fillMailbox() {
+        JavaDoor.await(client.pause(fullSink()));
+        within(WINDOW, () -> watcher.inspect(client, fullSink()).mailbox() >= Limits.MAILBOX_MESSAGES);
+        Crew.sleep(WINDOW);
+        JavaDoor.await(client.resume(fullSink()));
+    }
+
+    /** Measures until a window regains that rate, and returns the last window's. */
+    private long measure(Stage stage, List<String> agents, long before) {
+        List<Goodput> windows = new ArrayList<>();
+        within(PATIENCE, () -> {
+            long start = recorder.now();
+            long turns = sum(agents).turns();
+            Crew.sleep(WINDOW);
+            Sum end = sum(agents);
+            windows.add(new Goodput(stage, (end.turns() - turns) * 1_000_000 / (recorder.now() - start), end.backlog()));
+            recorder.measured(windows.getLast());
+            return windows.getLast().regains(before);
+        });
+        return windows.isEmpty() ? 0 : windows.getLast().turnsPerSecond();
+    }
+
+    private record Sum(long turns, long backlog) {}
+
+    /** A sink's backlog includes its source's outbox. */
+    private Sum sum(List<String> agents) {
+        Stream<String> sources = agents.stream().filter(script.sinks::contains).map(sink -> script.sources.get(script.sinks.indexOf(sink)));
+        List<AgentInfo> infos = Stream.concat(agents.stream(), sources).map(client::inspect).toList().stream().map(JavaDoor::await).toList();
+        return new Sum(
+                infos.stream().limit(agents.size()).mapToLong(AgentInfo::turns).sum(),
+                infos.stream().mapToLong(info -> info.mailbox() + info.outbox()).sum());
+    }
+
+    /** Gives up in silence, since the checks then find the measure or the rest missing. */
+    private static void within(Duration patience, BooleanSupplier done) {
+        long deadline = System.nanoTime() + patience.toNanos();
+        while (System.nanoTime() - deadline < 0) {
+            try {
+                if (done.getAsBoolean()) {
+                    return;
+                }
+            } catch (HopmailException delayedOrRefused) {
+                // It is tried again.
+            }
+            Crew.sleep(Duration.ofMillis(300));
+        }
+    }
+
+    List<Flow> flows() {
+        List<Flow> flows = new ArrayList<>();
+        for (int i = 0; i < script.sources.size(); i++) {
+            flows.add(new Flow(script.sources.get(i), totals(script.sources.get(i)), totals(script.sinks.get(i))));
+        }
+        return flows;
+    }
+
+    /** An agent that cannot be read has none, so its mail counts as lost. */
+    private Flood.Totals totals(String agent) {
+        return client.peek(agent).thenApply(state -> state.get(Flood.TOTALS)).exceptionally(_ -> Optional.empty()).join().orElse(Flood.Totals.NONE);
+    }
+}
