@@ -1,5 +1,12 @@
 package dev.hopmail.verify;
 
+import dev.hopmail.verify.agent.Sample;
+import dev.hopmail.verify.agent.Witness;
+import dev.hopmail.verify.agent.Flood.Totals;
+import dev.hopmail.verify.evidence.Evidence.Stage;
+import dev.hopmail.verify.evidence.Evidence.Flow;
+import dev.hopmail.verify.evidence.Evidence.Goodput;
+import dev.hopmail.verify.evidence.Evidence.Span;
 import dev.hopmail.client.Receipt.Status;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Errand.Task;
@@ -29,6 +36,10 @@ final class SampleRun {
     final List<Guard> guards = new ArrayList<>();
     final Map<String, List<Step>> histories = Map.of("a", new ArrayList<>(), "b", new ArrayList<>());
     final Map<String, String> endings = new HashMap<>(Map.of("a", "", "b", ""));
+    final List<Span> wrongClocks = new ArrayList<>();
+    final List<Goodput> goodput = new ArrayList<>();
+    final List<Flow> flows = new ArrayList<>(List.of(new Flow("source", new Totals(100, 7, 0), new Totals(100, 7, 0))));
+    long millis = 1_000;
     long incarnation = 1;
     String host = "host-1";
     private long time;
@@ -49,10 +60,60 @@ final class SampleRun {
         effect(Verb.OPERATE_PLAIN, List.of(Reaction.ACTED), "UNKNOWN", "CONFIRMED");
         guard(Trial.REPEAT, "DUPLICATE");
         guard(Trial.FOREIGN_NAME, "DENIED");
+
+        Asked expiring = ask(Verb.OPERATE, "breaker", 500);
+        end(expiring, "EXPIRED");
+        Asked read = ask(Verb.READ, "breaker", millis + 100);
+        end(read, Integer.toString(attempt(read, Reaction.READ)));
+        end(withdrawn(ask(Verb.OPERATE, Witness.STUBBORN, 0)), "REFUSED");
+        take("b", Cause.MAIL, send(Via.SENDER, "b", Status.SAVED, Task.of(Verb.COMPARE, "")).id(), "@ops", compared(Sample.FIRST));
+        for (Via via : List.of(Via.JAVA, Via.HTTP)) {
+            guards.add(new Guard(via, Trial.NOT_SAVED, send(via, "a", Status.REFUSED).id(), "OVERLOADED"));
+        }
+        take("a", Cause.RETURNED, recalled(), "b~9");
+        for (Stage stage : Stage.values()) {
+            goodput.add(new Goodput(stage, 10_000, 5_000));
+        }
+    }
+
+    /** An effect or a read that agent "a" has recorded. */
+    record Asked(String token, Act act) {}
+
+    Asked ask(Verb verb, String device, long due) {
+        Errand errand = saved(Task.of(verb, device));
+        Act act = new Act(verb, device, "effect-" + errand.id(), due, millis);
+        return new Asked(take("a", Cause.MAIL, errand.id(), "@ops", act).token("a", 0), act);
+    }
+
+    /** Returns its place in the list. */
+    int attempt(Asked asked, Reaction reaction) {
+        Act act = asked.act();
+        operations.add(new Operation(act.verb() != Verb.OPERATE_PLAIN, host, act.effect(), "a", incarnation, act.target(), asked.token(), reaction, millis, act.due()));
+        return operations.size() - 1;
+    }
+
+    void end(Asked asked, String how) {
+        take("a", asked.act().verb() == Verb.READ ? Cause.READING : Cause.OUTCOME, asked.act().effect(), how);
+    }
+
+    Asked withdrawn(Asked asked) {
+        guards.add(new Guard(Via.JAVA, Trial.WITHDRAWAL, asked.act().effect(), Long.toString(millis++)));
+        return asked;
+    }
+
+    /** Has agent "a" write to a name that does not exist, recalls that, and returns its token. */
+    String recalled() {
+        Errand errand = saved(Task.of(Verb.SEND, "b~9"));
+        guards.add(new Guard(Via.JAVA, Trial.RECALLED_MAIL, errand.id(), ""));
+        return apply("a", errand).token("a", 0);
+    }
+
+    static Act compared(String result) {
+        return new Act(Verb.COMPARE, "", result, 0, 0);
     }
 
     Evidence evidence() {
-        return new Evidence(sends, sightings, operations, guards, histories, endings, Map.of(), List.of());
+        return new Evidence(sends, sightings, operations, guards, histories, endings, Map.of(), wrongClocks, goodput, flows, List.of());
     }
 
     Errand send(Via via, String agent, Status status, Task... tasks) {
@@ -76,7 +137,7 @@ final class SampleRun {
         List<Step> steps = histories.get(agent);
         steps.add(new Step(
                 steps.size(),
-                (int) ++time,
+                (int) ++time, millis,
                 incarnation,
                 host,
                 false,
@@ -95,14 +156,9 @@ final class SampleRun {
     }
 
     void effect(Verb verb, List<Reaction> reactions, String... outcomes) {
-        String token = act(verb, "breaker");
-        String id = histories.get("a").getLast().acts().getFirst().effect();
-        for (Reaction reaction : reactions) {
-            operations.add(new Operation(verb == Verb.OPERATE, host, id, "a", incarnation, "breaker", token, reaction));
-        }
-        for (String outcome : outcomes) {
-            take("a", Cause.OUTCOME, id, outcome);
-        }
+        Asked asked = ask(verb, "breaker", 0);
+        reactions.forEach(reaction -> attempt(asked, reaction));
+        List.of(outcomes).forEach(outcome -> end(asked, outcome));
     }
 
     /** Sees agent "a" as it was that many steps ago. */

@@ -1,5 +1,22 @@
 package dev.hopmail.verify;
 
+import static dev.hopmail.verify.check.Promise.GOODPUT;
+import static dev.hopmail.verify.check.Promise.FLOOD;
+import static dev.hopmail.verify.check.Promise.RECALL;
+import static dev.hopmail.verify.check.Promise.FIRST_MESSAGE;
+import static dev.hopmail.verify.check.Promise.NOT_SAVED;
+import static dev.hopmail.verify.check.Promise.VALUES;
+import static dev.hopmail.verify.check.Promise.DEVICE_READS;
+import static dev.hopmail.verify.check.Promise.DEADLINES;
+import dev.hopmail.verify.SampleRun.Asked;
+import java.util.EnumSet;
+import dev.hopmail.verify.agent.Sample;
+import dev.hopmail.verify.agent.Witness;
+import dev.hopmail.verify.agent.Flood.Totals;
+import dev.hopmail.verify.evidence.Evidence.Stage;
+import dev.hopmail.verify.evidence.Evidence.Flow;
+import dev.hopmail.verify.evidence.Evidence.Goodput;
+import dev.hopmail.verify.evidence.Evidence.Span;
 import static dev.hopmail.verify.check.Promise.AGENT_MAIL;
 import static dev.hopmail.verify.check.Promise.CURRENT_READS;
 import static dev.hopmail.verify.check.Promise.EFFECTS_AT_MOST_ONCE;
@@ -71,8 +88,8 @@ class VerdictTest {
     @Test
     void anEmptyRecordChecksNothing() {
         Evidence empty =
-                new Evidence(List.of(), List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of(), List.of());
-        assertThat(with(Result.UNCHECKED, empty)).containsExactly(Promise.values());
+                new Evidence(List.of(), List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of(), List.of(), List.of(), List.of(), List.of());
+        assertThat(with(Result.UNCHECKED, empty)).containsExactlyElementsOf(EnumSet.complementOf(EnumSet.of(FLOOD, GOODPUT)));
     }
 
     @Test
@@ -137,7 +154,7 @@ class VerdictTest {
                         ONE_INCARNATION,
                         "a fenced copy's command",
                         run -> run.operations.add(
-                                new Operation(true, "host-1", "a#9", "a", 1, "breaker", "a 2 777 0", ACTED))),
+                                new Operation(true, "host-1", "a#9", "a", 1, "breaker", "a 2 777 0", ACTED, 0, 0))),
                 breaks(ONE_INCARNATION, "a fenced copy's state", run -> run.see(Via.JAVA, Look.PEEK, "", 2, 2, 777)),
                 breaks(ONE_INCARNATION, "an old incarnation commits", run -> {
                     run.incarnation = 2;
@@ -215,6 +232,117 @@ class VerdictTest {
     }
 
     @TestFactory
+    List<DynamicTest> plantedInDeadlines() {
+        return List.of(
+                breaks(DEADLINES, "tried though late from the start", run -> run.attempt(run.ask(Verb.OPERATE, "d", 500), ACTED)),
+                breaks(DEADLINES, "tried again after a late attempt", VerdictTest::twoLateAttempts),
+                breaks(DEADLINES, "tried after the command ahead outlasted it", run -> {
+                    Asked ahead = run.ask(Verb.OPERATE, "d", 0);
+                    Asked behind = run.ask(Verb.OPERATE, "d", 1_500);
+                    run.millis = 2_000;
+                    run.attempt(ahead, ACTED);
+                    run.end(ahead, "CONFIRMED");
+                    run.attempt(behind, ACTED);
+                }),
+                breaks(DEADLINES, "the device is not told the deadline", run -> {
+                    Asked asked = run.ask(Verb.OPERATE, "d", 1_500);
+                    run.attempt(new Asked(asked.token(), new Step.Act(Verb.OPERATE, "d", asked.act().effect(), 0, 0)), ACTED);
+                }),
+                breaks(DEADLINES, "expired early", run -> run.end(run.ask(Verb.OPERATE, "d", 5_000), "EXPIRED")),
+                breaks(DEADLINES, "expired without a deadline", run -> run.end(run.ask(Verb.OPERATE, "d", 0), "EXPIRED")),
+                breaks(DEADLINES, "tried on after a withdrawal", run -> {
+                    Asked asked = run.withdrawn(run.ask(Verb.OPERATE, Witness.STUBBORN, 0));
+                    run.attempt(asked, Reaction.BUSY);
+                    run.attempt(asked, Reaction.BUSY);
+                }));
+    }
+
+    private static void twoLateAttempts(SampleRun run) {
+        Asked asked = run.ask(Verb.OPERATE, "d", 1_500);
+        run.millis = 2_000;
+        run.attempt(asked, Reaction.BUSY);
+        run.attempt(asked, Reaction.BUSY);
+        run.end(asked, "REFUSED");
+    }
+
+    @Test
+    void lateAttemptsAreExcusedOnlyWhileAFaultHasTheClocksWrong() {
+        SampleRun run = new SampleRun();
+        run.millis = 1_200;
+        twoLateAttempts(run);
+        run.wrongClocks.add(new Span(2_001, 3_000));
+        assertThat(with(Result.BROKEN, run.evidence())).containsExactly(DEADLINES);
+        run.wrongClocks.add(new Span(1_900, 3_000));
+        assertThat(with(Result.HOLDS, run.evidence())).containsExactly(Promise.values());
+    }
+
+    @TestFactory
+    List<DynamicTest> plantedInReadings() {
+        return List.of(
+                breaks(DEVICE_READS, "a read never ends", run -> run.ask(Verb.READ, "d", 2_000)),
+                breaks(DEVICE_READS, "a read is unanswered twice", run -> {
+                    Asked read = run.ask(Verb.READ, "d", 2_000);
+                    run.end(read, "REFUSED");
+                    run.end(read, "REFUSED");
+                }),
+                breaks(DEVICE_READS, "another read's value", run -> {
+                    Asked read = run.ask(Verb.READ, "d", 2_000);
+                    run.end(read, Integer.toString(run.attempt(read, Reaction.READ) - 1));
+                }),
+                breaks(DEVICE_READS, "another host's value", run -> {
+                    Asked read = run.ask(Verb.READ, "d", 2_000);
+                    run.host = "host-2";
+                    run.end(read, Integer.toString(run.attempt(read, Reaction.READ)));
+                }),
+                breaks(DEVICE_READS, "a read passes a command", run -> {
+                    Asked command = run.ask(Verb.OPERATE, "d", 0);
+                    Asked read = run.ask(Verb.READ, "d", 2_000);
+                    run.end(read, Integer.toString(run.attempt(read, Reaction.READ)));
+                    run.attempt(command, ACTED);
+                    run.end(command, "CONFIRMED");
+                }),
+                breaks(EFFECTS_ONCE, "not at the host that it names", run -> {
+                    Asked command = run.ask(Verb.OPERATE, "d@host-2", 0);
+                    run.attempt(command, ACTED);
+                    run.end(command, "CONFIRMED");
+                }),
+                breaks(VALUES, "a value changes", run -> run.take("b", Cause.TIMER, "", "", SampleRun.compared("other"))),
+                breaks(VALUES, "a value is gone", run -> run.take("b", Cause.TIMER, "", "", SampleRun.compared(Sample.FIRST))));
+    }
+
+    @TestFactory
+    List<DynamicTest> plantedInRefusalsAndOverload() {
+        return List.of(
+                breaks(NOT_SAVED, "not saved, and then applied", run -> {
+                    Errand errand = run.send(Via.HTTP, "a", Status.DUPLICATE);
+                    run.guards.add(new Guard(Via.HTTP, Trial.NOT_SAVED, errand.id(), "OVERLOADED"));
+                    run.apply("a", errand);
+                }),
+                breaks(SAVED, "a skipped message is called handled", run -> run.guard(Trial.SKIPPED_REPLY, Guard.ACCEPTED)),
+                breaks(FIRST_MESSAGE, "a client's comes second", run -> run.apply("a", run.send(Via.CREATION, "a", Status.SAVED))),
+                breaks(FIRST_MESSAGE, "an agent's comes second", run -> run.take("b", Cause.MAIL, run.act(Verb.CREATE, "b"), "a")),
+                breaks(RECALL, "recalled mail is applied", run -> run.take("b", Cause.MAIL, run.recalled(), "a")),
+                breaks(RECALL, "recalled mail is dropped", SampleRun::recalled),
+                breaks(FLOOD, "a drop is lost", run -> run.flows.add(flow(new Totals(8, 7, 0)))),
+                breaks(FLOOD, "a fenced copy's drop", run -> run.flows.add(flow(new Totals(9, 6, 0)))),
+                breaks(FLOOD, "drops are swapped", run -> run.flows.add(flow(new Totals(9, 7, 2)))),
+                breaks(GOODPUT, "it stays down after the faults", run -> run.goodput.add(new Goodput(Stage.FLOOD_AFTER_FAULTS, 4_999, 0))),
+                breaks(GOODPUT, "it stays down after the flood", run -> run.goodput.add(new Goodput(Stage.USUAL_LOAD_AFTER_FLOOD, 4_999, 0))),
+                breaks(GOODPUT, "nothing answers after the faults", run -> run.goodput.removeIf(window -> window.stage() == Stage.FLOOD_AFTER_FAULTS)));
+    }
+
+    private static Flow flow(Totals applied) {
+        return new Flow("another", new Totals(9, 7, 0), applied);
+    }
+
+    @Test
+    void aFloodThatTheClusterKeptUpWithIsNotEnough() {
+        SampleRun run = new SampleRun();
+        run.goodput.replaceAll(window -> new Goodput(window.stage(), window.turnsPerSecond(), 10));
+        assertThat(with(Result.UNCHECKED, run.evidence())).containsExactly(FLOOD);
+    }
+
+    @TestFactory
     List<DynamicTest> plantedInAnswers() {
         return List.of(
                 breaks(CURRENT_READS, "a read misses acknowledged mail", run -> {
@@ -259,7 +387,7 @@ class VerdictTest {
                 breaks(NAMES, "a mortal is born twice", run -> {
                     run.send(Via.CREATION, "b~1", Status.UNKNOWN);
                     Step birth = run.histories.get("b").getFirst();
-                    Step copy = new Step(9, 0, 1, "host-1", false, false, Cause.COPY, "", "b~1", List.of(), birth);
+                    Step copy = new Step(9, 0, 0, 1, "host-1", false, false, Cause.COPY, "", "b~1", List.of(), birth);
                     run.histories.get("b").addAll(List.of(copy, copy));
                 }),
                 breaks(NAMES, "a retired agent comes back", run -> {

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  */
 final class Overload {
     private static final Duration WINDOW = Duration.ofSeconds(5);
+    private static final Duration WARMING = Duration.ofSeconds(25);
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
     private final Client client;
@@ -49,20 +50,20 @@ final class Overload {
     void around(Runnable faults) {
         List<String> sinks = script.sinks.subList(1, script.sinks.size());
         Crew.sleep(WINDOW);
-        long usual = measure(Stage.USUAL_LOAD, script.agents, 0);
+        long usual = warmRate(Stage.USUAL_LOAD, script.agents);
         try (Crew crew = new Crew()) {
             tellSources(source -> Task.of(Verb.FLOOD, script.sinks.get(script.sources.indexOf(source))));
             crew.repeat(Duration.ofSeconds(3), this::fillMailbox);
             crew.repeat(Duration.ofSeconds(1), () -> mailer.send(script.any(script.sources), script.errand(script.hop())));
             crew.repeat(Duration.ofSeconds(2), this::moveSink);
-            Crew.sleep(WINDOW.multipliedBy(2));
-            long peak = measure(Stage.FLOOD, sinks, 0);
+            Crew.sleep(WINDOW);
+            long peak = warmRate(Stage.FLOOD, sinks);
             faults.run();
-            measure(Stage.FLOOD_AFTER_FAULTS, sinks, peak);
+            within(PATIENCE, () -> measure(Stage.FLOOD_AFTER_FAULTS, sinks).regains(peak));
             tellSources(_ -> Task.of(Verb.CANCEL_TIMER, Flood.TIMER));
         }
         within(Ending.PATIENCE, () -> sum(sinks).backlog() == 0);
-        measure(Stage.USUAL_LOAD_AFTER_FLOOD, script.agents, usual);
+        within(PATIENCE, () -> measure(Stage.USUAL_LOAD_AFTER_FLOOD, script.agents).regains(usual));
     }
 
     private void tellSources(Function<String, Task> task) {
@@ -85,19 +86,24 @@ final class Overload {
         JavaDoor.await(client.resume(fullSink()));
     }
 
-    /** Measures until a window regains that rate, and returns the last window's. */
-    private long measure(Stage stage, List<String> agents, long before) {
+    /** Measures until the rate stops rising, since processes that have just started would set an easy mark. */
+    private long warmRate(Stage stage, List<String> agents) {
         List<Goodput> windows = new ArrayList<>();
-        within(PATIENCE, () -> {
-            long start = recorder.now();
-            long turns = sum(agents).turns();
-            Crew.sleep(WINDOW);
-            Sum end = sum(agents);
-            windows.add(new Goodput(stage, (end.turns() - turns) * 1_000_000 / (recorder.now() - start), end.backlog()));
-            recorder.measured(windows.getLast());
-            return windows.getLast().regains(before);
+        within(WARMING, () -> {
+            windows.add(measure(stage, agents));
+            return windows.size() > 1 && windows.getLast().turnsPerSecond() < 1.2 * windows.get(windows.size() - 2).turnsPerSecond();
         });
         return windows.isEmpty() ? 0 : windows.getLast().turnsPerSecond();
+    }
+
+    private Goodput measure(Stage stage, List<String> agents) {
+        long start = recorder.now();
+        long turns = sum(agents).turns();
+        Crew.sleep(WINDOW);
+        Sum end = sum(agents);
+        Goodput window = new Goodput(stage, (end.turns() - turns) * 1_000_000 / (recorder.now() - start), end.backlog());
+        recorder.measured(window);
+        return window;
     }
 
     private record Sum(long turns, long backlog) {}

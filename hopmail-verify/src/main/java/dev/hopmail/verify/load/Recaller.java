@@ -25,7 +25,8 @@ record Recaller(Client client, Mailer mailer, Script script, Recorder recorder) 
         for (int i = 0; i < 5; i++) {
             mailer.send(script.clerk, script.errand(letter, letter, script.chance(0.1) ? script.hop() : letter));
             Crew.sleep(Duration.ofMillis(script.upTo(10)));
-            JavaDoor.await(client.recall(script.clerk, letter.target(), false));
+            // It is refused whenever the mail has left already.
+            client.recall(script.clerk, letter.target(), false).exceptionally(_ -> null).join();
         }
     }
 

@@ -21,7 +21,7 @@ class EndingTest {
     }
 
     private static Step step(String host, Cause cause, String detail, Act... acts) {
-        return new Step(0, 0, 1, host, false, false, cause, "", detail, List.of(acts), null);
+        return new Step(0, 0, 0, 1, host, false, false, cause, "", detail, List.of(acts), null);
     }
 
     private static Step mail(Act... acts) {

@@ -192,13 +192,16 @@ public final class Inquiries {
     }
 
     private @Nullable Answer look(Resident agent, AgentRequest.View view, long taken) {
+        // However long its lanes take to be swept, so that no view shows an agent that another has called retired.
+        if (agent.ended) {
+            return ClientRules.retired(agent);
+        }
         Location location = Census.location(agent, context.group());
         if (view == AgentRequest.View.SETTLED_STATE && agent.mailbox.size() > 0 && agent.mailbox.taken() < taken) {
             return agent.health.isPaused() ? paused(agent) : null;
         }
         return switch (view) {
-            // One that has ended is on no host, however long its lanes take to be swept.
-            case LOCATION -> agent.ended ? ClientRules.retired(agent) : new AgentAnswer.Located(location);
+            case LOCATION -> new AgentAnswer.Located(location);
             case INFO -> new AgentAnswer.Info(Census.describe(agent, context.group(), true));
             case LANES ->
                 new AgentAnswer.OpenLanes(agent.outside.entrySet().stream()
