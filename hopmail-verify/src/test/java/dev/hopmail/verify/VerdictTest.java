@@ -207,6 +207,12 @@ class VerdictTest {
                     run.take("a", Cause.ARRIVAL, "host-1", "RECOVERED");
                     run.effect(Verb.OPERATE, List.of(ACTED), "CONFIRMED");
                 }),
+                breaks(EFFECTS_ONCE, "given up for a hop", run -> {
+                    Asked command = run.ask(Verb.OPERATE, "d", 0);
+                    run.incarnation = 2;
+                    run.take("a", Cause.ARRIVAL, "host-1", "HOPPED");
+                    run.end(command, "REFUSED");
+                }),
                 breaks(EFFECTS_ONCE, "no outcome", run -> run.effect(Verb.OPERATE, List.of(ACTED))),
                 breaks(EFFECTS_ONCE, "given up", run -> run.effect(Verb.OPERATE, List.of(), "UNKNOWN", "REFUSED")),
                 breaks(

@@ -1,5 +1,7 @@
 package dev.hopmail.sim.scenario;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.route.Body;
@@ -8,6 +10,22 @@ import org.junit.jupiter.api.Test;
 
 class CreationTest {
     private final Rig rig = new Rig();
+
+    @Test
+    void noViewShowsAnAgentThatHasEndedWhileItsLanesWaitToBeSwept() {
+        rig.create("a", "host-1");
+        rig.create("brief", "host-3");
+        rig.on("write", (turn, _) -> turn.send("brief", "hello"));
+        rig.send("a", "write");
+        rig.awaitDiary("brief", 1);
+        rig.drop(frame -> Rig.carries(frame, Body.AskMark.class));
+        rig.await(rig.client.retire("brief"));
+        rig.runSeconds(1);
+
+        for (var view : List.of(rig.client.locate("brief"), rig.client.inspect("brief"), rig.client.read("brief"), rig.client.peek("brief"))) {
+            assertThatThrownBy(() -> rig.await(view)).hasMessageContaining("brief has retired");
+        }
+    }
 
     @Test
     void mailBehindACreationThatLostItsNameReachesTheAgentThatHasIt() {

@@ -158,6 +158,16 @@ class EffectScenariosTest {
         assertThat(grid.attempts).hasSizeGreaterThan(2).allMatch(attempt -> attempt.deadline() != null);
     }
 
+    @Test
+    void aCommandThatFoundNoConnectionToADeviceWithoutIdsIsRefusedAndNotRetried() {
+        grid.failure = AttemptException.notSent("no connection");
+        grid.run(turn -> turn.effect(command(UNIT, "close")));
+        grid.runSeconds(5);
+
+        assertThat(grid.statuses()).containsExactly(REFUSED);
+        assertThat(grid.attempts).hasSize(1);
+    }
+
     private static AttemptException failure(AttemptException.Reach reach) {
         return switch (reach) {
             case NOT_SENT -> AttemptException.notSent("no connection");

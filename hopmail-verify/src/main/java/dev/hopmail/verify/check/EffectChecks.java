@@ -1,5 +1,6 @@
 package dev.hopmail.verify.check;
 
+import dev.hopmail.api.Arrival;
 import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.api.Outcome.Status;
 import dev.hopmail.verify.agent.Errand.Verb;
@@ -21,6 +22,7 @@ final class EffectChecks {
         List<Operation> operations = ledger.evidence.operations().stream()
                 .filter(operation -> operation.storesIds() == storesIds)
                 .toList();
+        Map<List<Object>, Integer> unknownUntil = new HashMap<>();
         Map<String, Places.Place> places = Places.of(ledger);
         for (Output effect : ledger.outputs.values()) {
             if (effect.act().verb() == (storesIds ? Verb.OPERATE : Verb.OPERATE_PLAIN)) {
@@ -36,7 +38,10 @@ final class EffectChecks {
                                                 .equals(got.getFirst().host())),
                         () -> effect + " is for " + place.hosts() + ", and went to " + got);
                 boolean mayGiveUp =
-                        !storesIds || effect.act().due() != 0 || effect.act().target().equals(Witness.STUBBORN) || place.displaced() || movedMeanwhile(ledger, effect);
+                        !storesIds || effect.act().due() != 0 || effect.act().target().equals(Witness.STUBBORN) || place.displaced() || movedMeanwhile(ledger, effect, unknownUntil.getOrDefault(effect.queue(), -1) > effect.step().number());
+                if (heard.contains(Status.UNKNOWN)) {
+                    unknownUntil.put(effect.queue(), ledger.endings(effect).getLast().number());
+                }
                 verdict.require(
                         got.stream().allMatch(operation -> isFor(effect, operation))
                                 && agree(heard, got, storesIds, mayGiveUp),
@@ -52,9 +57,17 @@ final class EffectChecks {
                 .toList();
     }
 
-    private static boolean movedMeanwhile(Ledger ledger, Output effect) {
-        return ledger.steps(Cause.OUTCOME, effect.act().effect()).stream()
-                .anyMatch(taken -> taken.step().incarnation() != effect.step().incarnation());
+    /** A hop that was asked for waits for the effect, so it excuses only one that was behind an unknown outcome. */
+    private static boolean movedMeanwhile(Ledger ledger, Output effect, boolean behindUnknown) {
+        return ledger.endings(effect).stream().anyMatch(ending -> {
+            long moves = ending.incarnation() - effect.step().incarnation();
+            long hops = ledger.history(effect.agent()).stream()
+                    .skip(effect.step().number() + 1L)
+                    .takeWhile(step -> step.number() < ending.number())
+                    .filter(step -> step.cause() == Cause.ARRIVAL && step.detail().equals(Arrival.Cause.HOPPED.name()))
+                    .count();
+            return moves > (behindUnknown ? 0 : hops);
+        });
     }
 
     static boolean isFor(Output effect, Operation operation) {

@@ -21,7 +21,7 @@ record Recaller(Client client, Mailer mailer, Script script, Recorder recorder) 
             JavaDoor.await(client.recall(script.clerk, null, false));
             awaitEmptyOutbox(astray);
         }
-        Task letter = Task.of(Verb.SEND, script.any(script.agents));
+        Task letter = Task.of(Verb.SEND, script.any(script.sinks.isEmpty() || script.chance(0.5) ? script.agents : script.sinks.subList(0, 1)));
         for (int i = 0; i < 5; i++) {
             mailer.send(script.clerk, script.errand(letter, letter, script.chance(0.1) ? script.hop() : letter));
             Crew.sleep(Duration.ofMillis(script.upTo(10)));
