@@ -1,26 +1,26 @@
 package dev.hopmail.verify;
 
-import dev.hopmail.verify.agent.Sample;
-import dev.hopmail.verify.agent.Witness;
-import dev.hopmail.verify.agent.Flood.Totals;
-import dev.hopmail.verify.evidence.Evidence.Stage;
-import dev.hopmail.verify.evidence.Evidence.Flow;
-import dev.hopmail.verify.evidence.Evidence.Goodput;
-import dev.hopmail.verify.evidence.Evidence.Span;
 import dev.hopmail.client.Receipt.Status;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Errand.Task;
 import dev.hopmail.verify.agent.Errand.Verb;
+import dev.hopmail.verify.agent.Flood.Totals;
+import dev.hopmail.verify.agent.Sample;
 import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.agent.Step.Act;
 import dev.hopmail.verify.agent.Step.Cause;
+import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.verify.evidence.Evidence;
+import dev.hopmail.verify.evidence.Evidence.Flow;
+import dev.hopmail.verify.evidence.Evidence.Goodput;
 import dev.hopmail.verify.evidence.Evidence.Guard;
 import dev.hopmail.verify.evidence.Evidence.Look;
 import dev.hopmail.verify.evidence.Evidence.Operation;
 import dev.hopmail.verify.evidence.Evidence.Reaction;
 import dev.hopmail.verify.evidence.Evidence.Send;
 import dev.hopmail.verify.evidence.Evidence.Sighting;
+import dev.hopmail.verify.evidence.Evidence.Span;
+import dev.hopmail.verify.evidence.Evidence.Stage;
 import dev.hopmail.verify.evidence.Evidence.Trial;
 import dev.hopmail.verify.evidence.Evidence.Via;
 import java.util.ArrayList;
@@ -66,9 +66,15 @@ final class SampleRun {
         Asked read = ask(Verb.READ, "breaker", millis + 100);
         end(read, Integer.toString(attempt(read, Reaction.READ)));
         end(withdrawn(ask(Verb.OPERATE, Witness.STUBBORN, 0)), "REFUSED");
-        take("b", Cause.MAIL, send(Via.SENDER, "b", Status.SAVED, Task.of(Verb.COMPARE, "")).id(), "@ops", compared(Sample.FIRST));
+        take(
+                "b",
+                Cause.MAIL,
+                send(Via.SENDER, "b", Status.SAVED, Task.of(Verb.COMPARE, "")).id(),
+                "@ops",
+                compared(Sample.FIRST));
         for (Via via : List.of(Via.JAVA, Via.HTTP)) {
-            guards.add(new Guard(via, Trial.NOT_SAVED, send(via, "a", Status.REFUSED).id(), "OVERLOADED"));
+            guards.add(new Guard(
+                    via, Trial.NOT_SAVED, send(via, "a", Status.REFUSED).id(), "OVERLOADED"));
         }
         take("a", Cause.RETURNED, recalled(), "b~9");
         for (Stage stage : Stage.values()) {
@@ -88,12 +94,26 @@ final class SampleRun {
     /** Returns its place in the list. */
     int attempt(Asked asked, Reaction reaction) {
         Act act = asked.act();
-        operations.add(new Operation(act.verb() != Verb.OPERATE_PLAIN, host, act.effect(), "a", incarnation, act.target(), asked.token(), reaction, millis, act.due()));
+        operations.add(new Operation(
+                act.verb() != Verb.OPERATE_PLAIN,
+                host,
+                act.effect(),
+                "a",
+                incarnation,
+                act.target(),
+                asked.token(),
+                reaction,
+                millis,
+                act.due()));
         return operations.size() - 1;
     }
 
     void end(Asked asked, String how) {
-        take("a", asked.act().verb() == Verb.READ ? Cause.READING : Cause.OUTCOME, asked.act().effect(), how);
+        take(
+                "a",
+                asked.act().verb() == Verb.READ ? Cause.READING : Cause.OUTCOME,
+                asked.act().effect(),
+                how);
     }
 
     Asked withdrawn(Asked asked) {
@@ -113,7 +133,18 @@ final class SampleRun {
     }
 
     Evidence evidence() {
-        return new Evidence(sends, sightings, operations, guards, histories, endings, Map.of(), wrongClocks, goodput, flows, List.of());
+        return new Evidence(
+                sends,
+                sightings,
+                operations,
+                guards,
+                histories,
+                endings,
+                Map.of(),
+                wrongClocks,
+                goodput,
+                flows,
+                List.of());
     }
 
     Errand send(Via via, String agent, Status status, Task... tasks) {
@@ -137,7 +168,8 @@ final class SampleRun {
         List<Step> steps = histories.get(agent);
         steps.add(new Step(
                 steps.size(),
-                (int) ++time, millis,
+                (int) ++time,
+                millis,
                 incarnation,
                 host,
                 false,

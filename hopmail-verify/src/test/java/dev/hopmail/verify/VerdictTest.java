@@ -1,58 +1,58 @@
 package dev.hopmail.verify;
 
-import static dev.hopmail.verify.check.Promise.GOODPUT;
-import static dev.hopmail.verify.check.Promise.FLOOD;
-import static dev.hopmail.verify.check.Promise.RECALL;
-import static dev.hopmail.verify.check.Promise.FIRST_MESSAGE;
-import static dev.hopmail.verify.check.Promise.NOT_SAVED;
-import static dev.hopmail.verify.check.Promise.VALUES;
-import static dev.hopmail.verify.check.Promise.DEVICE_READS;
-import static dev.hopmail.verify.check.Promise.DEADLINES;
-import dev.hopmail.verify.SampleRun.Asked;
-import java.util.EnumSet;
-import dev.hopmail.verify.agent.Sample;
-import dev.hopmail.verify.agent.Witness;
-import dev.hopmail.verify.agent.Flood.Totals;
-import dev.hopmail.verify.evidence.Evidence.Stage;
-import dev.hopmail.verify.evidence.Evidence.Flow;
-import dev.hopmail.verify.evidence.Evidence.Goodput;
-import dev.hopmail.verify.evidence.Evidence.Span;
 import static dev.hopmail.verify.check.Promise.AGENT_MAIL;
 import static dev.hopmail.verify.check.Promise.CURRENT_READS;
+import static dev.hopmail.verify.check.Promise.DEADLINES;
+import static dev.hopmail.verify.check.Promise.DEVICE_READS;
 import static dev.hopmail.verify.check.Promise.EFFECTS_AT_MOST_ONCE;
 import static dev.hopmail.verify.check.Promise.EFFECTS_ONCE;
+import static dev.hopmail.verify.check.Promise.FIRST_MESSAGE;
+import static dev.hopmail.verify.check.Promise.FLOOD;
+import static dev.hopmail.verify.check.Promise.GOODPUT;
 import static dev.hopmail.verify.check.Promise.NAMES;
 import static dev.hopmail.verify.check.Promise.NEVER_LOSE;
+import static dev.hopmail.verify.check.Promise.NOT_SAVED;
 import static dev.hopmail.verify.check.Promise.NO_FALSE_RECEIPT;
 import static dev.hopmail.verify.check.Promise.ONE_INCARNATION;
 import static dev.hopmail.verify.check.Promise.ORDER;
+import static dev.hopmail.verify.check.Promise.RECALL;
 import static dev.hopmail.verify.check.Promise.RECOVERY;
 import static dev.hopmail.verify.check.Promise.ROLES;
 import static dev.hopmail.verify.check.Promise.SAVED;
 import static dev.hopmail.verify.check.Promise.TIMERS;
+import static dev.hopmail.verify.check.Promise.VALUES;
 import static dev.hopmail.verify.check.Promise.WHOLE_TURNS;
 import static dev.hopmail.verify.evidence.Evidence.Reaction.ACTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.hopmail.client.Receipt.Status;
+import dev.hopmail.verify.SampleRun.Asked;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Errand.Task;
 import dev.hopmail.verify.agent.Errand.Verb;
+import dev.hopmail.verify.agent.Flood.Totals;
+import dev.hopmail.verify.agent.Sample;
 import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.agent.Step.Cause;
+import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.verify.check.Promise;
 import dev.hopmail.verify.check.Verdict;
 import dev.hopmail.verify.check.Verdict.Result;
 import dev.hopmail.verify.evidence.Evidence;
+import dev.hopmail.verify.evidence.Evidence.Flow;
+import dev.hopmail.verify.evidence.Evidence.Goodput;
 import dev.hopmail.verify.evidence.Evidence.Guard;
 import dev.hopmail.verify.evidence.Evidence.Look;
 import dev.hopmail.verify.evidence.Evidence.Operation;
 import dev.hopmail.verify.evidence.Evidence.Reaction;
+import dev.hopmail.verify.evidence.Evidence.Span;
+import dev.hopmail.verify.evidence.Evidence.Stage;
 import dev.hopmail.verify.evidence.Evidence.Trial;
 import dev.hopmail.verify.evidence.Evidence.Via;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -87,9 +87,11 @@ class VerdictTest {
 
     @Test
     void anEmptyRecordChecksNothing() {
-        Evidence empty =
-                new Evidence(List.of(), List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of(), List.of(), List.of(), List.of(), List.of());
-        assertThat(with(Result.UNCHECKED, empty)).containsExactlyElementsOf(EnumSet.complementOf(EnumSet.of(FLOOD, GOODPUT)));
+        Evidence empty = new Evidence(
+                List.of(), List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of(), List.of(), List.of(),
+                List.of(), List.of());
+        assertThat(with(Result.UNCHECKED, empty))
+                .containsExactlyElementsOf(EnumSet.complementOf(EnumSet.of(FLOOD, GOODPUT)));
     }
 
     @Test
@@ -240,7 +242,10 @@ class VerdictTest {
     @TestFactory
     List<DynamicTest> plantedInDeadlines() {
         return List.of(
-                breaks(DEADLINES, "tried though late from the start", run -> run.attempt(run.ask(Verb.OPERATE, "d", 500), ACTED)),
+                breaks(
+                        DEADLINES,
+                        "tried though late from the start",
+                        run -> run.attempt(run.ask(Verb.OPERATE, "d", 500), ACTED)),
                 breaks(DEADLINES, "tried again after a late attempt", VerdictTest::twoLateAttempts),
                 breaks(DEADLINES, "tried after the command ahead outlasted it", run -> {
                     Asked ahead = run.ask(Verb.OPERATE, "d", 0);
@@ -252,10 +257,17 @@ class VerdictTest {
                 }),
                 breaks(DEADLINES, "the device is not told the deadline", run -> {
                     Asked asked = run.ask(Verb.OPERATE, "d", 1_500);
-                    run.attempt(new Asked(asked.token(), new Step.Act(Verb.OPERATE, "d", asked.act().effect(), 0, 0)), ACTED);
+                    run.attempt(
+                            new Asked(
+                                    asked.token(),
+                                    new Step.Act(Verb.OPERATE, "d", asked.act().effect(), 0, 0)),
+                            ACTED);
                 }),
                 breaks(DEADLINES, "expired early", run -> run.end(run.ask(Verb.OPERATE, "d", 5_000), "EXPIRED")),
-                breaks(DEADLINES, "expired without a deadline", run -> run.end(run.ask(Verb.OPERATE, "d", 0), "EXPIRED")),
+                breaks(
+                        DEADLINES,
+                        "expired without a deadline",
+                        run -> run.end(run.ask(Verb.OPERATE, "d", 0), "EXPIRED")),
                 breaks(DEADLINES, "tried on after a withdrawal", run -> {
                     Asked asked = run.withdrawn(run.ask(Verb.OPERATE, Witness.STUBBORN, 0));
                     run.attempt(asked, Reaction.BUSY);
@@ -312,8 +324,14 @@ class VerdictTest {
                     run.attempt(command, ACTED);
                     run.end(command, "CONFIRMED");
                 }),
-                breaks(VALUES, "a value changes", run -> run.take("b", Cause.TIMER, "", "", SampleRun.compared("other"))),
-                breaks(VALUES, "a value is gone", run -> run.take("b", Cause.TIMER, "", "", SampleRun.compared(Sample.FIRST))));
+                breaks(
+                        VALUES,
+                        "a value changes",
+                        run -> run.take("b", Cause.TIMER, "", "", SampleRun.compared("other"))),
+                breaks(
+                        VALUES,
+                        "a value is gone",
+                        run -> run.take("b", Cause.TIMER, "", "", SampleRun.compared(Sample.FIRST))));
     }
 
     @TestFactory
@@ -324,17 +342,35 @@ class VerdictTest {
                     run.guards.add(new Guard(Via.HTTP, Trial.NOT_SAVED, errand.id(), "OVERLOADED"));
                     run.apply("a", errand);
                 }),
-                breaks(SAVED, "a skipped message is called handled", run -> run.guard(Trial.SKIPPED_REPLY, Guard.ACCEPTED)),
-                breaks(FIRST_MESSAGE, "a client's comes second", run -> run.apply("a", run.send(Via.CREATION, "a", Status.SAVED))),
-                breaks(FIRST_MESSAGE, "an agent's comes second", run -> run.take("b", Cause.MAIL, run.act(Verb.CREATE, "b"), "a")),
+                breaks(
+                        SAVED,
+                        "a skipped message is called handled",
+                        run -> run.guard(Trial.SKIPPED_REPLY, Guard.ACCEPTED)),
+                breaks(
+                        FIRST_MESSAGE,
+                        "a client's comes second",
+                        run -> run.apply("a", run.send(Via.CREATION, "a", Status.SAVED))),
+                breaks(
+                        FIRST_MESSAGE,
+                        "an agent's comes second",
+                        run -> run.take("b", Cause.MAIL, run.act(Verb.CREATE, "b"), "a")),
                 breaks(RECALL, "recalled mail is applied", run -> run.take("b", Cause.MAIL, run.recalled(), "a")),
                 breaks(RECALL, "recalled mail is dropped", SampleRun::recalled),
                 breaks(FLOOD, "a drop is lost", run -> run.flows.add(flow(new Totals(8, 7, 0)))),
                 breaks(FLOOD, "a fenced copy's drop", run -> run.flows.add(flow(new Totals(9, 6, 0)))),
                 breaks(FLOOD, "drops are swapped", run -> run.flows.add(flow(new Totals(9, 7, 2)))),
-                breaks(GOODPUT, "it stays down after the faults", run -> run.goodput.add(new Goodput(Stage.FLOOD_AFTER_FAULTS, 4_999, 0))),
-                breaks(GOODPUT, "it stays down after the flood", run -> run.goodput.add(new Goodput(Stage.USUAL_LOAD_AFTER_FLOOD, 4_999, 0))),
-                breaks(GOODPUT, "nothing answers after the faults", run -> run.goodput.removeIf(window -> window.stage() == Stage.FLOOD_AFTER_FAULTS)));
+                breaks(
+                        GOODPUT,
+                        "it stays down after the faults",
+                        run -> run.goodput.add(new Goodput(Stage.FLOOD_AFTER_FAULTS, 4_999, 0))),
+                breaks(
+                        GOODPUT,
+                        "it stays down after the flood",
+                        run -> run.goodput.add(new Goodput(Stage.USUAL_LOAD_AFTER_FLOOD, 4_999, 0))),
+                breaks(
+                        GOODPUT,
+                        "nothing answers after the faults",
+                        run -> run.goodput.removeIf(window -> window.stage() == Stage.FLOOD_AFTER_FAULTS)));
     }
 
     private static Flow flow(Totals applied) {

@@ -1,11 +1,11 @@
 package dev.hopmail.sim.scenario;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CreationTest {
@@ -22,7 +22,11 @@ class CreationTest {
         rig.await(rig.client.retire("brief"));
         rig.runSeconds(1);
 
-        for (var view : List.of(rig.client.locate("brief"), rig.client.inspect("brief"), rig.client.read("brief"), rig.client.peek("brief"))) {
+        for (var view : List.of(
+                rig.client.locate("brief"),
+                rig.client.inspect("brief"),
+                rig.client.read("brief"),
+                rig.client.peek("brief"))) {
             assertThatThrownBy(() -> rig.await(view)).hasMessageContaining("brief has retired");
         }
     }

@@ -11,7 +11,8 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Values that JSON is apt to change, all made from one number. */
-public record Sample(long seed, BigDecimal scaled, ZonedDateTime zoned, double odd, String text, Map<Long, Position> taps) {
+public record Sample(
+        long seed, BigDecimal scaled, ZonedDateTime zoned, double odd, String text, Map<Long, Position> taps) {
     public static final String EQUAL = "equal";
     public static final String FIRST = "first";
 
@@ -37,6 +38,7 @@ public record Sample(long seed, BigDecimal scaled, ZonedDateTime zoned, double o
     static String compareAndReplace(Turn turn) {
         Optional<Sample> stored = turn.get(KEY);
         turn.set(KEY, of(ThreadLocalRandom.current().nextLong()));
-        return stored.map(sample -> sample.equals(of(sample.seed())) ? EQUAL : sample.toString()).orElse(FIRST);
+        return stored.map(sample -> sample.equals(of(sample.seed())) ? EQUAL : sample.toString())
+                .orElse(FIRST);
     }
 }

@@ -1,9 +1,9 @@
 package dev.hopmail.verify.agent;
 
-import dev.hopmail.api.DeviceReading;
-import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Arrival;
+import dev.hopmail.api.DeviceRead;
+import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.api.Message;
@@ -113,7 +113,13 @@ public final class Witness implements Agent {
 
     @Override
     public void onReading(Turn turn, DeviceReading reading) {
-        note(turn, Cause.READING, reading.id(), reading.answered() ? reading.as(Long.class).toString() : reading.status().name());
+        note(
+                turn,
+                Cause.READING,
+                reading.id(),
+                reading.answered()
+                        ? reading.as(Long.class).toString()
+                        : reading.status().name());
     }
 
     @Override
@@ -168,7 +174,18 @@ public final class Witness implements Agent {
         }
         boolean bundled = !Objects.equals(Witness.class.getClassLoader(), Agent.class.getClassLoader());
         Step step = new Step(
-                number, nonce, System.currentTimeMillis(), turn.incarnation(), turn.host(), inline(), bundled, cause, subject, detail, acts, copy);
+                number,
+                nonce,
+                System.currentTimeMillis(),
+                turn.incarnation(),
+                turn.host(),
+                inline(),
+                bundled,
+                cause,
+                subject,
+                detail,
+                acts,
+                copy);
         turn.set(step(number), step);
         if (isMortal(turn.self())) {
             turn.send(turn.self().substring(0, turn.self().indexOf(MORTAL)), step);
@@ -208,7 +225,8 @@ public final class Witness implements Agent {
             case COMPARE -> effectId = Sample.compareAndReplace(turn);
             case READ -> {
                 Instant deadline = turn.now().plusMillis(task.millis());
-                effectId = turn.read(DeviceRead.of(CONNECTOR, task.target(), new Command(token)).before(deadline));
+                effectId = turn.read(DeviceRead.of(CONNECTOR, task.target(), new Command(token))
+                        .before(deadline));
                 due = deadline.toEpochMilli();
             }
             case OPERATE, OPERATE_PLAIN -> {

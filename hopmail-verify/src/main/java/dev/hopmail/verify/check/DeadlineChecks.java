@@ -28,8 +28,10 @@ final class DeadlineChecks {
                 byId.put(effect.act().effect(), effect);
                 attempts(ledger, verdict, effect, queueFreeSince.getOrDefault(effect.queue(), 0L));
                 expiry(ledger, verdict, effect);
-                if (ledger.endedAs(effect, Status.CONFIRMED) && !ledger.attempts(effect).isEmpty()) {
-                    queueFreeSince.put(effect.queue(), ledger.attempts(effect).getFirst().millis());
+                if (ledger.endedAs(effect, Status.CONFIRMED)
+                        && !ledger.attempts(effect).isEmpty()) {
+                    queueFreeSince.put(
+                            effect.queue(), ledger.attempts(effect).getFirst().millis());
                 }
             }
         }
@@ -38,7 +40,11 @@ final class DeadlineChecks {
             verdict.saw(Trial.WITHDRAWAL);
             // One attempt may have been under way.
             verdict.require(
-                    effect != null && ledger.attempts(effect).stream().filter(attempt -> attempt.millis() > Long.parseLong(guard.answer())).count() <= 1,
+                    effect != null
+                            && ledger.attempts(effect).stream()
+                                            .filter(attempt -> attempt.millis() > Long.parseLong(guard.answer()))
+                                            .count()
+                                    <= 1,
                     () -> "attempts went on after " + guard);
         }
     }
@@ -65,7 +71,9 @@ final class DeadlineChecks {
             long due = effect.act().due();
             verdict.saw("expired");
             verdict.require(
-                    due != 0 && (heard >= due - SKEW_MILLIS || !clocksWereRight(ledger, effect.act().setAt(), heard)),
+                    due != 0
+                            && (heard >= due - SKEW_MILLIS
+                                    || !clocksWereRight(ledger, effect.act().setAt(), heard)),
                     () -> effect + " had expired at " + heard);
         }
     }

@@ -1,7 +1,7 @@
 package dev.hopmail.verify.check;
 
-import dev.hopmail.api.Outcome.Status;
 import dev.hopmail.api.DeviceReading;
+import dev.hopmail.api.Outcome.Status;
 import dev.hopmail.verify.agent.Errand.Verb;
 import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.check.Ledger.Output;
@@ -23,13 +23,18 @@ final class DeviceReadChecks {
             if (output.act().verb() == Verb.READ) {
                 Places.Place place = Objects.requireNonNull(places.get(output.token()));
                 verdict.require(
-                        ledger.attempts(output).stream().allMatch(attempt -> place.allows(attempt.host()) && EffectChecks.isFor(output, attempt)),
+                        ledger.attempts(output).stream()
+                                .allMatch(
+                                        attempt -> place.allows(attempt.host()) && EffectChecks.isFor(output, attempt)),
                         () -> output + " is for " + place.hosts() + ", and went to " + ledger.attempts(output));
-                verdict.require(ledger.endings(output).size() == 1, () -> output + " ended as " + ledger.endings(output));
+                verdict.require(
+                        ledger.endings(output).size() == 1, () -> output + " ended as " + ledger.endings(output));
                 for (Step ending : ledger.endings(output)) {
                     reading(ledger, verdict, output, ending.detail(), lastCommand.getOrDefault(output.queue(), -1));
                 }
-            } else if (output.isForDevice() && ledger.endedAs(output, Status.CONFIRMED) && !ledger.places(output).isEmpty()) {
+            } else if (output.isForDevice()
+                    && ledger.endedAs(output, Status.CONFIRMED)
+                    && !ledger.places(output).isEmpty()) {
                 lastCommand.put(output.queue(), ledger.places(output).getFirst());
             }
         }
@@ -43,8 +48,11 @@ final class DeviceReadChecks {
         verdict.saw("answered");
         int place = Integer.parseInt(heard);
         verdict.require(
-                ledger.places(read).contains(place) && ledger.evidence.operations().get(place).reaction() == Reaction.READ,
+                ledger.places(read).contains(place)
+                        && ledger.evidence.operations().get(place).reaction() == Reaction.READ,
                 () -> read + " heard " + heard + ", which no device said to it");
-        verdict.require(place > lastCommand, () -> read + " passed " + ledger.evidence.operations().get(lastCommand));
+        verdict.require(
+                place > lastCommand,
+                () -> read + " passed " + ledger.evidence.operations().get(lastCommand));
     }
 }

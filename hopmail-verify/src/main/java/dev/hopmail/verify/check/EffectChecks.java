@@ -1,14 +1,13 @@
 package dev.hopmail.verify.check;
 
 import dev.hopmail.api.Arrival;
-import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.api.Outcome.Status;
 import dev.hopmail.verify.agent.Errand.Verb;
 import dev.hopmail.verify.agent.Step.Cause;
+import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.verify.check.Ledger.Output;
 import dev.hopmail.verify.evidence.Evidence.Operation;
 import dev.hopmail.verify.evidence.Evidence.Reaction;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,10 +36,18 @@ final class EffectChecks {
                                                 .host()
                                                 .equals(got.getFirst().host())),
                         () -> effect + " is for " + place.hosts() + ", and went to " + got);
-                boolean mayGiveUp =
-                        !storesIds || effect.act().due() != 0 || effect.act().target().equals(Witness.STUBBORN) || place.displaced() || movedMeanwhile(ledger, effect, unknownUntil.getOrDefault(effect.queue(), -1) > effect.step().number());
+                boolean mayGiveUp = !storesIds
+                        || effect.act().due() != 0
+                        || effect.act().target().equals(Witness.STUBBORN)
+                        || place.displaced()
+                        || movedMeanwhile(
+                                ledger,
+                                effect,
+                                unknownUntil.getOrDefault(effect.queue(), -1)
+                                        > effect.step().number());
                 if (heard.contains(Status.UNKNOWN)) {
-                    unknownUntil.put(effect.queue(), ledger.endings(effect).getLast().number());
+                    unknownUntil.put(
+                            effect.queue(), ledger.endings(effect).getLast().number());
                 }
                 verdict.require(
                         got.stream().allMatch(operation -> isFor(effect, operation))
@@ -64,14 +71,16 @@ final class EffectChecks {
             long hops = ledger.history(effect.agent()).stream()
                     .skip(effect.step().number() + 1L)
                     .takeWhile(step -> step.number() < ending.number())
-                    .filter(step -> step.cause() == Cause.ARRIVAL && step.detail().equals(Arrival.Cause.HOPPED.name()))
+                    .filter(step ->
+                            step.cause() == Cause.ARRIVAL && step.detail().equals(Arrival.Cause.HOPPED.name()))
                     .count();
             return moves > (behindUnknown ? 0 : hops);
         });
     }
 
     static boolean isFor(Output effect, Operation operation) {
-        return operation.storesIds() == (effect.act().verb() != Verb.OPERATE_PLAIN) && operation.id().equals(effect.act().effect())
+        return operation.storesIds() == (effect.act().verb() != Verb.OPERATE_PLAIN)
+                && operation.id().equals(effect.act().effect())
                 && operation.agent().equals(effect.agent())
                 && operation.device().equals(effect.act().target())
                 && operation.incarnation() >= effect.step().incarnation();

@@ -49,7 +49,9 @@ final class Ledger {
     Ledger(Evidence evidence) {
         this.evidence = evidence;
         for (int i = 0; i < evidence.operations().size(); i++) {
-            placesByToken.computeIfAbsent(evidence.operations().get(i).token(), _ -> new ArrayList<>()).add(i);
+            placesByToken
+                    .computeIfAbsent(evidence.operations().get(i).token(), _ -> new ArrayList<>())
+                    .add(i);
         }
         evidence.sends().forEach(send -> sends.put(send.errand().id(), send));
         histories.putAll(evidence.histories());
@@ -82,7 +84,9 @@ final class Ledger {
     }
 
     List<Evidence.Guard> guards(Evidence.Trial trial) {
-        return evidence.guards().stream().filter(guard -> guard.trial() == trial).toList();
+        return evidence.guards().stream()
+                .filter(guard -> guard.trial() == trial)
+                .toList();
     }
 
     /** The places in the list of operations of the attempts at that effect or read. */
@@ -96,7 +100,12 @@ final class Ledger {
 
     /** How an effect or a read ended, and then how it was resolved. */
     List<Step> endings(Output act) {
-        return steps(act.act().verb() == Verb.READ ? Cause.READING : Cause.OUTCOME, act.act().effect()).stream().map(Taken::step).toList();
+        return steps(
+                        act.act().verb() == Verb.READ ? Cause.READING : Cause.OUTCOME,
+                        act.act().effect())
+                .stream()
+                .map(Taken::step)
+                .toList();
     }
 
     boolean endedAs(Output act, Enum<?> status) {

@@ -1,10 +1,8 @@
 package dev.hopmail.verify.check;
 
-import dev.hopmail.verify.agent.Errand.Verb;
 import dev.hopmail.client.Problem;
-import java.util.stream.Collectors;
-import java.util.Set;
 import dev.hopmail.client.Receipt;
+import dev.hopmail.verify.agent.Errand.Verb;
 import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.agent.Step.Cause;
 import dev.hopmail.verify.agent.Witness;
@@ -17,6 +15,8 @@ import dev.hopmail.verify.evidence.Evidence.Via;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Compares what was sent with what the agents' histories hold. */
 final class MailChecks {
@@ -78,8 +78,10 @@ final class MailChecks {
             verdict.saw(kind);
             verdict.require(
                     ledger.history(first.agent()).stream()
-                            .filter(step -> step.cause() == Cause.MAIL && step.number() < first.step().number())
-                            .allMatch(step -> ledger.outputs.containsKey(errand) && step.detail().equals(first.step().detail())),
+                            .filter(step -> step.cause() == Cause.MAIL
+                                    && step.number() < first.step().number())
+                            .allMatch(step -> ledger.outputs.containsKey(errand)
+                                    && step.detail().equals(first.step().detail())),
                     () -> "other mail came before " + first);
         }
     }
@@ -90,24 +92,30 @@ final class MailChecks {
                 String mail = turn.step().token(turn.agent(), 0);
                 verdict.saw("recalled");
                 verdict.require(
-                        ledger.applied(mail).isEmpty() && ledger.steps(Cause.RETURNED, mail).size() == 1,
+                        ledger.applied(mail).isEmpty()
+                                && ledger.steps(Cause.RETURNED, mail).size() == 1,
                         () -> "the mail of " + turn + " did not come back once");
             }
         }
     }
 
     static void betweenAgents(Ledger ledger, Verdict verdict) {
-        Set<String> recalled = ledger.guards(Trial.RECALL).stream().map(Guard::subject).collect(Collectors.toSet());
+        Set<String> recalled =
+                ledger.guards(Trial.RECALL).stream().map(Guard::subject).collect(Collectors.toSet());
         for (Output mail : ledger.outputs.values()) {
             if (mail.isMail()) {
                 List<Taken> applied = ledger.applied(mail.token());
                 List<Taken> returned = ledger.steps(Cause.RETURNED, mail.token());
-                verdict.saw(returned.isEmpty() ? "applied" : Witness.isMortal(mail.act().target()) ? "returned" : "recalled");
+                verdict.saw(
+                        returned.isEmpty()
+                                ? "applied"
+                                : Witness.isMortal(mail.act().target()) ? "returned" : "recalled");
                 verdict.require(
                         applied.size() + returned.size() == 1
                                 && Ledger.allAt(mail.act().target(), applied)
                                 && Ledger.allAt(mail.agent(), returned)
-                                && (returned.isEmpty() || recalled.contains(mail.agent())
+                                && (returned.isEmpty()
+                                        || recalled.contains(mail.agent())
                                         || Witness.isMortal(mail.act().target())),
                         () -> mail + " was applied as " + applied + " and returned as " + returned);
             }

@@ -41,6 +41,8 @@ final class OverloadChecks {
     }
 
     private static Goodput last(Ledger ledger, Stage stage) {
-        return ledger.evidence.goodput().stream().filter(window -> window.stage() == stage).reduce(new Goodput(stage, 0, 0), (_, next) -> next);
+        return ledger.evidence.goodput().stream()
+                .filter(window -> window.stage() == stage)
+                .reduce(new Goodput(stage, 0, 0), (_, next) -> next);
     }
 }

@@ -1,9 +1,9 @@
 package dev.hopmail.verify.check;
 
-import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.verify.agent.Errand.Verb;
 import dev.hopmail.verify.agent.Step;
+import dev.hopmail.verify.agent.Witness;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,16 +1,16 @@
 package dev.hopmail.verify.check;
 
-import dev.hopmail.verify.agent.Sample;
-import java.util.HashSet;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Errand.Task;
 import dev.hopmail.verify.agent.Errand.Verb;
+import dev.hopmail.verify.agent.Sample;
 import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.agent.Step.Cause;
 import dev.hopmail.verify.check.Ledger.Taken;
 import dev.hopmail.verify.evidence.Evidence.Operation;
 import dev.hopmail.verify.evidence.Evidence.Sighting;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -33,8 +33,10 @@ public final class Verdict {
     /** One verdict for each promise, in their order. Those about overload are left out of a run without it. */
     public static List<Verdict> of(Evidence evidence) {
         Ledger ledger = new Ledger(evidence);
-        List<Verdict> verdicts =
-                Arrays.stream(Promise.values()).filter(promise -> !promise.needsOverload() || !evidence.flows().isEmpty()).map(Verdict::new).toList();
+        List<Verdict> verdicts = Arrays.stream(Promise.values())
+                .filter(promise -> !promise.needsOverload() || !evidence.flows().isEmpty())
+                .map(Verdict::new)
+                .toList();
         verdicts.forEach(verdict -> verdict.promise.check.accept(ledger, verdict));
         return verdicts;
     }

@@ -1,8 +1,8 @@
 package dev.hopmail.verify.evidence;
 
-import dev.hopmail.verify.agent.Flood;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.verify.agent.Errand;
+import dev.hopmail.verify.agent.Flood;
 import dev.hopmail.verify.agent.Step;
 import java.nio.file.Path;
 import java.util.List;

@@ -96,7 +96,12 @@ public final class Recorder {
 
     public void measured(Evidence.Goodput measure) {
         goodput.add(measure);
-        tell(String.format(Locale.ROOT, "%s: %,d turns a second, %,d waiting", measure.stage(), measure.turnsPerSecond(), measure.backlog()));
+        tell(String.format(
+                Locale.ROOT,
+                "%s: %,d turns a second, %,d waiting",
+                measure.stage(),
+                measure.turnsPerSecond(),
+                measure.backlog()));
     }
 
     public void fault(String what) {

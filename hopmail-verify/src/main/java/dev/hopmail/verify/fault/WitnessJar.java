@@ -1,11 +1,11 @@
 package dev.hopmail.verify.fault;
 
-import dev.hopmail.verify.agent.Sample;
-import dev.hopmail.verify.agent.Flood;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.runtime.bundle.Bundles;
 import dev.hopmail.verify.agent.Errand;
+import dev.hopmail.verify.agent.Flood;
+import dev.hopmail.verify.agent.Sample;
 import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.agent.Witness;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package dev.hopmail.verify.load;
 
-import java.time.Instant;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.hopmail.verify.agent.Witness;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -82,7 +82,12 @@ public final class Devices implements AutoCloseable {
             String host =
                     URLDecoder.decode(exchange.getRequestHeaders().getFirst("Hopmail-Host"), StandardCharsets.UTF_8);
             String deadline = exchange.getRequestHeaders().getFirst("Hopmail-Deadline");
-            Answer answer = react(storesIds, host, body, incarnation, deadline == null ? 0 : Instant.parse(deadline).toEpochMilli());
+            Answer answer = react(
+                    storesIds,
+                    host,
+                    body,
+                    incarnation,
+                    deadline == null ? 0 : Instant.parse(deadline).toEpochMilli());
             if (answer.status() == 200) {
                 byte[] value = JsonMapper.shared().writeValueAsBytes(answer.place());
                 exchange.getResponseHeaders().set("Content-Type", "application/json");
@@ -121,9 +126,19 @@ public final class Devices implements AutoCloseable {
         if (reaction == Reaction.ACTED) {
             acted.add(id);
         }
-        String token = body.path(body.has("query") ? "query" : "command").path("token").asString();
+        String token =
+                body.path(body.has("query") ? "query" : "command").path("token").asString();
         recorder.operated(new Operation(
-                storesIds, host, id, agent, incarnation, device, token, reaction, System.currentTimeMillis(), deadline));
+                storesIds,
+                host,
+                id,
+                agent,
+                incarnation,
+                device,
+                token,
+                reaction,
+                System.currentTimeMillis(),
+                deadline));
         return new Answer(random.nextDouble() < UNANSWERED_SHARE ? NO_ANSWER : status, operations++);
     }
 

@@ -1,7 +1,5 @@
 package dev.hopmail.verify.load;
 
-import dev.hopmail.verify.evidence.Evidence.Trial;
-import dev.hopmail.verify.evidence.Evidence.Via;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Client;
@@ -10,6 +8,8 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.agent.Witness;
+import dev.hopmail.verify.evidence.Evidence.Trial;
+import dev.hopmail.verify.evidence.Evidence.Via;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -54,7 +54,8 @@ final class Ending {
                 JavaDoor.await(client.resolve(agent, effect.id(), devices.hasActed(effect.id())));
             } else if (effect.device().equals(Witness.STUBBORN) && effect.deadline() == null && effect.attempts() > 1) {
                 JavaDoor.await(client.withdraw(agent, effect.id()));
-                watcher.recorder().tried(Via.JAVA, Trial.WITHDRAWAL, effect.id(), Long.toString(System.currentTimeMillis()));
+                watcher.recorder()
+                        .tried(Via.JAVA, Trial.WITHDRAWAL, effect.id(), Long.toString(System.currentTimeMillis()));
             }
         }
         if (info.phase() == AgentInfo.Phase.PAUSED && info.problem().contains(Witness.TANTRUM)) {

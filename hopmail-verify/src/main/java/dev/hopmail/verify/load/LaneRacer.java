@@ -91,7 +91,7 @@ final class LaneRacer<L> implements Runnable {
             Consumer<Receipt> done = recorder.sending(door.via(), sender, agent, errand);
             Receipt receipt = door.post(opened.lane(), opened.next(), errand);
             done.accept(receipt);
-                Guards.noteIfNotSaved(recorder, door.via(), errand, receipt);
+            Guards.noteIfNotSaved(recorder, door.via(), errand, receipt);
             recorder.tried(door.via(), Trial.FRESH_LANE, sender, Guards.answer(receipt));
             if (!receipt.acknowledged()) {
                 throw new HopmailException(Problem.TIMEOUT, "no receipt for " + errand.id());

@@ -1,6 +1,5 @@
 package dev.hopmail.verify.load;
 
-import dev.hopmail.verify.evidence.Evidence.Trial;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.HopmailException;
@@ -14,6 +13,7 @@ import dev.hopmail.runtime.tls.Credentials;
 import dev.hopmail.verify.agent.Errand.Task;
 import dev.hopmail.verify.agent.Errand.Verb;
 import dev.hopmail.verify.evidence.Evidence;
+import dev.hopmail.verify.evidence.Evidence.Trial;
 import dev.hopmail.verify.evidence.Evidence.Via;
 import dev.hopmail.verify.evidence.Recorder;
 import java.nio.file.Path;
@@ -93,7 +93,11 @@ public final class Load implements AutoCloseable {
     /** A slow machine may not have answered at each door yet, which would leave a promise unchecked. */
     private void awaitAnswers() {
         long deadline = System.nanoTime() + Ending.PATIENCE.toNanos();
-        while (!(recorder.hasAnswers(Via.JAVA) && recorder.hasAnswers(Via.HTTP) && recorder.hasTried(Trial.WITHDRAWAL) && recorder.hasTried(Trial.RECALLED_MAIL)) && System.nanoTime() - deadline < 0) {
+        while (!(recorder.hasAnswers(Via.JAVA)
+                        && recorder.hasAnswers(Via.HTTP)
+                        && recorder.hasTried(Trial.WITHDRAWAL)
+                        && recorder.hasTried(Trial.RECALLED_MAIL))
+                && System.nanoTime() - deadline < 0) {
             Crew.sleep(millis(500));
         }
     }

@@ -1,6 +1,5 @@
 package dev.hopmail.verify.load;
 
-import java.util.concurrent.CompletableFuture;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
@@ -10,6 +9,7 @@ import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.verify.evidence.Evidence.Via;
 import dev.hopmail.verify.evidence.Recorder;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 

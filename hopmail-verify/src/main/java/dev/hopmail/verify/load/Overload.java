@@ -1,6 +1,5 @@
 package dev.hopmail.verify.load;
 
-import java.util.function.Function;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Client;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -54,7 +54,8 @@ final class Overload {
         try (Crew crew = new Crew()) {
             tellSources(source -> Task.of(Verb.FLOOD, script.sinks.get(script.sources.indexOf(source))));
             crew.repeat(Duration.ofSeconds(3), this::fillMailbox);
-            crew.repeat(Duration.ofSeconds(1), () -> mailer.send(script.any(script.sources), script.errand(script.hop())));
+            crew.repeat(
+                    Duration.ofSeconds(1), () -> mailer.send(script.any(script.sources), script.errand(script.hop())));
             crew.repeat(Duration.ofSeconds(2), this::moveSink);
             Crew.sleep(WINDOW);
             long peak = warmRate(Stage.FLOOD, sinks);
@@ -63,12 +64,15 @@ final class Overload {
             tellSources(_ -> Task.of(Verb.CANCEL_TIMER, Flood.TIMER));
         }
         within(Ending.PATIENCE, () -> sum(sinks).backlog() == 0);
-        within(PATIENCE, () -> measure(Stage.USUAL_LOAD_AFTER_FLOOD, script.agents).regains(usual));
+        within(
+                PATIENCE,
+                () -> measure(Stage.USUAL_LOAD_AFTER_FLOOD, script.agents).regains(usual));
     }
 
     private void tellSources(Function<String, Task> task) {
         try (Crew crew = new Crew()) {
-            script.sources.forEach(source -> crew.once(() -> within(PATIENCE, () -> mailer.deliver(source, script.errand(task.apply(source))))));
+            script.sources.forEach(source ->
+                    crew.once(() -> within(PATIENCE, () -> mailer.deliver(source, script.errand(task.apply(source))))));
         }
     }
 
@@ -91,7 +95,9 @@ final class Overload {
         List<Goodput> windows = new ArrayList<>();
         within(WARMING, () -> {
             windows.add(measure(stage, agents));
-            return windows.size() > 1 && windows.getLast().turnsPerSecond() < 1.2 * windows.get(windows.size() - 2).turnsPerSecond();
+            return windows.size() > 1
+                    && windows.getLast().turnsPerSecond()
+                            < 1.2 * windows.get(windows.size() - 2).turnsPerSecond();
         });
         return windows.isEmpty() ? 0 : windows.getLast().turnsPerSecond();
     }
@@ -101,7 +107,8 @@ final class Overload {
         long turns = sum(agents).turns();
         Crew.sleep(WINDOW);
         Sum end = sum(agents);
-        Goodput window = new Goodput(stage, (end.turns() - turns) * 1_000_000 / (recorder.now() - start), end.backlog());
+        Goodput window =
+                new Goodput(stage, (end.turns() - turns) * 1_000_000 / (recorder.now() - start), end.backlog());
         recorder.measured(window);
         return window;
     }
@@ -110,8 +117,12 @@ final class Overload {
 
     /** A sink's backlog includes its source's outbox. */
     private Sum sum(List<String> agents) {
-        Stream<String> sources = agents.stream().filter(script.sinks::contains).map(sink -> script.sources.get(script.sinks.indexOf(sink)));
-        List<AgentInfo> infos = Stream.concat(agents.stream(), sources).map(client::inspect).toList().stream().map(JavaDoor::await).toList();
+        Stream<String> sources = agents.stream()
+                .filter(script.sinks::contains)
+                .map(sink -> script.sources.get(script.sinks.indexOf(sink)));
+        List<AgentInfo> infos = Stream.concat(agents.stream(), sources).map(client::inspect).toList().stream()
+                .map(JavaDoor::await)
+                .toList();
         return new Sum(
                 infos.stream().limit(agents.size()).mapToLong(AgentInfo::turns).sum(),
                 infos.stream().mapToLong(info -> info.mailbox() + info.outbox()).sum());
@@ -142,6 +153,10 @@ final class Overload {
 
     /** An agent that cannot be read has none, so its mail counts as lost. */
     private Flood.Totals totals(String agent) {
-        return client.peek(agent).thenApply(state -> state.get(Flood.TOTALS)).exceptionally(_ -> Optional.empty()).join().orElse(Flood.Totals.NONE);
+        return client.peek(agent)
+                .thenApply(state -> state.get(Flood.TOTALS))
+                .exceptionally(_ -> Optional.empty())
+                .join()
+                .orElse(Flood.Totals.NONE);
     }
 }

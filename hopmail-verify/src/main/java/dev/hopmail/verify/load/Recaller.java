@@ -1,9 +1,9 @@
 package dev.hopmail.verify.load;
 
 import dev.hopmail.client.Client;
+import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Errand.Task;
 import dev.hopmail.verify.agent.Errand.Verb;
-import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.evidence.Evidence.Trial;
 import dev.hopmail.verify.evidence.Evidence.Via;
 import dev.hopmail.verify.evidence.Recorder;
@@ -21,12 +21,16 @@ record Recaller(Client client, Mailer mailer, Script script, Recorder recorder) 
             JavaDoor.await(client.recall(script.clerk, null, false));
             awaitEmptyOutbox(astray);
         }
-        Task letter = Task.of(Verb.SEND, script.any(script.sinks.isEmpty() || script.chance(0.5) ? script.agents : script.sinks.subList(0, 1)));
+        Task letter = Task.of(
+                Verb.SEND,
+                script.any(script.sinks.isEmpty() || script.chance(0.5) ? script.agents : script.sinks.subList(0, 1)));
         for (int i = 0; i < 5; i++) {
             mailer.send(script.clerk, script.errand(letter, letter, script.chance(0.1) ? script.hop() : letter));
             Crew.sleep(Duration.ofMillis(script.upTo(10)));
             // It is refused whenever the mail has left already.
-            client.recall(script.clerk, letter.target(), false).exceptionally(_ -> null).join();
+            client.recall(script.clerk, letter.target(), false)
+                    .exceptionally(_ -> null)
+                    .join();
         }
     }
 

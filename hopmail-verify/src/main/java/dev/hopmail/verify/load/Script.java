@@ -57,8 +57,12 @@ final class Script {
         taster = run + "-taster";
         fitter = run + "-fitter";
         clerk = run + "-clerk";
-        sources = IntStream.range(0, overload ? FLOODS : 0).mapToObj(i -> run + "-source-" + i).toList();
-        sinks = IntStream.range(0, sources.size()).mapToObj(i -> run + "-sink-" + i).toList();
+        sources = IntStream.range(0, overload ? FLOODS : 0)
+                .mapToObj(i -> run + "-source-" + i)
+                .toList();
+        sinks = IntStream.range(0, sources.size())
+                .mapToObj(i -> run + "-sink-" + i)
+                .toList();
         lasting = Stream.of(agents, sitters, List.of(taster, fitter, clerk), sources, sinks)
                 .flatMap(List::stream)
                 .toList();

@@ -1,16 +1,14 @@
 package dev.hopmail.verify.load;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import dev.hopmail.verify.agent.Errand;
-import dev.hopmail.client.HopmailException;
-import dev.hopmail.client.Receipt;
-import dev.hopmail.client.Lane;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.Failure;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Lane;
+import dev.hopmail.client.Receipt;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Errand.Task;
 import dev.hopmail.verify.agent.Errand.Verb;
 import dev.hopmail.verify.agent.Witness;
@@ -21,6 +19,8 @@ import dev.hopmail.verify.evidence.Recorder;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends a poisoned errand between two good ones, skips it once its agent is paused, and looks for that in the audit. */
 final class Skipper implements Runnable {
@@ -68,7 +68,8 @@ final class Skipper implements Runnable {
             Task letter = Task.of(Verb.SEND, script.any(script.agents));
             String sender = identity + "/" + script.unique();
             Lane lane = new JavaDoor(client).open(sender, script.taster).lane();
-            if (post(sender, lane, 1, script.errand(letter)) && post(sender, lane, POISONED_NUMBER, script.errand(letter, Task.of(Verb.POISON, "")))) {
+            if (post(sender, lane, 1, script.errand(letter))
+                    && post(sender, lane, POISONED_NUMBER, script.errand(letter, Task.of(Verb.POISON, "")))) {
                 poisoned = lane;
                 post(sender, lane, 3, script.errand(letter, script.hop()));
             }
