@@ -36,7 +36,6 @@ final class Processes implements AutoCloseable {
     private final Noticeboard board;
     private final @Nullable Path logs;
     private final boolean orderly;
-    private final Reservation reservation;
     private final LocalCluster cluster;
     private final Map<String, Puppet> started = new ConcurrentHashMap<>();
     private final Set<String> stopped = ConcurrentHashMap.newKeySet();
@@ -62,13 +61,11 @@ final class Processes implements AutoCloseable {
                 .flatMap(setting -> Stream.of("--tuning", setting))
                 .toList();
         String breaker = deployment.sites().get(deployment.coordinator()).breakerAddress();
-        reservation = new Reservation(deployment);
         cluster = LocalCluster.of(folder)
                 .machine(deployment.sites().get(seating.index()).name())
                 .testing()
                 .serverArguments("--trace", workspace.trace().toString(), "--http", "off")
                 .serverArguments(server -> join(tuning, seating.listenOnAll() ? listenOnAll(server) : List.of()))
-                .serverArguments(_ -> reservation.arguments())
                 .hostArguments("--drain-timeout", "0s")
                 .hostArguments(host -> join(tuning, BreakerConnector.hostArguments(host, breaker)))
                 .serverJvm(join(deployment.serverHeap(), choices.serverJvm()).toArray(String[]::new))
@@ -224,7 +221,6 @@ final class Processes implements AutoCloseable {
             cluster.stop(START);
         }
         cluster.close();
-        reservation.release();
     }
 
     @Override

@@ -8,10 +8,8 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Planner;
-import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.node.Identity;
-import dev.hopmail.runtime.Cores;
 import dev.hopmail.runtime.Jvm;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Ports;
@@ -26,10 +24,8 @@ import java.util.zip.CRC32C;
  * A workload laid out on machines. Every participant works out the same one from the same arguments.
  *
  * @param sites the machines, in the order of their participants' indexes
- * @param leaderCores how many cores are kept for depots' leaders: one for each depot, or none
  */
-public record Deployment(
-        Workload workload, DeploymentChoices choices, List<BenchMachine> sites, ClusterMap map, int leaderCores) {
+public record Deployment(Workload workload, DeploymentChoices choices, List<BenchMachine> sites, ClusterMap map) {
     /** The client that sends external streams and probes, and that network events can hit. */
     public static final Identity OUTSIDE = new Identity(Identity.Role.SEND, "outside");
 
@@ -67,19 +63,7 @@ public record Deployment(
                 choices,
                 List.of(new BenchMachine(
                         Planner.LOCAL_MACHINE, 0, BenchMachine.Role.DRIVER, Names.hostOf(own), Names.portOf(own))),
-                map,
-                leaderCores(workload, new Topology(map).depots().size()));
-    }
-
-    /** Busy leaders do about three eighths of all the work, so more cores than that would starve the rest. */
-    private static int leaderCores(Workload workload, int depots) {
-        boolean worthIt = workload.peakRate() / depots >= DEPOT_RATE / 4
-                && 8 * depots <= 3 * Runtime.getRuntime().availableProcessors();
-        return worthIt && Cores.supported() ? depots : 0;
-    }
-
-    public Deployment sharingAllCores() {
-        return new Deployment(workload, choices, sites, map, 0);
+                map);
     }
 
     /** One server on each server machine, and each region's hosts shared out among its host machines. */
@@ -112,7 +96,7 @@ public record Deployment(
             }
         }
         Layout layout = layout(workload, choices, 1, servers.size() - choices.homeServers());
-        return new Deployment(workload, choices, sites, Planner.plan("bench", servers, hosts, layout, TYPES), 0);
+        return new Deployment(workload, choices, sites, Planner.plan("bench", servers, hosts, layout, TYPES));
     }
 
     /** The planner's default, unless the load needs more depots than that makes for so many servers. */

@@ -26,7 +26,6 @@ public record BenchReport(
     public record Setup(
             int machines,
             int coresOfCoordinator,
-            int leaderCores,
             int hosts,
             int servers,
             int homeServers,

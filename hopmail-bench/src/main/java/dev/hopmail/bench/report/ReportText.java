@@ -77,7 +77,6 @@ public final class ReportText {
                         + (setup.machines() == 1
                                 ? "one machine of " + setup.coresOfCoordinator() + " cores"
                                 : setup.machines() + " machines")
-                        + (setup.leaderCores() == 0 ? "" : ", " + setup.leaderCores() + " kept for leaders")
                         + "; seed " + report.seed());
         item("Durability", setup.durability());
     }

@@ -63,7 +63,6 @@ public final class Reporter {
         return new BenchReport.Setup(
                 deployment.sites().size(),
                 Runtime.getRuntime().availableProcessors(),
-                deployment.leaderCores(),
                 map.hosts().size(),
                 map.servers().size(),
                 deployment.choices().homeServers(),

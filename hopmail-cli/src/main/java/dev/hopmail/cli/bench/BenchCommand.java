@@ -82,9 +82,6 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Run the homes on this many servers of their own.")
     private int homeServers;
 
-    @Option(names = "--share-cores", description = "Keep no cores for busy depots' leaders.")
-    private boolean shareCores;
-
     @Option(
             names = "--server-jvm",
             paramLabel = "FLAG",
@@ -168,8 +165,7 @@ public final class BenchCommand implements Callable<Integer> {
             require(
                     prepare == null && cluster == null && index == null && !listenAll,
                     "--prepare, --cluster, --index and --listen-all need --machines");
-            Deployment local = Deployment.local(workload, choices);
-            return shareCores ? local.sharingAllCores() : local;
+            return Deployment.local(workload, choices);
         }
         List<BenchMachine> sites =
                 BenchMachine.read(machines, port, workload.regions().size());

@@ -12,14 +12,9 @@ import dev.hopmail.runtime.fault.TraceWriter;
 import dev.hopmail.runtime.net.Addresses;
 import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Network;
-import dev.hopmail.runtime.server.LeaderCores;
 import dev.hopmail.runtime.server.ServerProcess;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,20 +47,6 @@ public final class ServerCommand implements Callable<Integer> {
             paramLabel = "ADDRESS",
             description = "Where it serves the HTTP API and console, or off. Default: the port after its own.")
     private @Nullable String http;
-
-    @Option(
-            names = "--leader-cores",
-            paramLabel = "CORE",
-            split = ",",
-            description = "Cores to keep for the depots that it leads, one each, such as 0,1. Linux only.")
-    private List<Integer> leaderCores = new ArrayList<>();
-
-    @Option(
-            names = "--depot-cores",
-            paramLabel = "DEPOT=CORE",
-            split = ",",
-            description = "The same for servers that share a machine: a depot's core goes to whichever leads it.")
-    private Map<Integer, Integer> depotCores = new HashMap<>();
 
     @Option(
             names = "--restartable",
@@ -113,7 +94,6 @@ public final class ServerCommand implements Callable<Integer> {
                         address,
                         observer,
                         tuning,
-                        new LeaderCores.Reserved(leaderCores, depotCores),
                         restartable ? exit : null));
 
         if (!"off".equals(http)) {

@@ -16,11 +16,9 @@ import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.group.Service;
-import dev.hopmail.core.node.Cadence;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
-import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -40,7 +38,6 @@ public final class Depot implements Service<DepotRecord> {
     // Turns and envelopes wait for the end of their burst, so that their agents can be read ahead together.
     private final List<Frame> burst = new ArrayList<>();
     private final List<Uplinks.@Nullable Uplink> sources = new ArrayList<>();
-    private final Cadence cadence;
     private final Hints hints;
     private DepotMachine machine;
     private @Nullable DepotLeader leader;
@@ -48,10 +45,6 @@ public final class Depot implements Service<DepotRecord> {
     public Depot(GroupContext<DepotRecord> context) {
         this.context = context;
         this.uplinks = new Uplinks(context);
-        this.cadence = new Cadence(
-                context.env()::load,
-                context.tuning().batchMicros() * 1000L,
-                context.env().nanos());
         // Hints last a quarter as long as pointers, at most. One that is several hops old is slower than the home.
         this.hints = new Hints(
                 context.tuning().pointerTtlMillis() * 125_000L, context.env().nanos());
@@ -153,7 +146,6 @@ public final class Depot implements Service<DepotRecord> {
         if (leader == null || burst.isEmpty()) {
             return;
         }
-        cadence.count(burst.size());
         machine.lookahead.read(burst);
         for (int i = 0; i < burst.size(); i++) {
             Uplinks.Uplink source = sources.get(i);
@@ -198,11 +190,6 @@ public final class Depot implements Service<DepotRecord> {
         if (leader != null) {
             leader.tick();
         }
-    }
-
-    @Override
-    public long paceNanos(Tuning tuning) {
-        return cadence.paceNanos(context.env().nanos());
     }
 
     @Override

@@ -159,6 +159,10 @@ final class Batches<R> {
         pendingRecords = 0;
     }
 
+    int uncommittedEntries() {
+        return uncommitted.size();
+    }
+
     boolean overloaded() {
         return pendingBytes > OVERLOAD_BYTES;
     }

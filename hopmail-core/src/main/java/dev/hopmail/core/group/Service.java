@@ -6,7 +6,6 @@ import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
-import dev.hopmail.core.node.Tuning;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -63,11 +62,6 @@ public interface Service<R> {
 
     /** Before each batch is cut, while leading. */
     default void flush() {}
-
-    /** The time that it would like between bursts. Only while leading. */
-    default long paceNanos(Tuning tuning) {
-        return tuning.batchMicros() * 1000L;
-    }
 
     /** Whether it has a backlog, to which a change of leader would add. Only while leading. */
     default boolean behind() {

@@ -14,16 +14,6 @@ public interface Env extends Executor {
     /** Differs with each start of a process, since boot ids and tokens are drawn from it. */
     RandomGenerator random();
 
-    /** The share of the machine's cores that all its programs have lately kept busy. */
-    default double load() {
-        return 0;
-    }
-
-    /** Whether the machine has few cores to spare. */
-    default boolean crowded() {
-        return load() > 0.7;
-    }
-
     /** When this process's certificate runs out, in seconds since 1970. */
     default long certificateExpiry() {
         return Long.MAX_VALUE;

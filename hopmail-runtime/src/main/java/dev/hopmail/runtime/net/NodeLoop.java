@@ -131,11 +131,6 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     }
 
     @Override
-    public double load() {
-        return MachineLoad.latest();
-    }
-
-    @Override
     public void schedule(long delayNanos, Runnable task) {
         // Bounded, so that "never" cannot overflow into the past.
         timers.add(new Timer(nanos() + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 4), timersSet++, task));

@@ -32,20 +32,17 @@ final class RunningMembers implements Members {
     private final FileStorage storage;
     private final Observer observer;
     private final Tuning tuning;
-    private final LeaderCores cores;
     private final MemoryBudget memory = MemoryBudget.ofHeap(Runtime.getRuntime().maxMemory());
     private final Map<Integer, Running> running = new HashMap<>();
 
-    private record Running(String thread, NodeLoop loop, Member<?> member) {}
+    private record Running(NodeLoop loop, Member<?> member) {}
 
-    RunningMembers(
-            String server, Network network, FileStorage storage, Observer observer, Tuning tuning, LeaderCores cores) {
+    RunningMembers(String server, Network network, FileStorage storage, Observer observer, Tuning tuning) {
         this.server = server;
         this.network = network;
         this.storage = storage;
         this.observer = observer;
         this.tuning = tuning;
-        this.cores = cores;
     }
 
     @Override
@@ -64,10 +61,7 @@ final class RunningMembers implements Members {
             case HOME -> new Member<>(loop, group.id(), server, topology, log, Home::new, observer, tuning, memory);
             case DEPOT -> new Member<>(loop, group.id(), server, topology, log, Depot::new, observer, tuning, memory);
         };
-        if (group.kind() == ClusterMap.Kind.DEPOT) {
-            loop.afterFlush(() -> cores.note(group.id(), thread, member.leading()));
-        }
-        running.put(group.id(), new Running(thread, loop, member));
+        running.put(group.id(), new Running(loop, member));
         loop.start(member);
     }
 
@@ -87,7 +81,6 @@ final class RunningMembers implements Members {
         Running stopped = Objects.requireNonNull(running.remove(group));
         stopped.loop().close();
         memory.report(group, 0);
-        cores.note(group, stopped.thread(), false);
         storage.delete(group);
     }
 

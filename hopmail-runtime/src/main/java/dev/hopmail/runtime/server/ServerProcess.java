@@ -28,7 +28,6 @@ public final class ServerProcess implements AutoCloseable {
      *
      * @param seed the cluster file's map
      * @param listen the address to listen on
-     * @param leaderCores the cores to keep for depots' leaders, if any
      * @param exit ends the process when an operator asks for a restart; null if nothing would start it again
      */
     public record Settings(
@@ -37,7 +36,6 @@ public final class ServerProcess implements AutoCloseable {
             String listen,
             Observer observer,
             Tuning tuning,
-            LeaderCores.Reserved leaderCores,
             @Nullable Runnable exit) {}
 
     private ServerProcess(Network network, FileStorage storage) {
@@ -48,15 +46,13 @@ public final class ServerProcess implements AutoCloseable {
     /** Returns once it listens. It owns the network from then on, whose credentials give the server its name. */
     public static ServerProcess start(Network network, Settings settings) throws IOException {
         String name = network.credentials().identity().name();
-        LeaderCores cores = LeaderCores.reserve(settings.leaderCores());
         // The store's lock comes first, since it guards the map's file too.
         FileStorage storage = FileStorage.open(
                 PrivateFiles.folder(settings.data()), network.faults().disk());
         ServerProcess server = new ServerProcess(network, storage);
         try {
             MapFile maps = new MapFile(settings.data(), settings.seed().cluster(), name);
-            RunningMembers members =
-                    new RunningMembers(name, network, storage, settings.observer(), settings.tuning(), cores);
+            RunningMembers members = new RunningMembers(name, network, storage, settings.observer(), settings.tuning());
             NodeLoop loop = network.loop("steward", Link.SUPERVISOR);
             ServerSupervisor steward = new ServerSupervisor(loop, name, settings.seed(), maps, members);
             if (settings.exit() != null) {

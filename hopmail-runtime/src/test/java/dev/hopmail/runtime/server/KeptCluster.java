@@ -42,13 +42,7 @@ final class KeptCluster implements AutoCloseable {
             servers.add(ServerProcess.start(
                     network(server.name()),
                     new ServerProcess.Settings(
-                            map,
-                            folder.data(server.name()),
-                            server.address(),
-                            Observer.NONE,
-                            Tuning.DEFAULT,
-                            LeaderCores.Reserved.NONE,
-                            null)));
+                            map, folder.data(server.name()), server.address(), Observer.NONE, Tuning.DEFAULT, null)));
         }
         client = Hopmail.connect(map.seeds(), folder.credentials(ClusterFolder.ADMIN));
     }

@@ -93,13 +93,7 @@ class KeptDataWriter {
         for (ClusterMap.Server server : map.servers()) {
             Network network = new Network(Credentials.load(folder.credentials(server.name())));
             FileStorage files = FileStorage.open(folder.data(server.name()), new DiskFaults());
-            RunningMembers members = new RunningMembers(
-                    server.name(),
-                    network,
-                    files,
-                    Observer.NONE,
-                    Tuning.DEFAULT,
-                    LeaderCores.reserve(LeaderCores.Reserved.NONE));
+            RunningMembers members = new RunningMembers(server.name(), network, files, Observer.NONE, Tuning.DEFAULT);
             network.listen(server.address());
             for (ClusterMap.Group group : map.groups()) {
                 members.start(group, new Topology(map), eager(files.group(group.id()), wanted));

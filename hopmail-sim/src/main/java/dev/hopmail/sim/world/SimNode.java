@@ -86,12 +86,6 @@ public final class SimNode implements LinkOwner {
         return random;
     }
 
-    /** In every third second, so that work which gives way is seen both to do so and to resume. */
-    @Override
-    public double load() {
-        return world.now() / World.SECOND % 3 == 0 ? 0.9 : 0.1;
-    }
-
     @Override
     public void schedule(long delayNanos, Runnable task) {
         world.after(process.trueDelay(delayNanos), () -> deliver(task));
