@@ -122,10 +122,6 @@ final class Parts {
         public void write(Out out, Object value) {
             List<?> list = (List<?>) value;
             out.writeInt(list.size());
-            if (list instanceof EncodedList<?> encoded) {
-                encoded.copyTo(out);
-                return;
-            }
             for (int i = 0; i < list.size(); i++) {
                 element.write(out, list.get(i));
             }

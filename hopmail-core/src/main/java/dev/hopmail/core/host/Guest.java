@@ -58,6 +58,8 @@ final class Guest {
     boolean busy;
 
     boolean queued;
+    /** Of its last turn here, which is taken to foretell the next. */
+    long lastWeight;
 
     boolean timersHeld;
     TimerState timer = TimerState.ARMED;

@@ -71,7 +71,7 @@ public final class Host implements Node {
         this.scheduler =
                 new Scheduler(new Workshop(env, name, code, connectors, fleet), handlers, new Front(), window, tuning);
         this.depotLinks = new DepotLinks(env, seeds, code, this::lost, this::codeReady);
-        this.performer = new Performer(env, name, connectors, frame -> send(frame, 0));
+        this.performer = new Performer(env, name, connectors, this::send);
     }
 
     /** Completes when its first session begins. */
@@ -226,10 +226,10 @@ public final class Host implements Node {
     }
 
     /** Out of session a frame is lost, and the next offer or release makes up for it. */
-    private void send(HostFrame frame, long weight) {
+    private void send(HostFrame frame) {
         if (uplink != null && inSession) {
             uplink.send(frame);
-            window.sent(weight);
+            window.sent(frame instanceof HostFrame.Turned turn ? turn.weight() : 0);
         }
     }
 
@@ -266,13 +266,13 @@ public final class Host implements Node {
 
     private final class Front implements Scheduler.Desk {
         @Override
-        public void send(HostFrame frame, long weight) {
-            Host.this.send(frame, weight);
+        public void send(HostFrame frame) {
+            Host.this.send(frame);
         }
 
         @Override
         public boolean uplinkBusy() {
-            return uplink == null || uplink.backlogBytes() > BACKLOG_BYTES;
+            return uplink == null || uplink.backlogBytes() - window.heavyWeight() > BACKLOG_BYTES;
         }
 
         @Override

@@ -4,6 +4,7 @@ import dev.hopmail.api.Agent;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.OutboxFullException;
 import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import java.util.Collection;
 import java.util.List;
@@ -27,7 +28,8 @@ final class Job implements Runnable {
 
     /** Hears how a job goes, on the host's thread. */
     interface Listener {
-        void turned(LiveTurn turn);
+        /** The frame is valid only during the call. */
+        void turned(Guest guest, HostFrame.Turned turn);
 
         /** The job is over. {@code left} did not run, because an outbox is full or the job has done its share. */
         void finished(Job job, List<Step> left, boolean outboxFull);
@@ -72,14 +74,14 @@ final class Job implements Runnable {
                 continue;
             }
             if (unsent != null) {
-                weight += unsent.weight();
+                weight += unsent.frame().weight();
                 if (weight > MOST_WEIGHT) {
                     finish(unsent, steps.subList(i, steps.size()), false);
                     return;
                 }
                 // Now, so that it does not wait behind a handler that blocks.
                 LiveTurn done = unsent;
-                workshop.env().execute(() -> listener.turned(done));
+                workshop.env().execute(() -> hand(done));
                 unsent = null;
             }
             running = step;
@@ -121,11 +123,16 @@ final class Job implements Runnable {
         return guest.instance;
     }
 
+    private void hand(LiveTurn turn) {
+        listener.turned(guest, turn.frame());
+        turn.release();
+    }
+
     private void finish(@Nullable LiveTurn last, List<Step> left, boolean outboxFull) {
         stop();
         workshop.env().execute(() -> {
             if (last != null) {
-                listener.turned(last);
+                hand(last);
             }
             listener.finished(this, left, outboxFull);
         });

@@ -14,10 +14,10 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
-import dev.hopmail.core.codec.EncodedList;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Memory;
@@ -50,7 +50,7 @@ final class LiveTurn implements Turn {
     private final Map<String, DepotFrame.Backlog> backlogs;
     private final Step step;
     // Borrowed until the turn is sent.
-    private final EncodedList<Action> actions;
+    private final Actions.Draft actions;
     // Kept only while an outbox could turn out to be full, so that waiting for room needs no reload.
     private final @Nullable Undo undo;
     private @Nullable Map<String, Integer> sent;
@@ -60,7 +60,6 @@ final class LiveTurn implements Turn {
     private boolean changed;
     private long number;
     private int bytes;
-    private int weight = HostFrame.Turned.OVERHEAD;
     private int effects;
     private boolean retire;
     private boolean timersChanged;
@@ -69,7 +68,7 @@ final class LiveTurn implements Turn {
     LiveTurn(Guest guest, Step step, Workshop workshop) {
         this.guest = guest;
         this.step = step;
-        this.actions = workshop.actionLists().take();
+        this.actions = workshop.drafts().take();
         this.workshop = workshop;
         this.memory = guest.memory;
         this.micros = workshop.env().micros();
@@ -117,21 +116,13 @@ final class LiveTurn implements Turn {
         over = true;
     }
 
-    /** As {@link HostFrame.Turned#weight}, which would have to decode the actions. */
-    int weight() {
-        return weight;
+    /** After it has run. Valid until {@link #release}. */
+    HostFrame.Turned frame() {
+        return new HostFrame.Turned(guest.attachment, number, step.input(), actions);
     }
 
-    boolean firedTimer() {
-        return step instanceof Step.Fire;
-    }
-
-    /** Once, on the host's thread, after it has run. */
-    void sendTo(Scheduler.Desk host) {
-        if (!guest.dropped) {
-            host.send(new HostFrame.Turned(guest.attachment, number, step.input(), actions), weight);
-        }
-        workshop.actionLists().giveBack(actions);
+    void release() {
+        workshop.drafts().giveBack(actions);
     }
 
     private void handle(Agent agent, Entry entry) {
@@ -193,7 +184,6 @@ final class LiveTurn implements Turn {
         TurnLimits.checkTotal(total);
         actions.add(action);
         bytes = (int) total;
-        weight += action.weight();
     }
 
     private void change(Action action) {
@@ -300,7 +290,7 @@ final class LiveTurn implements Turn {
         // Raw bytes need no copy, since they are encoded before this returns.
         Payload payload = message instanceof byte[] raw ? new Payload("", raw) : Payload.of(message);
         DepotFrame.Backlog backlog = backlogs.get(receiver);
-        if (backlog != null || actions.size() >= TurnLimits.UNCOUNTED_ACTIONS) {
+        if (backlog != null || actions.count() >= TurnLimits.UNCOUNTED_ACTIONS) {
             sent = sent == null ? new HashMap<>() : sent;
             int count = sent.merge(receiver, 1, Integer::sum);
             TurnLimits.checkSends(receiver, count);

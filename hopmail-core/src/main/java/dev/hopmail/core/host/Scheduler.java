@@ -24,12 +24,7 @@ final class Scheduler implements Job.Listener {
 
     /** The scheduler's view of its host. */
     interface Desk {
-        /** {@code weight} is what it takes of the host's windows. */
-        void send(HostFrame frame, long weight);
-
-        default void send(HostFrame frame) {
-            send(frame, 0);
-        }
+        void send(HostFrame frame);
 
         boolean uplinkBusy();
 
@@ -46,6 +41,8 @@ final class Scheduler implements Job.Listener {
     private final long handlerNanos;
     private final Alarms alarms;
     private final ArrayDeque<Guest> runnable = new ArrayDeque<>();
+    // Runnable guests whose last turn was heavy. They wait apart, so that the others need not wait behind them.
+    private final ArrayDeque<Guest> heavy = new ArrayDeque<>();
     // Guests with a timer due, in the order in which they get room for it.
     private final ArrayDeque<Guest> due = new ArrayDeque<>();
     private final Set<Guest> awaitingCode = new LinkedHashSet<>();
@@ -71,7 +68,7 @@ final class Scheduler implements Job.Listener {
     void wake(Guest guest) {
         if (!guest.queued && !guest.busy) {
             guest.queued = true;
-            runnable.add(guest);
+            (TurnWindow.isHeavy(guest.lastWeight) ? heavy : runnable).add(guest);
         }
     }
 
@@ -91,28 +88,41 @@ final class Scheduler implements Job.Listener {
     void dispatch(boolean codePending) {
         long micros = workshop.env().micros();
         alarms.ring(micros, this::timerDue);
-        long room = due.isEmpty() ? 0 : timersToAdmit();
-        while (window.open() && (!runnable.isEmpty() || (room > 0 && !due.isEmpty()))) {
-            if (room > 0 && !due.isEmpty()) {
-                room--;
-                window.timerAdmitted();
-                Guest admitted = due.remove();
-                admitted.timer = Guest.TimerState.ADMITTED;
-                wake(admitted);
-                continue;
-            }
-            Guest guest = runnable.remove();
-            guest.queued = false;
-            if (guest.dropped) {
-                continue;
-            }
-            if (codePending && guest.instance == null) {
-                awaitingCode.add(guest);
+        long timerRoom = due.isEmpty() ? 0 : timersToAdmit();
+        long heavyRoom = window.roomForHeavyTurns();
+        while (window.open()) {
+            if (timerRoom > 0 && !due.isEmpty()) {
+                timerRoom--;
+                admitTimer(due.remove());
+            } else if (heavyRoom > 0 && !heavy.isEmpty()) {
+                Guest guest = heavy.remove();
+                serve(guest, micros, codePending);
+                heavyRoom -= guest.busy ? guest.lastWeight : 0;
+            } else if (!runnable.isEmpty()) {
+                serve(runnable.remove(), micros, codePending);
             } else {
-                start(guest, plan(guest, micros));
+                break;
             }
         }
         alarms.scheduleWake(micros, !due.isEmpty());
+    }
+
+    private void admitTimer(Guest guest) {
+        window.timerAdmitted();
+        guest.timer = Guest.TimerState.ADMITTED;
+        wake(guest);
+    }
+
+    private void serve(Guest guest, long micros, boolean codePending) {
+        guest.queued = false;
+        if (guest.dropped) {
+            return;
+        }
+        if (codePending && guest.instance == null) {
+            awaitingCode.add(guest);
+        } else {
+            start(guest, plan(guest, micros));
+        }
     }
 
     private long timersToAdmit() {
@@ -194,11 +204,15 @@ final class Scheduler implements Job.Listener {
     }
 
     @Override
-    public void turned(LiveTurn turn) {
-        if (turn.firedTimer()) {
-            timerWeight += (turn.weight() - timerWeight) / 16;
+    public void turned(Guest guest, HostFrame.Turned turn) {
+        long weight = turn.weight();
+        guest.lastWeight = weight;
+        if (turn.input().kind() == Input.Kind.TIMER && !TurnWindow.isHeavy(weight)) {
+            timerWeight += (weight - timerWeight) / 16;
         }
-        turn.sendTo(host);
+        if (!guest.dropped) {
+            host.send(turn);
+        }
     }
 
     @Override

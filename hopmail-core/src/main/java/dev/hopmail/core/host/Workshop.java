@@ -15,9 +15,16 @@ record Workshop(
         Code code,
         Map<String, Connector> connectors,
         FleetView fleet,
-        ActionLists actionLists,
+        ActionDrafts drafts,
         long salt) {
     Workshop(Env env, String host, Code code, Map<String, Connector> connectors, FleetView fleet) {
-        this(env, host, code, connectors, fleet, new ActionLists(), env.random().nextLong());
+        this(
+                env,
+                host,
+                code,
+                connectors,
+                fleet,
+                new ActionDrafts(),
+                env.random().nextLong());
     }
 }

@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a turn did. Its host lists the actions. A depot keeps them as they were encoded, from its uplink through its log
+ * What a turn did. Its host encodes the actions as they are made. A depot keeps them as they were encoded, from its uplink through its log
  * to its state, and reads them with an {@link ActionReader}.
  *
  * <pre>actions = count, action*</pre>
@@ -89,6 +89,66 @@ public abstract sealed class Actions {
             for (int i = 0; i < actions.size(); i++) {
                 ActionReader.ACTIONS.write(out, actions.get(i));
             }
+        }
+    }
+
+    /** Encodes each action as it is added, so later changes to that action's arrays do not reach it. */
+    public static final class Draft extends Actions {
+        private final Out bytes;
+        private int count;
+        private long weight;
+
+        public Draft(int capacityBytes) {
+            bytes = new Out(capacityBytes);
+        }
+
+        public void add(Action action) {
+            int start = bytes.size();
+            int more = action.weight();
+            try {
+                ActionReader.ACTIONS.write(bytes, action);
+            } catch (Throwable failure) {
+                // A handler that carries on, as after a stack overflow, must not send half an action.
+                bytes.resize(start);
+                throw failure;
+            }
+            count++;
+            weight += more;
+        }
+
+        public int count() {
+            return count;
+        }
+
+        public int capacityBytes() {
+            return bytes.array().length;
+        }
+
+        public void clear() {
+            bytes.clear();
+            count = 0;
+            weight = 0;
+        }
+
+        @Override
+        public List<Action> list() {
+            return encoded().list();
+        }
+
+        @Override
+        public Encoded encoded() {
+            return new Encoded(new In(encode()));
+        }
+
+        @Override
+        public long weight() {
+            return weight;
+        }
+
+        @Override
+        void write(Out out) {
+            out.writeInt(count);
+            out.writeRaw(bytes.array(), 0, bytes.size());
         }
     }
 

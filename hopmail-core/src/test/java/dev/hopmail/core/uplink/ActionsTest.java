@@ -54,6 +54,18 @@ public class ActionsTest {
     }
 
     @Test
+    void aReusedDraftEncodesAndWeighsAsAListDoes() {
+        Actions.Draft draft = new Actions.Draft(4);
+        for (int round = 0; round < 1_000; round++) {
+            List<Action> actions = actions();
+            draft.clear();
+            actions.forEach(draft::add);
+            assertThat(ENCODED.encode(draft)).isEqualTo(ENCODED.encode(Actions.of(actions)));
+            assertThat(draft.weight()).isEqualTo(draft.encoded().weight());
+        }
+    }
+
+    @Test
     void aLargeTurnOfPlainActionsIsCheckedInFull() {
         Action large = new Action.Send("receiver", new Payload("", new byte[Limits.MESSAGE_BYTES + 1]), null, null);
         assertThat(Actions.of(List.of(large)).encoded().plainAndSmall()).isFalse();
