@@ -81,6 +81,14 @@ public final class Binding {
                 && target.equals(chosenHost(agent));
     }
 
+    /** Whether that is its chosen host, and a move there would cut no effect short and override no wish. */
+    public static boolean freeToReturn(Resident agent, String target) {
+        return agent.effects.size() == 0
+                && agent.wantedHost.isEmpty()
+                && !agent.staying
+                && target.equals(chosenHost(agent));
+    }
+
     /** Whether the effect is bound to the agent's present host, or a move could make its outcome unknown. */
     public static boolean needsThisHost(Resident agent, Effects.Pending effect) {
         String host = hostOf(agent, effect);

@@ -3,6 +3,7 @@ package dev.hopmail.core.depot.state;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.api.Outcome;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.parcel.ParcelFrame;
@@ -32,9 +33,10 @@ public sealed interface DepotRecord {
      * Ends an incarnation. Inside the district that is the whole hop; otherwise it freezes the agent into a parcel.
      *
      * @param chain the depots that the agent will have passed since its home last heard of it
+     * @param evensOut nothing forces it, so it is dropped unless {@link Binding#freeToReturn} still holds
      */
     @Tag(6)
-    record Depart(String agent, long incarnation, int depot, String host, Arrival.Cause cause, int chain)
+    record Depart(String agent, long incarnation, int depot, String host, Arrival.Cause cause, int chain, @Since(3) boolean evensOut)
             implements DepotRecord {}
 
     @Tag(7)

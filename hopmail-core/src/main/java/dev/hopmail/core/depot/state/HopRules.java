@@ -28,7 +28,8 @@ final class HopRules {
         if (agent == null || agent.ended) {
             return;
         }
-        if (!(depart.cause() == Arrival.Cause.HOPPED
+        boolean outdated = depart.evensOut() && !Binding.freeToReturn(agent, depart.host());
+        if (outdated || !(depart.cause() == Arrival.Cause.HOPPED
                 ? mayHop(agent, depart.host())
                 : mayRescue(agent, depart.host()))) {
             rules.events.stayed(agent);

@@ -28,7 +28,7 @@ public final class Departures {
     private final HostSessions hosts;
     private final Reports reports;
     private final Shipper shipper;
-    private final WaitingHops waiting = new WaitingHops();
+    private final WaitingHops<Resident> waiting = new WaitingHops<>();
 
     public Departures(GroupContext<DepotRecord> context, HostSessions hosts, Reports reports, Shipper shipper) {
         this.context = context;
@@ -168,6 +168,15 @@ public final class Departures {
     }
 
     void depart(Resident agent, ClusterMap.Host host, Arrival.Cause cause) {
+        depart(agent, host, cause, false);
+    }
+
+    /** Sends it back to the host that it chose, to even out the load. */
+    void sendBack(Resident agent, ClusterMap.Host host) {
+        depart(agent, host, Arrival.Cause.DRAINED, true);
+    }
+
+    private void depart(Resident agent, ClusterMap.Host host, Arrival.Cause cause, boolean evensOut) {
         AgentSession stay = AgentSession.of(agent);
         stay.leaving = true;
         stay.hopDelay.over();
@@ -184,7 +193,7 @@ public final class Departures {
                                     host.depot()));
         }
         int chain = stay.homeKnows ? 1 : agent.chain + 1;
-        context.propose(new DepotRecord.Depart(agent.name, agent.incarnation, host.depot(), host.name(), cause, chain));
+        context.propose(new DepotRecord.Depart(agent.name, agent.incarnation, host.depot(), host.name(), cause, chain, evensOut));
         if (host.depot() != context.group()) {
             shipper.reserve(host.depot(), agent.weight());
         }

@@ -137,6 +137,15 @@ final class Destinations {
 
     Move send(Resident agent, ClusterMap.Host host, Arrival.Cause cause) {
         departures.depart(agent, host, cause);
+        return follow(agent, host);
+    }
+
+    Move sendBack(Resident agent, ClusterMap.Host host) {
+        departures.sendBack(agent, host);
+        return follow(agent, host);
+    }
+
+    private Move follow(Resident agent, ClusterMap.Host host) {
         if (host.depot() != context.group()) {
             return shipper.whenAllLanded(host.depot())::getAsBoolean;
         }

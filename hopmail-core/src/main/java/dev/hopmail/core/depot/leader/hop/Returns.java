@@ -101,7 +101,7 @@ final class Returns {
         return displaced.fitNanos > context.tuning().returnMillis() * 1_000_000L;
     }
 
-    /** Nothing forces this move, so it must not cut an effect short, or carry a suspect to another host. */
+    /** Nothing forces this move, so an agent that may have killed its host is not carried to another. */
     private boolean mayReturn(Resident agent) {
         String chosen = chosenHosts.get(agent);
         if (chosen != null && !chosen.equals(Binding.chosenHost(agent))) {
@@ -111,10 +111,8 @@ final class Returns {
         }
         return chosen != null
                 && hasProved(Objects.requireNonNull(byHost.get(chosen)))
-                && agent.effects.size() == 0
+                && Binding.freeToReturn(agent, chosen)
                 && agent.arrival == null
-                && !agent.staying
-                && agent.wantedHost.isEmpty()
                 && !agent.health.isPaused()
                 && !agent.health.careful();
     }
@@ -122,7 +120,7 @@ final class Returns {
     private Destinations.@Nullable Move begin(Resident agent) {
         ClusterMap.Host host = context.topology().host(Binding.chosenHost(agent));
         return host != null && destinations.welcomes(agent, host)
-                ? destinations.send(agent, host, Arrival.Cause.DRAINED)
+                ? destinations.sendBack(agent, host)
                 : null;
     }
 }

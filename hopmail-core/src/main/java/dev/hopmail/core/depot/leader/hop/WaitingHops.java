@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.hop;
 
-import dev.hopmail.core.depot.state.Resident;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,7 +10,7 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /** Hops that wait, queued by what they wait for. A tick looks at the head of each queue, so waiting costs nothing. */
-final class WaitingHops {
+final class WaitingHops<A> {
     /** For a change that no event tells of, such as a host that fails while hops to it wait. */
     private static final int BACKSTOP_PER_TICK = 8;
 
@@ -28,11 +27,11 @@ final class WaitingHops {
     /** What a hop waits for, and from which group. */
     record Reason(Kind kind, int group) {}
 
-    private final SequencedMap<Resident, Reason> reasons = new LinkedHashMap<>();
-    private final Map<Reason, SequencedSet<Resident>> queues = new LinkedHashMap<>();
+    private final SequencedMap<A, Reason> reasons = new LinkedHashMap<>();
+    private final Map<Reason, SequencedSet<A>> queues = new LinkedHashMap<>();
 
     /** It keeps its place while its reason stays the same. */
-    void put(Resident agent, Reason reason) {
+    void put(A agent, Reason reason) {
         if (!reason.equals(reasons.get(agent))) {
             remove(agent);
             reasons.put(agent, reason);
@@ -40,7 +39,7 @@ final class WaitingHops {
         }
     }
 
-    void remove(Resident agent) {
+    void remove(A agent) {
         Reason reason = reasons.remove(agent);
         if (reason != null) {
             Objects.requireNonNull(queues.get(reason)).remove(agent);
@@ -48,14 +47,14 @@ final class WaitingHops {
     }
 
     /** {@code decide} must put or remove the agent that it is given. */
-    void tick(Consumer<Resident> decide) {
+    void tick(Consumer<A> decide) {
         if (reasons.isEmpty()) {
             return;
         }
         for (Reason reason : List.copyOf(queues.keySet())) {
-            SequencedSet<Resident> queue = Objects.requireNonNull(queues.get(reason));
+            SequencedSet<A> queue = Objects.requireNonNull(queues.get(reason));
             while (reason.kind != Kind.OWN_WORK && !queue.isEmpty()) {
-                Resident head = queue.getFirst();
+                A head = queue.getFirst();
                 decide.accept(head);
                 if (queue.contains(head)) {
                     // There may be memory for a smaller one behind it.
@@ -68,7 +67,7 @@ final class WaitingHops {
         }
         queues.values().removeIf(SequencedSet::isEmpty);
         for (int i = Math.min(BACKSTOP_PER_TICK, reasons.size()); i > 0 && !reasons.isEmpty(); i--) {
-            Map.Entry<Resident, Reason> oldest = reasons.firstEntry();
+            Map.Entry<A, Reason> oldest = reasons.firstEntry();
             reasons.putLast(oldest.getKey(), oldest.getValue());
             decide.accept(oldest.getKey());
         }
