@@ -36,7 +36,14 @@ public sealed interface DepotRecord {
      * @param evensOut nothing forces it, so it is dropped unless {@link Binding#freeToReturn} still holds
      */
     @Tag(6)
-    record Depart(String agent, long incarnation, int depot, String host, Arrival.Cause cause, int chain, @Since(3) boolean evensOut)
+    record Depart(
+            String agent,
+            long incarnation,
+            int depot,
+            String host,
+            Arrival.Cause cause,
+            int chain,
+            @Since(3) boolean evensOut)
             implements DepotRecord {}
 
     @Tag(7)

@@ -29,9 +29,10 @@ final class HopRules {
             return;
         }
         boolean outdated = depart.evensOut() && !Binding.freeToReturn(agent, depart.host());
-        if (outdated || !(depart.cause() == Arrival.Cause.HOPPED
-                ? mayHop(agent, depart.host())
-                : mayRescue(agent, depart.host()))) {
+        if (outdated
+                || !(depart.cause() == Arrival.Cause.HOPPED
+                        ? mayHop(agent, depart.host())
+                        : mayRescue(agent, depart.host()))) {
             rules.events.stayed(agent);
             return;
         }

@@ -193,7 +193,8 @@ public final class Departures {
                                     host.depot()));
         }
         int chain = stay.homeKnows ? 1 : agent.chain + 1;
-        context.propose(new DepotRecord.Depart(agent.name, agent.incarnation, host.depot(), host.name(), cause, chain, evensOut));
+        context.propose(new DepotRecord.Depart(
+                agent.name, agent.incarnation, host.depot(), host.name(), cause, chain, evensOut));
         if (host.depot() != context.group()) {
             shipper.reserve(host.depot(), agent.weight());
         }

@@ -119,8 +119,6 @@ final class Returns {
 
     private Destinations.@Nullable Move begin(Resident agent) {
         ClusterMap.Host host = context.topology().host(Binding.chosenHost(agent));
-        return host != null && destinations.welcomes(agent, host)
-                ? destinations.sendBack(agent, host)
-                : null;
+        return host != null && destinations.welcomes(agent, host) ? destinations.sendBack(agent, host) : null;
     }
 }
