@@ -13,7 +13,7 @@ import java.util.*;
 
 /** A follower's cost for each message: makes up one depot's log, like chains.toml's or steady.toml's, and applies it in one thread. */
 public final class Replay {
-    static final int AGENTS = 67_000;
+    static final int AGENTS = Integer.getInteger("agents", 67_000);
     static final Random RANDOM = new Random(1);
     static final DepotMachine LEADER = new DepotMachine(new Follower());
     static final List<byte[]> LOG = new ArrayList<>();
@@ -84,7 +84,7 @@ public final class Replay {
         }
         var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
         long bytes = LOG.subList(half, LOG.size()).stream().mapToLong(entry -> entry.length).sum();
-        for (int run = 0; run < 3; run++) {
+        for (int run = 0; run < 6; run++) {
             DepotMachine follower = new DepotMachine(new Follower());
             LOG.subList(0, half).forEach(entry -> apply(follower, entry));
             long cpu = threads.getCurrentThreadCpuTime(), allocated = threads.getCurrentThreadAllocatedBytes();

@@ -12,8 +12,8 @@ public final class In {
     private static final byte[] NO_BYTES = {};
     private static final byte[] ZEROS = new byte[64];
 
-    private final byte[] buffer;
-    private final int end;
+    private byte[] buffer;
+    private int end;
     private int position;
     private int format = Codec.FORMAT;
 
@@ -25,6 +25,21 @@ public final class In {
         this.buffer = buffer;
         this.position = offset;
         this.end = offset + length;
+    }
+
+    /** Starts again, on another range. */
+    public void reset(byte[] other, int offset, int length) {
+        // Storing a reference into a long-lived object costs a memory fence.
+        if (buffer != other) {
+            buffer = other;
+        }
+        position = offset;
+        end = offset + length;
+    }
+
+    /** The bytes that are left. */
+    public int remaining() {
+        return end - position;
     }
 
     /** Reads the byte that names the format of all that follows. */
@@ -61,9 +76,9 @@ public final class In {
         return position;
     }
 
-    /** Goes back to an earlier {@link #position}. */
-    public void seek(int earlier) {
-        position = Objects.checkIndex(earlier, position + 1);
+    /** Goes to another {@link #position}. */
+    public void seek(int other) {
+        position = Objects.checkIndex(other, end + 1);
     }
 
     /** Passes over a string or an array, and gives the place of its first byte. */

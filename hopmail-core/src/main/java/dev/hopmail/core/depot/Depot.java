@@ -36,8 +36,8 @@ public final class Depot implements Service<DepotRecord> {
     private final Uplinks uplinks;
     private final Distributions distributions = new Distributions();
     // Turns and envelopes wait for the end of their burst, so that their agents can be read ahead together.
-    private final List<Frame> burst = new ArrayList<>();
-    private final List<Uplinks.@Nullable Uplink> sources = new ArrayList<>();
+    private List<Frame> burst = new ArrayList<>();
+    private List<Uplinks.@Nullable Uplink> sources = new ArrayList<>();
     private final Hints hints;
     private DepotMachine machine;
     private @Nullable DepotLeader leader;
@@ -155,8 +155,9 @@ public final class Depot implements Service<DepotRecord> {
                 leader.route((Envelope) burst.get(i));
             }
         }
-        burst.clear();
-        sources.clear();
+        // New lists, since each store into an old one would cost a memory fence.
+        burst = new ArrayList<>(burst.size());
+        sources = new ArrayList<>(sources.size());
     }
 
     @Override

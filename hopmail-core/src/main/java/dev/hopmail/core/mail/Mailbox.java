@@ -90,6 +90,11 @@ public final class Mailbox {
         return taken;
     }
 
+    /** Brings its fields into the cache, since they may lie in two lines. The result means nothing. */
+    public long peekHeader() {
+        return bytes + (closed ? 1 : 0);
+    }
+
     /** Brings the oldest entry into the cache. The result means nothing. */
     public long peek() {
         return entries.peek() instanceof Entry.Letter letter ? letter.seq() + letter.bytes() : 0;

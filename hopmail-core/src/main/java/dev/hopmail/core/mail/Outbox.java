@@ -120,6 +120,11 @@ public final class Outbox {
         return null;
     }
 
+    /** Brings its fields into the cache, since they may lie in two lines. The result means nothing. */
+    public long peekHeader() {
+        return issued + (hasRecalls() ? 1 : 0);
+    }
+
     /** Brings a lone queue into the cache. The result means nothing. */
     public long peek() {
         return slot != Slab.NONE && slab.get(slot) instanceof ReceiverQueue lone ? lone.peek() : 0;

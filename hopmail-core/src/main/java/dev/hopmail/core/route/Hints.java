@@ -17,6 +17,8 @@ public final class Hints {
     // Under a link's fragment.
     private static final int PIECE_LONGS = 2_000;
 
+    private static final int FRESH_AGE = 1;
+    private static final int KEPT_AGE = 2;
     private static final long MIXER = 0x9E3779B97F4A7C15L;
 
     private final long periodNanos;
@@ -53,14 +55,24 @@ public final class Hints {
         return (int) (hash >>> 36) & (table.length - BUCKET_LONGS);
     }
 
-    private boolean fresh(long entry) {
-        return entry != 0 && ((period - entry) & 0xFF) <= 1;
+    /** In periods. */
+    private int age(long entry) {
+        return entry == 0 ? Integer.MAX_VALUE : (int) (period - entry) & 0xFF;
     }
 
     public @Nullable Place get(String agent) {
+        return get(agent, FRESH_AGE);
+    }
+
+    /** Also gives a hint that has just lapsed, for what is in no hurry. */
+    public @Nullable Place getEvenIfLapsed(String agent) {
+        return get(agent, KEPT_AGE);
+    }
+
+    private @Nullable Place get(String agent, int mostAge) {
         long hash = hash(agent);
         for (int i = bucket(hash), end = i + BUCKET_LONGS; i < end; i += 2) {
-            if (table[i] == hash && fresh(table[i + 1])) {
+            if (table[i] == hash && age(table[i + 1]) <= mostAge) {
                 return new Place((int) (table[i + 1] >>> 8) & 0xFFFF, table[i + 1] >>> 24);
             }
         }
@@ -86,7 +98,7 @@ public final class Hints {
     private byte[] piece(long[] source, int from) {
         ByteBuffer piece = ByteBuffer.allocate(PIECE_LONGS * Long.BYTES);
         for (int i = from; i < Math.min(source.length, from + PIECE_LONGS); i += 2) {
-            if (fresh(source[i + 1])) {
+            if (age(source[i + 1]) <= FRESH_AGE) {
                 piece.putLong(source[i]).putLong(mirrored(source[i + 1]));
             }
         }
@@ -109,7 +121,7 @@ public final class Hints {
             long[] old = table;
             table = new long[2 * old.length];
             for (int i = 0; i < old.length; i += 2) {
-                if (fresh(old[i + 1])) {
+                if (age(old[i + 1]) <= KEPT_AGE) {
                     store(old[i], old[i + 1]);
                 }
             }
@@ -119,17 +131,21 @@ public final class Hints {
 
     private void store(long hash, long entry) {
         int first = bucket(hash);
-        int target = -1;
+        int target = first;
         for (int i = first; i < first + BUCKET_LONGS; i += 2) {
-            if (!fresh(table[i + 1])) {
-                target = i;
-            } else if (table[i] == hash) {
-                table[i + 1] = entry >>> 24 >= table[i + 1] >>> 24 ? entry : table[i + 1];
+            if (table[i] == hash) {
+                boolean better = age(table[i + 1]) > FRESH_AGE || entry >>> 24 >= table[i + 1] >>> 24;
+                table[i + 1] = better ? entry : table[i + 1];
                 return;
             }
+            target = age(table[i + 1]) > age(table[target + 1]) ? i : target;
         }
-        if (target < 0) {
-            target = first + 2 * (evictions++ & 3);
+        if (age(table[target + 1]) <= KEPT_AGE) {
+            evictions++;
+        }
+        // Among equals, in turn, or five busy names would keep evicting the same two.
+        if (age(table[target + 1]) == 0) {
+            target = first + 2 * (evictions & 3);
         }
         table[target] = hash;
         table[target + 1] = entry;

@@ -10,7 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
- * Reads encoded actions where they lie. The common ones cost no objects. Their layouts are those that {@link Codec} gives
+ * Reads encoded actions where they lie, one turn's after another's. The common ones cost no objects.
+ * Their layouts are those that {@link Codec} gives
  * their declarations in {@link Action}:
  *
  * <pre>
@@ -37,7 +38,7 @@ public final class ActionReader {
 
     static final Codec<Action> ACTIONS = Codec.of(Action.class);
 
-    private final In in;
+    private final In in = new In(new byte[0]);
     private int left;
 
     private Kind kind = Kind.OTHER;
@@ -50,10 +51,15 @@ public final class ActionReader {
     private int weight;
     private boolean plain;
 
-    /** Starts at the count of actions. */
-    ActionReader(In in) {
-        this.in = in;
-        this.left = in.readCount();
+    /** Starts on a range that begins with a count of actions. */
+    void open(byte[] bytes, int from, int length) {
+        in.reset(bytes, from, length);
+        left = in.readCount();
+    }
+
+    /** Where the current action ends. */
+    int position() {
+        return in.position();
     }
 
     /** Moves to the next action, if there is one. */

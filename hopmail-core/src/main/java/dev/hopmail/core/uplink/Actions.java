@@ -28,8 +28,8 @@ public abstract sealed class Actions {
     }
 
     /** Reads actions from an array that will never change, without copying them. */
-    public static Encoded borrow(In in) {
-        return new Encoded(in);
+    public static Encoded borrow(In in, ActionReader reader) {
+        return new Encoded(in, reader);
     }
 
     /** On a depot this decodes them, so it is for rare paths. */
@@ -71,7 +71,7 @@ public abstract sealed class Actions {
 
         @Override
         public Encoded encoded() {
-            return new Encoded(new In(encode()));
+            return borrow(new In(encode()), new ActionReader());
         }
 
         @Override
@@ -137,7 +137,7 @@ public abstract sealed class Actions {
 
         @Override
         public Encoded encoded() {
-            return new Encoded(new In(encode()));
+            return borrow(new In(encode()), new ActionReader());
         }
 
         @Override
@@ -165,10 +165,11 @@ public abstract sealed class Actions {
         private int receiverHash;
         private int patchOffset;
 
-        private Encoded(In in) {
+        private Encoded(In in, ActionReader action) {
             bytes = in.array();
             from = in.position();
-            for (ActionReader action = new ActionReader(in); action.next(); count++) {
+            action.open(bytes, from, in.remaining());
+            for (; action.next(); count++) {
                 weight += action.weight();
                 plain &= action.plain();
                 hops = action.hops();
@@ -179,6 +180,7 @@ public abstract sealed class Actions {
                     receiverHash = action.receiverHash();
                 }
             }
+            in.seek(action.position());
             length = in.position() - from;
         }
 
@@ -188,8 +190,9 @@ public abstract sealed class Actions {
             return this;
         }
 
-        public ActionReader reader() {
-            return new ActionReader(new In(bytes, from, length));
+        /** Puts the reader before the first action. */
+        public void openIn(ActionReader reader) {
+            reader.open(bytes, from, length);
         }
 
         public int count() {
@@ -260,7 +263,7 @@ public abstract sealed class Actions {
         @Override
         public Actions read(In in) {
             return in.format() == FORMAT
-                    ? borrow(in).copyBytes()
+                    ? borrow(in, new ActionReader()).copyBytes()
                     : Actions.of(readList(in)).encoded();
         }
     }

@@ -41,7 +41,8 @@ public final class Memory {
     private byte @Nullable [] secondValue;
     private Map<String, byte[]> otherValues = Map.of();
     private final Map<String, Slot> timers = new HashMap<>(2);
-    // The last timer to end stays in the map, unset, since it is usually set again at once.
+    // The last timer to end stays in the map, unset, since it is usually set again at once. Until one has, the first
+    // set.
     private @Nullable Slot latest;
     private int timerCount;
     private long bytes;
@@ -152,6 +153,9 @@ public final class Memory {
         slot.dueMicros = Math.max(1, timer.dueMicros());
         if (!slot.payload.equals(timer.payload())) {
             slot.payload = timer.payload();
+        }
+        if (latest == null) {
+            latest = slot;
         }
         timerCount++;
         bytes += size(slot.name, slot.payload.bytes());

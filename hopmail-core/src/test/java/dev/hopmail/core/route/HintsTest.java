@@ -26,6 +26,10 @@ class HintsTest {
         hints.tick(202);
         assertThat(hints.get("idle")).isNull();
         assertThat(hints.get("busy")).isEqualTo(new Place(4, 1));
+
+        assertThat(hints.getEvenIfLapsed("idle")).isEqualTo(new Place(4, 1));
+        hints.tick(303);
+        assertThat(hints.getEvenIfLapsed("idle")).isNull();
     }
 
     @Test

@@ -32,6 +32,7 @@ public class ActionsTest {
     private final StringCache keys = new StringCache();
     private final Memory inPlace = new Memory(new Memory.Image(Map.of(), List.of()));
     private final Memory decoded = new Memory(new Memory.Image(Map.of(), List.of()));
+    private final ActionReader reader = new ActionReader();
     private int plain;
     private int borrowed;
 
@@ -79,7 +80,7 @@ public class ActionsTest {
             plain++;
             TurnLimits.check(expected);
         }
-        ActionReader reader = actual.reader();
+        actual.openIn(reader);
         for (Action action : expected) {
             assertThat(reader.next()).isTrue();
             assertThat(ActionReader.ACTIONS.encode(reader.decode())).isEqualTo(ActionReader.ACTIONS.encode(action));
@@ -88,7 +89,7 @@ public class ActionsTest {
                     reader.writeTo(inPlace, keys);
                     decoded.apply(action);
                 }
-                case SEND -> compare(reader, (Action.Send) action);
+                case SEND -> compare((Action.Send) action);
                 case NOTE -> assertThat(reader.note()).isEqualTo(((Action.Note) action).note());
                 case OTHER -> assertThat(action).isNotInstanceOf(Action.Note.class);
             }
@@ -101,7 +102,7 @@ public class ActionsTest {
         }
     }
 
-    private void compare(ActionReader reader, Action.Send send) {
+    private void compare(Action.Send send) {
         borrowed++;
         Content content = reader.content(new Loans());
         Content expected = new Content(send.payload(), send.traceparent());

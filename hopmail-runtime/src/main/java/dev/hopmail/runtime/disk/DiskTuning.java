@@ -10,13 +10,16 @@ import java.time.Duration;
  * @param patience how long after its last snapshot a member is held to those floors, before they are lowered
  */
 record DiskTuning(long segmentBytes, long memberLogBytes, long sharedLogBytes, Duration patience) {
-    static final DiskTuning DEFAULT = new DiskTuning(32 << 20, 128 << 20, 512 << 20, Duration.ofSeconds(10));
+    static final DiskTuning DEFAULT = new DiskTuning(32 << 20, 384 << 20, 1_536 << 20, Duration.ofSeconds(10));
 
-    /** Past those floors, the log grows to this many times the snapshots, so they make a quarter of what is written. */
+    /** Past those floors, the log grows to this many times the snapshots, so they make a ninth of what is written. */
+    static final int LOG_TO_STATE = 8;
+
+    /** While a snapshot is written, it takes this fraction of the log's rate. Until it is out, its chunks wait in memory. */
     static final int LOG_TO_SNAPSHOT = 3;
 
     /** High floors keep a busy member from taking one snapshot after another. A slower one would only replay more. */
     DiskTuning lowered() {
-        return new DiskTuning(segmentBytes, memberLogBytes / 32, sharedLogBytes / 4, patience);
+        return new DiskTuning(segmentBytes, memberLogBytes / 96, sharedLogBytes / 12, patience);
     }
 }

@@ -123,7 +123,7 @@ public final class FileStorage implements Closeable {
         for (MemberStorage member : members.values()) {
             snapshotBytes += member.snapshotBytes();
         }
-        long limitBytes = Math.max(floorBytes, DiskTuning.LOG_TO_SNAPSHOT * snapshotBytes);
+        long limitBytes = Math.max(floorBytes, DiskTuning.LOG_TO_STATE * snapshotBytes);
         return segments.newest() - segment > limitBytes / tuning.segmentBytes();
     }
 

@@ -180,7 +180,7 @@ final class MemberStorage implements Storage {
         boolean recent =
                 System.nanoTime() - snapshotAtNanos < files.tuning.patience().toNanos() * stagger;
         DiskTuning floors = recent ? files.tuning : files.tuning.lowered();
-        long limitBytes = Math.max(floors.memberLogBytes(), DiskTuning.LOG_TO_SNAPSHOT * snapshotBytes);
+        long limitBytes = Math.max(floors.memberLogBytes(), DiskTuning.LOG_TO_STATE * snapshotBytes);
         long oldest = index.oldestNeeded();
         hasTurn = (logBytes > limitBytes * stagger || files.tooOld(oldest, floors.sharedLogBytes()))
                 && files.snapshotTurns.claim(group, oldest);

@@ -140,15 +140,20 @@ public final class DepotLeader implements DepotEvents {
     }
 
     public void start() {
-        state.agents().forEach(this::landed);
+        // The one pass over all agents, since each needs a session. Few have work under way.
+        Set<Resident> busy = new LinkedHashSet<>(state.totals.unusual());
         for (Resident agent : state.agents()) {
+            landed(agent);
+            if (!agent.outbox.isEmpty()) {
+                busy.add(agent);
+            }
             if (!agent.ended) {
                 hosts.seat(agent);
                 rescue.seated(agent);
                 reports.rest(agent);
             }
         }
-        for (Resident agent : state.agents()) {
+        for (Resident agent : busy) {
             outboxes.adopt(agent);
             recalls.review(agent);
             releases.review(agent);

@@ -5,6 +5,7 @@ import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.uplink.ActionReader;
 import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
@@ -13,15 +14,16 @@ import dev.hopmail.core.uplink.Input;
  * Short forms of the records that every message needs. Any other record is written as it is declared.
  *
  * <pre>
- * turn on saved mail   128, sender, age,                   attachment, turn, actions
- * turn on lone mail    129, sender, age,                   attachment, turn, actions    no prev, and unvouched
+ * turn on saved mail   128, sender, age,                      attachment, turn, actions
+ * turn on lone mail    129, sender, age,                      attachment, turn, actions
  * turn on other mail   130, sender, age, seq - prev, vouched, attachment, turn, actions
- * turn on a timer      131, timer,                         attachment, turn, actions
+ * turn on a timer      131, timer,                            attachment, turn, actions
  * settle               132, attachment, age
  * forget               133, attachment, sender, age
  * </pre>
  *
- * <p>A message's number is drawn from a clock, so it is written as its age: the entry's clock, less the number.
+ * <p>A message's number is drawn from a clock, so it is written as its age: the entry's clock, less the number. Lone
+ * mail is unsaved mail with no {@code prev} and no vouching, which is nearly all.
  */
 public final class CompactRecords implements RecordLayout<DepotRecord> {
     private static final int SAVED_MAIL = 128;
@@ -33,6 +35,8 @@ public final class CompactRecords implements RecordLayout<DepotRecord> {
 
     private static final Codec<DepotRecord> DECLARED = Codec.of(DepotRecord.class);
     private static final Codec<Actions> ACTIONS = Codec.of(Actions.class);
+
+    private final ActionReader reader = new ActionReader();
 
     @Override
     public void write(Out out, DepotRecord record, long micros) {
@@ -107,7 +111,7 @@ public final class CompactRecords implements RecordLayout<DepotRecord> {
         return new Input(Input.Kind.ENTRY, in.readString(), micros - in.readLong());
     }
 
-    private static HostFrame.Turned readTurn(In in, Input input) {
-        return new HostFrame.Turned(in.readLong(), in.readLong(), input, Actions.borrow(in));
+    private HostFrame.Turned readTurn(In in, Input input) {
+        return new HostFrame.Turned(in.readLong(), in.readLong(), input, Actions.borrow(in, reader));
     }
 }

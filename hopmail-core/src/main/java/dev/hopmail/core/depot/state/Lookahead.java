@@ -154,9 +154,9 @@ public final class Lookahead {
             if (agents[i] instanceof Resident agent) {
                 int need = needs[i];
                 sum += (need & NAME) == 0 ? 0 : agent.name.length();
-                sum += (need & MAILBOX) == 0 ? 0 : agent.mailbox.size();
+                sum += (need & MAILBOX) == 0 ? 0 : agent.mailbox.peekHeader();
                 sum += (need & LANE) == 0 ? 0 : agent.lanes.size();
-                sum += (need & OUTBOX) == 0 ? 0 : agent.outbox.size();
+                sum += (need & OUTBOX) == 0 ? 0 : agent.outbox.peekHeader();
                 sum += (need & MEMORY) == 0 ? 0 : agent.memory.peekHeader() + agent.effects.size();
                 sum += agent.session == null ? 0 : agent.session.peekHeader();
             }

@@ -129,7 +129,7 @@ public final class Resident {
     }
 
     private AgentImage image(Lanes.Image lanesImage) {
-        Map<String, OutsideLane.Image> outsideImages = new LinkedHashMap<>();
+        Map<String, OutsideLane.Image> outsideImages = outside.isEmpty() ? Map.of() : new LinkedHashMap<>();
         outside.forEach((sender, lane) -> outsideImages.put(sender, lane.image()));
         return new AgentImage(
                 name,

@@ -27,6 +27,7 @@ public final class Totals {
         return !agent.health.fine()
                 || agent.effects.size() > 0
                 || !agent.wantedHost.isEmpty()
+                || Binding.strayed(agent)
                 || agent.mailbox.full()
                 || agent.outbox.mayBeBacklogged();
     }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class TurnRules {
     private static final byte[] NO_NOTE = {};
 
+    private final ActionReader reader = new ActionReader();
     private final StringCache keys = new StringCache();
     private final Rules rules;
     private final DepotState state;
@@ -65,12 +66,13 @@ final class TurnRules {
         Payload reply = null;
         byte[] note = NO_NOTE;
 
-        for (ActionReader action = actions.reader(); action.next(); ) {
-            switch (action.kind()) {
-                case PUT, PATCH -> action.writeTo(agent.memory, keys);
-                case SEND -> send(agent, action.receiver(), action.content(state.loans), null);
-                case NOTE -> note = context.elected() ? action.note() : NO_NOTE;
-                case OTHER -> reply = perform(agent, action.decode(), reply);
+        actions.openIn(reader);
+        while (reader.next()) {
+            switch (reader.kind()) {
+                case PUT, PATCH -> reader.writeTo(agent.memory, keys);
+                case SEND -> send(agent, reader.receiver(), reader.content(state.loans), null);
+                case NOTE -> note = context.elected() ? reader.note() : NO_NOTE;
+                case OTHER -> reply = perform(agent, reader.decode(), reply);
             }
         }
         agent.handled(consumed, reply);

@@ -169,10 +169,11 @@ public final class OutboxSender {
 
     private void transmit(Transmission transmission, Channel channel, int from) {
         ReceiverQueue queue = transmission.queue;
+        long now = context.env().nanos();
         if (transmission.list != channel.unanswered) {
             unlist(transmission);
             transmission.moveChargeTo(channel);
-            transmission.checkedAt = context.env().nanos();
+            transmission.checkedAt = now;
             channel.unanswered.addLast(transmission);
         }
         long most = channel.waiting.size() == 0 ? Long.MAX_VALUE : transmission.unansweredBytes + TURN_BYTES;
@@ -191,7 +192,7 @@ public final class OutboxSender {
             transmission.highestSentSeq = Math.max(transmission.highestSentSeq, transmission.sentSeq);
             if (transmission.timedSeq == 0) {
                 transmission.timedSeq = transmission.sentSeq;
-                transmission.timedAt = context.env().nanos();
+                transmission.timedAt = now;
             }
             router.send(channel.group, queue.receiver(), transmission.place, transmission.mail(index, origin));
             boolean allowanceSpent = transmission.allowance > 0 && --transmission.allowance == 0;

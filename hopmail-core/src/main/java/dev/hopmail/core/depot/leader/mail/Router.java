@@ -14,6 +14,7 @@ import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.route.Holding;
 import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 
 /** Finds agents: by hint, then by at most two pointers, then by way of the home. */
@@ -98,7 +99,16 @@ public final class Router {
 
     /** Starts an envelope that needs no credit. {@code distrustHint} sends it by way of the home, if that is in reach. */
     void send(String agent, Body body, boolean distrustHint) {
-        Place place = bestPlace(agent, Place.UNKNOWN);
+        send(agent, Place.UNKNOWN, body, distrustHint);
+    }
+
+    /** A lane is swept just after its sender's hint has lapsed, so otherwise each stranger would cost its home a lookup. */
+    void sendUnhurried(String agent, Body body, boolean distrustHint) {
+        send(agent, Objects.requireNonNullElse(hints.getEvenIfLapsed(agent), Place.UNKNOWN), body, distrustHint);
+    }
+
+    private void send(String agent, Place known, Body body, boolean distrustHint) {
+        Place place = bestPlace(agent, known);
         boolean byHome = place.incarnation() == 0
                 || (place.depot() != context.group()
                         && (distrustHint || !context.reachable(place.depot()))

@@ -56,7 +56,8 @@ public final class Sweeper {
             Question question = questions.remove();
             Resident agent = question.agent();
             if (agent.session != null) {
-                router.send(question.sender(), new Body.AskMark(agent.name, router.placeOf(agent)), agent.ended);
+                router.sendUnhurried(
+                        question.sender(), new Body.AskMark(agent.name, router.placeOf(agent)), agent.ended);
             }
         }
     }
