@@ -15,5 +15,11 @@
       <artifactId>hopmail-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.hopmail</groupId>
+      <artifactId>hopmail-runtime</artifactId>
+      <version>${project.version}</version>
+      <classifier>faults</classifier>
+    </dependency>
   </dependencies>
 </project>

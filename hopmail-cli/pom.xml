@@ -9,6 +9,10 @@
   <artifactId>hopmail-cli</artifactId>
   <description>The hopmail command</description>
 
+  <properties>
+    <tools>hopmail-bench,hopmail-sim,hopmail-testkit,hopmail-verify</tools>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.hopmail</groupId>
@@ -76,16 +80,42 @@
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.11.0</version>
+        <configuration>
+          <includeScope>runtime</includeScope>
+          <outputDirectory>${project.build.directory}/lib/tools</outputDirectory>
+          <overWriteIfNewer>true</overWriteIfNewer>
+        </configuration>
         <executions>
           <execution>
+            <id>product</id>
             <phase>package</phase>
             <goals>
               <goal>copy-dependencies</goal>
             </goals>
             <configuration>
-              <includeScope>runtime</includeScope>
+              <excludeArtifactIds>${tools}</excludeArtifactIds>
+              <excludeClassifiers>faults</excludeClassifiers>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
-              <overWriteIfNewer>true</overWriteIfNewer>
+            </configuration>
+          </execution>
+          <execution>
+            <id>tools</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>${tools}</includeArtifactIds>
+            </configuration>
+          </execution>
+          <execution>
+            <id>faults</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeClassifiers>faults</includeClassifiers>
             </configuration>
           </execution>
         </executions>

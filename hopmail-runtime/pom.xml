@@ -49,4 +49,37 @@
       <version>1.6.8</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- Fault injection is built here, since this module's tests need it, and ships apart as a test tool. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-jar</id>
+            <configuration>
+              <excludes>
+                <exclude>dev/hopmail/runtime/fault/**</exclude>
+                <exclude>META-INF/services/*FaultSource</exclude>
+              </excludes>
+            </configuration>
+          </execution>
+          <execution>
+            <id>faults</id>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+            <configuration>
+              <classifier>faults</classifier>
+              <includes>
+                <include>dev/hopmail/runtime/fault/**</include>
+                <include>META-INF/services/*FaultSource</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -17,6 +17,12 @@
     </dependency>
     <dependency>
       <groupId>dev.hopmail</groupId>
+      <artifactId>hopmail-runtime</artifactId>
+      <version>${project.version}</version>
+      <classifier>faults</classifier>
+    </dependency>
+    <dependency>
+      <groupId>dev.hopmail</groupId>
       <artifactId>hopmail-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -33,7 +33,7 @@
       <directory>${project.build.directory}/lib</directory>
       <outputDirectory>lib</outputDirectory>
       <includes>
-        <include>*.jar</include>
+        <include>**/*.jar</include>
       </includes>
       <excludes>
         <exclude>*-aarch_64.jar</exclude>

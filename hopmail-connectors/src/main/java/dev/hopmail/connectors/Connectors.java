@@ -80,7 +80,7 @@ public final class Connectors {
 
     private static Connector instantiate(String name, Settings settings) {
         try {
-            return Class.forName(name)
+            return Class.forName(name, true, Thread.currentThread().getContextClassLoader())
                     .asSubclass(Connector.class)
                     .getConstructor(Map.class)
                     .newInstance(settings.rest());

@@ -10,11 +10,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** How the JVMs of servers and hosts are started. */
 public final class Jvm {
     public static final String MAIN_CLASS = "dev.hopmail.cli.Main";
+    private static final String LIB = "hopmail.lib";
 
     /** What a process is for. Its flags are in a resource file, which the launcher reads too. */
     public enum Profile {
@@ -26,6 +29,12 @@ public final class Jvm {
     }
 
     private Jvm() {}
+
+    /** The folder of jars, or null if the launcher did not start this process. */
+    static @Nullable Path lib() {
+        String path = System.getProperty(LIB);
+        return path == null ? null : Path.of(path);
+    }
 
     public static List<String> flags(Profile profile) {
         String name = profile.name().toLowerCase(Locale.ROOT).replace('_', '-');
@@ -42,7 +51,7 @@ public final class Jvm {
         }
     }
 
-    /** The command line that runs {@code hopmail} with those arguments, on this process's JVM and class path. */
+    /** The command line that runs {@code hopmail} with those arguments, on this process's JVM and class path, less the test tools. */
     public static List<String> command(Profile profile, List<String> arguments) {
         return command(profile, List.of(), List.of(), MAIN_CLASS, arguments);
     }
@@ -62,9 +71,16 @@ public final class Jvm {
         }
         command.addAll(StartCache.of(profile).flags());
         command.addAll(extraFlags);
-        StringBuilder classPath = new StringBuilder(System.getProperty("java.class.path"));
-        extraClassPath.forEach(entry -> classPath.append(File.pathSeparator).append(entry));
-        command.addAll(List.of("-cp", classPath.toString(), mainClass));
+        if (lib() != null) {
+            command.add("-D" + LIB + "=" + lib());
+        }
+        Stream<Path> own = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(Path::of)
+                .filter(entry -> !TestTools.include(entry));
+        String classPath = Stream.concat(own, extraClassPath.stream())
+                .map(Path::toString)
+                .collect(Collectors.joining(File.pathSeparator));
+        command.addAll(List.of("-cp", classPath, mainClass));
         command.addAll(arguments);
         return command;
     }

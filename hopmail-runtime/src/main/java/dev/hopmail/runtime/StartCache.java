@@ -32,24 +32,18 @@ public enum StartCache {
         return profile == Jvm.Profile.SERVER ? SERVER : HOST;
     }
 
-    /** Null if the launcher did not start this process. */
-    private static @Nullable Path folder() {
-        String path = System.getProperty("hopmail.lib");
-        return path == null ? null : Path.of(path);
-    }
-
     public static @Nullable Path writableFolder() {
-        Path folder = folder();
+        Path folder = Jvm.lib();
         return folder != null && Files.isWritable(folder) ? folder : null;
     }
 
     private Path file() {
-        return Objects.requireNonNull(folder()).resolve(stem + ".aot");
+        return Objects.requireNonNull(Jvm.lib()).resolve(stem + ".aot");
     }
 
     /** What makes a JVM use it, if there is one. */
     List<String> flags() {
-        return folder() != null && Files.exists(file()) ? List.of("-XX:AOTCache=" + file()) : List.of();
+        return Jvm.lib() != null && Files.exists(file()) ? List.of("-XX:AOTCache=" + file()) : List.of();
     }
 
     public boolean fits() throws IOException, InterruptedException {

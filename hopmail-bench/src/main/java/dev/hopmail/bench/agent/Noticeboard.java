@@ -2,7 +2,7 @@ package dev.hopmail.bench.agent;
 
 import dev.hopmail.bench.workload.Workload;
 import dev.hopmail.core.codec.Codec;
-import dev.hopmail.runtime.fault.Clocks;
+import dev.hopmail.runtime.Clocks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandles;

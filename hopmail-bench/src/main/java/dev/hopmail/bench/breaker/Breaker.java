@@ -1,7 +1,7 @@
 package dev.hopmail.bench.breaker;
 
 import dev.hopmail.api.Connector;
-import dev.hopmail.runtime.fault.Clocks;
+import dev.hopmail.runtime.Clocks;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -2,8 +2,8 @@ package dev.hopmail.bench.crew;
 
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.runtime.Hopmail;
-import dev.hopmail.runtime.fault.Faults;
 import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.net.ProcessHooks;
 import dev.hopmail.runtime.tls.Credentials;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,7 +17,7 @@ public final class Clients implements AutoCloseable {
     private final Network network;
     private final List<ClientNode> nodes;
 
-    Clients(Path credentials, Faults faults, List<String> seeds, Duration timeout, int count) {
+    Clients(Path credentials, ProcessHooks faults, List<String> seeds, Duration timeout, int count) {
         network = new Network(Credentials.load(credentials), faults);
         nodes = IntStream.range(0, count)
                 .mapToObj(_ -> Hopmail.client(network, seeds, timeout, null))

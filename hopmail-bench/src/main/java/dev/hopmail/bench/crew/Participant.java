@@ -10,9 +10,10 @@ import dev.hopmail.bench.check.StateReader;
 import dev.hopmail.bench.deploy.BenchMachine;
 import dev.hopmail.bench.deploy.Deployment;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.runtime.Clocks;
 import dev.hopmail.runtime.cluster.ClusterFolder;
-import dev.hopmail.runtime.fault.Clocks;
 import dev.hopmail.runtime.fault.Faults;
+import dev.hopmail.runtime.net.ProcessHooks;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -106,7 +107,7 @@ public final class Participant implements AutoCloseable {
     public Clients admins(int agents, Duration timeout) {
         return own(new Clients(
                 folder.credentials(ClusterFolder.ADMIN),
-                Faults.none(),
+                ProcessHooks.none(),
                 deployment.map().seeds(),
                 timeout,
                 Math.min(MOST_CLIENTS, 1 + agents / AGENTS_PER_CLIENT)));

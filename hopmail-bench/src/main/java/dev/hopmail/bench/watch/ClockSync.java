@@ -5,7 +5,7 @@ import dev.hopmail.bench.crew.Reply;
 import dev.hopmail.bench.crew.Task;
 import dev.hopmail.bench.deploy.Deployment;
 import dev.hopmail.bench.wire.Futures;
-import dev.hopmail.runtime.fault.Clocks;
+import dev.hopmail.runtime.Clocks;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import dev.hopmail.bench.crew.Participants;
 import dev.hopmail.bench.crew.Reply;
 import dev.hopmail.bench.crew.Task;
 import dev.hopmail.bench.deploy.Deployment;
-import dev.hopmail.runtime.fault.Clocks;
+import dev.hopmail.runtime.Clocks;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

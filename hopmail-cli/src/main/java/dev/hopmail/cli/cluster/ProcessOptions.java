@@ -5,9 +5,10 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.runtime.HeapTrimmer;
 import dev.hopmail.runtime.HeapWarmer;
-import dev.hopmail.runtime.fault.ControlChannel;
-import dev.hopmail.runtime.fault.Faults;
+import dev.hopmail.runtime.TestTools;
+import dev.hopmail.runtime.cluster.ParentProcess;
 import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.net.ProcessHooks;
 import dev.hopmail.runtime.tls.Credentials;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
@@ -48,8 +49,15 @@ final class ProcessOptions {
     @Option(names = "--supervised", hidden = true, description = "Reports to the parent process, and ends with it.")
     private boolean supervised;
 
-    @Option(names = "--testing", hidden = true, description = "As --supervised, and also takes faults from the parent.")
     private boolean testing;
+
+    @Option(names = "--testing", hidden = true, description = "As --supervised, and also takes faults from the parent.")
+    void testing(boolean on) {
+        testing = on;
+        if (on) {
+            TestTools.load();
+        }
+    }
 
     /** The process's place on the network, under the identity that its name and role call for. */
     Network network(Identity.Role role) {
@@ -65,7 +73,10 @@ final class ProcessOptions {
                     + own.identity().role().name().toLowerCase(Locale.ROOT) + " "
                     + own.identity().name() + ", not of " + kind + " " + name);
         }
-        return new Network(own, testing || supervised ? ControlChannel.open(testing) : Faults.none());
+        if (testing) {
+            return new Network(own, TestTools.openFaults());
+        }
+        return new Network(own, supervised ? ParentProcess.supervised() : ProcessHooks.none());
     }
 
     Tuning tuning() {

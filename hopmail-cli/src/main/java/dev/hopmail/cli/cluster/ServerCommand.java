@@ -8,7 +8,6 @@ import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.gateway.Gateway;
 import dev.hopmail.runtime.cluster.ClusterFolder;
-import dev.hopmail.runtime.fault.TraceWriter;
 import dev.hopmail.runtime.net.Addresses;
 import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Network;
@@ -80,7 +79,7 @@ public final class ServerCommand implements Callable<Integer> {
         }
         Tuning tuning = process.tuning();
         Network network = process.network(Identity.Role.SERVER);
-        Observer observer = network.faults().observer(trace == null ? Observer.NONE : new TraceWriter(trace));
+        Observer observer = network.hooks().observer(trace);
         // There is no orderly shutdown: all that was acknowledged is synced, and one way to stop is one way to test.
         Runnable exit = () -> {
             LOG.info("an operator asked for a restart");
@@ -99,7 +98,7 @@ public final class ServerCommand implements Callable<Integer> {
         if (!"off".equals(http)) {
             Gateway.start(network, http == null ? Names.httpAddressOf(address) : http, seed.seeds());
         }
-        network.faults().ready();
+        network.hooks().ready();
         return ProcessOptions.serveForever();
     }
 }

@@ -3,8 +3,9 @@ package dev.hopmail.cli.cluster;
 import dev.hopmail.cli.FolderOption;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.runtime.Jvm;
+import dev.hopmail.runtime.cluster.ChildProcess;
 import dev.hopmail.runtime.cluster.ClusterFolder;
-import dev.hopmail.runtime.cluster.LocalCluster;
+import dev.hopmail.runtime.cluster.ProcessGroup;
 import dev.hopmail.runtime.cluster.Supervisor;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -65,7 +66,7 @@ public final class StartCommand implements Callable<Integer> {
         PrintWriter out = command.commandLine().getOut();
         ClusterFolder here = folder.folder();
         String share = share(here);
-        LocalCluster cluster = LocalCluster.of(here)
+        ProcessGroup<ChildProcess> cluster = ProcessGroup.in(here)
                 .machine(share)
                 .hostProfile(largeHosts ? Jvm.Profile.LARGE_HOST : Jvm.Profile.HOST)
                 .serverJvm(serverJvm)

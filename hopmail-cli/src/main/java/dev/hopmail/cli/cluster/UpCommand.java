@@ -7,11 +7,12 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Planner;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.runtime.cluster.ChildProcess;
 import dev.hopmail.runtime.cluster.ClusterFile;
 import dev.hopmail.runtime.cluster.ClusterFolder;
-import dev.hopmail.runtime.cluster.LocalCluster;
 import dev.hopmail.runtime.cluster.MachinesFile;
 import dev.hopmail.runtime.cluster.Ports;
+import dev.hopmail.runtime.cluster.ProcessGroup;
 import dev.hopmail.runtime.cluster.Supervisor;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -98,8 +99,8 @@ public final class UpCommand implements Callable<Integer> {
             reuse(here);
         }
         // Ctrl-C reaches the hosts too, and a drain of them all would have nowhere to go.
-        LocalCluster cluster =
-                LocalCluster.of(here).hostArguments("--drain-timeout", "0s").build();
+        ProcessGroup<ChildProcess> cluster =
+                ProcessGroup.in(here).hostArguments("--drain-timeout", "0s").build();
         try (Supervisor supervisor = new Supervisor(cluster, Planner.LOCAL_MACHINE, Duration.ZERO, out::println)) {
             out.println((isNew ? "Starting a new trial cluster in " : "Starting the trial cluster in ") + here.path());
             cluster.start();
@@ -162,7 +163,7 @@ public final class UpCommand implements Callable<Integer> {
                         .count());
     }
 
-    private static void describe(LocalCluster cluster, PrintWriter out) {
+    private static void describe(ProcessGroup<ChildProcess> cluster, PrintWriter out) {
         ClusterMap map = cluster.folder().map();
         Table table = new Table("NAME", "REGION", "PROCESS", "AT");
         map.servers()

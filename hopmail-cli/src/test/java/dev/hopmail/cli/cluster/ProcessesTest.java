@@ -12,8 +12,8 @@ import dev.hopmail.core.cluster.Planner;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Launch;
-import dev.hopmail.runtime.cluster.LocalCluster;
 import dev.hopmail.runtime.cluster.Ports;
+import dev.hopmail.runtime.fault.LocalCluster;
 import dev.hopmail.runtime.fault.Puppet;
 import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.operate.Operator;
@@ -44,7 +44,7 @@ class ProcessesTest {
         return Planner.local(List.of(1, 1, 1), Ports.free(layout.leastServers()), layout, List.of("Tally"));
     }
 
-    private Launch launch(ClusterMap map) throws IOException {
+    private Launch<LocalCluster> launch(ClusterMap map) throws IOException {
         return LocalCluster.of(ClusterFolder.create(temp.resolve("cluster"), map))
                 .classPath(Tally.listedIn(temp))
                 .serverArguments("--http", "off")

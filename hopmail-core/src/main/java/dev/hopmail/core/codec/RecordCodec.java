@@ -58,14 +58,24 @@ final class RecordCodec {
                 .map(part -> Parts.of(part.getAnnotatedType()))
                 .toArray(Codec<?>[]::new);
         try {
-            return (Codec<?>) MethodHandles.lookup()
-                    .defineHiddenClass(ClassFile.of().build(maker.self, maker::define), true)
-                    .lookupClass()
+            return (Codec<?>) load(type, ClassFile.of().build(maker.self, maker::define))
                     .getConstructors()[0]
                     .newInstance(parts);
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("cannot encode " + type, e);
         }
+    }
+
+    /** A hidden class is the faster, since its final fields are trusted, but it cannot see a test tool's loader. */
+    private static Class<?> load(Class<?> type, byte[] code) throws IllegalAccessException {
+        if (Codec.class.getClassLoader().equals(type.getClassLoader())) {
+            return MethodHandles.lookup().defineHiddenClass(code, true).lookupClass();
+        }
+        return new ClassLoader(type.getClassLoader()) {
+            Class<?> define() {
+                return defineClass(null, code, 0, code.length);
+            }
+        }.define();
     }
 
     private static ClassDesc describe(Class<?> type) {

@@ -1,6 +1,5 @@
 package dev.hopmail.runtime.cluster;
 
-import dev.hopmail.runtime.fault.Puppet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -15,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Keeps a {@link LocalCluster} running until this process is told to stop. It restarts whatever ends, and follows the
+ * Keeps a {@link ProcessGroup} running until this process is told to stop. It restarts whatever ends, and follows the
  * cluster file as servers and hosts are added and removed.
  */
 public final class Supervisor implements AutoCloseable {
@@ -23,7 +22,7 @@ public final class Supervisor implements AutoCloseable {
     private static final Duration FIRST_PAUSE = Duration.ofSeconds(1);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
 
-    private final LocalCluster cluster;
+    private final ProcessGroup<ChildProcess> cluster;
     private final Consumer<String> say;
     private final FileChannel lock;
     private final Map<String, Comeback> comebacks = new HashMap<>();
@@ -38,7 +37,8 @@ public final class Supervisor implements AutoCloseable {
      *
      * @param patience how long the processes get to end by themselves when this one is told to stop
      */
-    public Supervisor(LocalCluster cluster, String share, Duration patience, Consumer<String> say) throws IOException {
+    public Supervisor(ProcessGroup<ChildProcess> cluster, String share, Duration patience, Consumer<String> say)
+            throws IOException {
         this.cluster = cluster;
         this.say = say;
         Path folder = cluster.folder().path();
@@ -67,7 +67,7 @@ public final class Supervisor implements AutoCloseable {
     public void run() throws InterruptedException {
         while (!stopping) {
             followFolder();
-            for (Puppet process : cluster.processes()) {
+            for (ChildProcess process : cluster.processes()) {
                 if (!process.running() && !stopping) {
                     bringBack(process);
                 }
@@ -96,7 +96,7 @@ public final class Supervisor implements AutoCloseable {
         }
     }
 
-    private void bringBack(Puppet process) {
+    private void bringBack(ChildProcess process) {
         long now = System.nanoTime();
         Comeback last = comebacks.get(process.name());
         if (last == null || !last.pending()) {
@@ -109,7 +109,7 @@ public final class Supervisor implements AutoCloseable {
             comebacks.put(process.name(), new Comeback(now + pause.toNanos(), pause, true));
             int status = process.exited().join();
             // Above 128 a signal ended it, and its last line says nothing of why.
-            String cause = status > 128 ? "" : ": " + LocalCluster.lastWords(process);
+            String cause = status > 128 ? "" : ": " + ProcessGroup.lastWords(process);
             say.accept(process.name() + " ended with status " + status + ", and restarts in " + pause.toSeconds() + " s"
                     + cause);
         } else if (now - last.dueNanos() >= 0) {
@@ -118,7 +118,7 @@ public final class Supervisor implements AutoCloseable {
         }
     }
 
-    private void start(Puppet process, String verb) {
+    private void start(ChildProcess process, String verb) {
         cluster.startPaced(List.of(process));
         if (process.running()) {
             say.accept(verb + process.name() + " as process " + process.pid());

@@ -1,31 +1,29 @@
 package dev.hopmail.runtime.fault;
 
-import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Observer;
-import dev.hopmail.runtime.disk.DiskFaults;
 import dev.hopmail.runtime.net.Conduit;
 import dev.hopmail.runtime.net.LinkHook;
+import dev.hopmail.runtime.net.ProcessHooks;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
-/** The faults in force in one process. Those from {@link #none} stay off, and cost nothing on a message's path. */
-public final class Faults implements Impairable {
+/** The faults in force in one process. */
+public final class Faults extends ProcessHooks implements Impairable {
     /** An impairment, with the times until which its cap is used up in each direction. */
     record Rule(Impairment impairment, Set<String> peers, AtomicLong inboundFreeAt, AtomicLong outboundFreeAt) {}
 
-    private final boolean testing;
-    private final Runnable onReady;
-    private final Clocks clocks = new Clocks();
-    private final DiskFaults disk;
     private final HopTrap trap = new HopTrap();
     private final LongAdder written = new LongAdder();
     private final LongAdder read = new LongAdder();
@@ -34,41 +32,17 @@ public final class Faults implements Impairable {
 
     /** Live faults for a client that runs inside a test. */
     public Faults() {
-        this(true, () -> {});
+        this(() -> {});
     }
 
-    Faults(boolean testing, Runnable onReady) {
-        this.testing = testing;
-        this.onReady = onReady;
-        this.disk = new DiskFaults();
+    Faults(Runnable onReady) {
+        super(onReady);
     }
 
-    public static Faults none() {
-        return new Faults(false, () -> {});
-    }
-
-    public boolean testing() {
-        return testing;
-    }
-
-    /** Tells the parent, if there is one, that this process is serving. */
-    public void ready() {
-        onReady.run();
-    }
-
-    public Clocks clocks() {
-        return clocks;
-    }
-
-    public DiskFaults disk() {
-        return disk;
-    }
-
-    /** Adds the trap for hops to an observer. */
-    public Observer observer(Observer inner) {
-        if (!testing) {
-            return inner;
-        }
+    /** With the trap for hops. */
+    @Override
+    public Observer observer(@Nullable Path trace) throws IOException {
+        Observer inner = trace == null ? Observer.NONE : new TraceWriter(trace);
         return new Observer() {
             @Override
             public void hopReached(HopStep step, Observer.Hop hop) {
@@ -85,7 +59,6 @@ public final class Faults implements Impairable {
 
     @Override
     public synchronized CompletableFuture<Void> impair(long id, Impairment impairment) {
-        Invariant.check(testing, "faults are for testing only");
         long now = System.nanoTime();
         Map<Long, Rule> next = new HashMap<>(rules);
         next.put(id, new Rule(impairment, Set.copyOf(impairment.peers()), new AtomicLong(now), new AtomicLong(now)));
@@ -101,8 +74,9 @@ public final class Faults implements Impairable {
         return CompletableFuture.completedFuture(null);
     }
 
+    @Override
     public LinkHook linkHook() {
-        return testing ? new ImpairedLinks() : LinkHook.NONE;
+        return new ImpairedLinks();
     }
 
     private final class ImpairedLinks implements LinkHook {

@@ -1,6 +1,7 @@
 package dev.hopmail.runtime.fault;
 
 import dev.hopmail.core.node.Observer;
+import dev.hopmail.runtime.cluster.ChildProcess;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -12,16 +13,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A child process that opens a {@link ControlChannel}, across all its restarts. It dies with this process. Safe for any
- * thread.
+ * A child process that a test can pause and, if it opens a {@link ControlChannel}, make fail in other ways.
  *
  * <p>Impairments, a slow disk and wrong clocks stand until they are undone, and are in force again before a restarted
  * child opens a socket. Their futures complete once they are in force, or at once if the child is down or paused.
  */
-public final class Puppet implements Impairable, AutoCloseable {
-    private final String name;
-    private final List<String> command;
-    private final Path log;
+public final class Puppet extends ChildProcess implements Impairable {
+    private final boolean testing;
     private final Map<Object, Order> standing = new LinkedHashMap<>();
     private final Map<Long, CompletableFuture<Observer.Hop>> traps = new ConcurrentHashMap<>();
     private long trapsArmed;
@@ -29,27 +27,18 @@ public final class Puppet implements Impairable, AutoCloseable {
     private volatile boolean paused;
     private boolean lostPower;
 
-    /** The child's output is appended to {@code log}. */
-    public Puppet(String name, List<String> command, Path log) {
-        this.name = name;
-        this.command = List.copyOf(command);
-        this.log = log;
+    /** With {@code testing}, the command opens a {@link ControlChannel}. */
+    public Puppet(String name, List<String> command, Path log, boolean testing) {
+        super(name, command, log);
+        this.testing = testing;
     }
 
-    public String name() {
-        return name;
-    }
-
-    public Path log() {
-        return log;
-    }
-
-    /** Starts the process, unless it is running. */
+    @Override
     public synchronized void start() {
         if (running()) {
             return;
         }
-        Child started = new Child(name, command, log, trapped -> {
+        Child started = new Child(name(), trapped -> {
             CompletableFuture<Observer.Hop> trap = traps.remove(trapped.id());
             if (trap != null) {
                 trap.complete(trapped.hop());
@@ -57,54 +46,25 @@ public final class Puppet implements Impairable, AutoCloseable {
         });
         paused = false;
         child = started;
+        started.started(launch(started::heard), exited());
         standing.values().forEach(this::tell);
         if (lostPower) {
             lostPower = false;
             tell(new Order.Reboot());
         }
-        tell(new Order.Begin());
-    }
-
-    /** Completes when the latest start is serving, and fails if it ends first. */
-    public CompletableFuture<Void> ready() {
-        return child().ready;
-    }
-
-    /** The latest start's exit status. */
-    public CompletableFuture<Integer> exited() {
-        return child().exited;
-    }
-
-    /** Whether the process exists, paused or not. */
-    public boolean running() {
-        Child current = child;
-        return current != null && current.process().isAlive();
+        if (testing) {
+            tell(new Order.Begin());
+        }
     }
 
     public boolean paused() {
         return paused && running();
     }
 
-    public long pid() {
-        return child().process().pid();
-    }
-
-    /** SIGKILL. Returns once the process has gone. */
-    public void kill() {
-        if (running()) {
-            Process process = child().process();
-            process.toHandle().destroyForcibly();
-            process.onExit().join();
-        }
-    }
-
-    /** SIGTERM. Does not wait. */
+    @Override
     public void stop() {
-        if (running()) {
-            resume();
-            // Through the handle, which leaves the child's input open while it winds down.
-            child().process().toHandle().destroy();
-        }
+        resume();
+        super.stop();
     }
 
     public synchronized void pause() {
@@ -198,10 +158,5 @@ public final class Puppet implements Impairable, AutoCloseable {
 
     private Child child() {
         return Objects.requireNonNull(child, "the process has never been started");
-    }
-
-    @Override
-    public void close() {
-        kill();
     }
 }

@@ -8,9 +8,6 @@ public sealed interface Report {
     @Tag(1)
     record Done(SocketBytes bytes) implements Report {}
 
-    @Tag(2)
-    record Ready() implements Report {}
-
     @Tag(3)
     record Trapped(long id, Observer.Hop hop) implements Report {}
 }

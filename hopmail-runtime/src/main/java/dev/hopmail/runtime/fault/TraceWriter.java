@@ -2,6 +2,7 @@ package dev.hopmail.runtime.fault;
 
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.node.Observer;
+import dev.hopmail.runtime.Clocks;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;

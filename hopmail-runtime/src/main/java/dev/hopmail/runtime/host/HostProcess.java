@@ -42,7 +42,7 @@ public final class HostProcess implements AutoCloseable {
         health = healthAddress == null
                 ? null
                 : new HealthEndpoint(healthAddress, host::inSession, network.credentials()::hasExpired);
-        var _ = host.ready().thenRun(network.faults()::ready);
+        var _ = host.ready().thenRun(network.hooks()::ready);
         loop.start(host);
     }
 

@@ -3,7 +3,6 @@ package dev.hopmail.runtime.net;
 import dev.hopmail.core.link.Exchange;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
-import dev.hopmail.runtime.fault.Faults;
 import dev.hopmail.runtime.tls.Credentials;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -32,7 +31,7 @@ public final class Network implements AutoCloseable {
 
     private final Credentials credentials;
     private final String cluster;
-    private final Faults faults;
+    private final ProcessHooks hooks;
     private final LinkHook hook;
     private final RevokedServers revokedServers;
     private final SslContext dialling;
@@ -47,14 +46,14 @@ public final class Network implements AutoCloseable {
     private volatile BiConsumer<String, String> onDialFailure = (_, _) -> {};
 
     public Network(Credentials credentials) {
-        this(credentials, Faults.none());
+        this(credentials, ProcessHooks.none());
     }
 
-    public Network(Credentials credentials, Faults faults) {
+    public Network(Credentials credentials, ProcessHooks hooks) {
         this.credentials = credentials;
         this.cluster = credentials.cluster();
-        this.faults = faults;
-        this.hook = faults.linkHook();
+        this.hooks = hooks;
+        this.hook = hooks.linkHook();
         this.exchange = new Exchange(credentials.identity().name());
         this.revokedServers = new RevokedServers(credentials);
         // A link checks the server's name in the cluster instead of its address, which may change.
@@ -138,8 +137,8 @@ public final class Network implements AutoCloseable {
         return credentials;
     }
 
-    public Faults faults() {
-        return faults;
+    public ProcessHooks hooks() {
+        return hooks;
     }
 
     @Override

@@ -5,7 +5,7 @@ import dev.hopmail.core.link.LinkOwner;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
-import dev.hopmail.runtime.fault.Clocks;
+import dev.hopmail.runtime.Clocks;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelPromise;
@@ -68,7 +68,7 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         this.group = group;
         this.accepts = accepts;
         this.circuits = new Circuits(this, network.exchange(), group);
-        this.clocks = network.faults().clocks();
+        this.clocks = network.hooks().clocks();
         this.thread = thread;
         this.ownsThread = ownsThread;
         this.io = thread.io;

@@ -48,7 +48,7 @@ public final class ServerProcess implements AutoCloseable {
         String name = network.credentials().identity().name();
         // The store's lock comes first, since it guards the map's file too.
         FileStorage storage = FileStorage.open(
-                PrivateFiles.folder(settings.data()), network.faults().disk());
+                PrivateFiles.folder(settings.data()), network.hooks().disk());
         ServerProcess server = new ServerProcess(network, storage);
         try {
             MapFile maps = new MapFile(settings.data(), settings.seed().cluster(), name);

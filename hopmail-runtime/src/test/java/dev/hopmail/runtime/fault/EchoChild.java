@@ -16,8 +16,8 @@ public final class EchoChild {
     private EchoChild() {}
 
     public static void main(String[] args) throws Exception {
-        Faults faults = ControlChannel.open();
-        Observer observer = faults.observer(new TraceWriter(Path.of(args[2])));
+        Faults faults = new ControlChannel().open();
+        Observer observer = faults.observer(Path.of(args[2]));
         Network network = new Network(Credentials.load(Path.of(args[0])), faults);
         NodeLoop loop = network.loop("echo", 1);
         loop.start(new Node() {

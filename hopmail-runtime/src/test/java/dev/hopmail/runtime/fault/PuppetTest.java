@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Observer;
+import dev.hopmail.runtime.Clocks;
 import dev.hopmail.runtime.Jvm;
 import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Networks;
@@ -49,7 +50,7 @@ final class PuppetTest {
                 address,
                 folder.resolve("trace").toString());
         command = Jvm.command(Jvm.Profile.HOST, List.of(), List.of(), EchoChild.class.getName(), arguments);
-        server = new Puppet("server-0", command, folder.resolve("server.log"));
+        server = new Puppet("server-0", command, folder.resolve("server.log"), true);
         Faults faults = new Faults();
         host = new Probe(networks.open(Identity.Role.HOST, "host-0", faults).loop("host"), false);
         weather.add("server-0", server);
@@ -139,7 +140,7 @@ final class PuppetTest {
 
     @Test
     void aChildThatCannotStartSaysWhere() {
-        try (Puppet rival = new Puppet("rival", command, folder.resolve("rival.log"))) {
+        try (Puppet rival = new Puppet("rival", command, folder.resolve("rival.log"), true)) {
             rival.start();
             assertThatThrownBy(() -> rival.ready().join()).hasMessageContaining("rival.log");
             assertThat(rival.log()).content().contains("the port is in use");

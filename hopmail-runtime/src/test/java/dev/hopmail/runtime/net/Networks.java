@@ -1,7 +1,6 @@
 package dev.hopmail.runtime.net;
 
 import dev.hopmail.core.node.Identity;
-import dev.hopmail.runtime.fault.Faults;
 import dev.hopmail.runtime.tls.Authority;
 import dev.hopmail.runtime.tls.Credentials;
 import java.nio.file.Path;
@@ -29,10 +28,10 @@ public final class Networks implements AutoCloseable {
     }
 
     public Network open(Identity.Role role, String name) {
-        return open(role, name, Faults.none());
+        return open(role, name, ProcessHooks.none());
     }
 
-    public Network open(Identity.Role role, String name, Faults faults) {
+    public Network open(Identity.Role role, String name, ProcessHooks faults) {
         opened.add(new Network(Credentials.load(issue(role, name)), faults));
         return opened.getLast();
     }

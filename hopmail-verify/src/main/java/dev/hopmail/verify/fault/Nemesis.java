@@ -5,7 +5,7 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
-import dev.hopmail.runtime.cluster.LocalCluster;
+import dev.hopmail.runtime.fault.LocalCluster;
 import dev.hopmail.runtime.fault.NetworkFaults;
 import dev.hopmail.runtime.fault.Puppet;
 import dev.hopmail.runtime.files.PrivateFiles;

@@ -2,15 +2,12 @@ package dev.hopmail.runtime.cluster;
 
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.cluster.Names;
-import dev.hopmail.core.cluster.Planner;
-import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.Hopmail;
-import dev.hopmail.runtime.fault.Puppet;
 import dev.hopmail.runtime.operate.Operator;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,26 +28,33 @@ import java.util.stream.Stream;
  * This machine's share of a cluster, as real child processes that die with this one. It restarts nothing by itself;
  * {@link Supervisor} does. Safe for any thread.
  */
-public final class LocalCluster implements AutoCloseable {
-    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+public class ProcessGroup<P extends ChildProcess> implements AutoCloseable {
+    protected static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     /** A start that takes longer is waiting for the network and not for a core, so the next may begin. */
     private static final long START_SLOT_SECONDS = 3;
 
-    private final Launch launch;
-    private final Map<String, Puppet> servers = new LinkedHashMap<>();
-    private final Map<String, Puppet> hosts = new LinkedHashMap<>();
+    private final Launch<?> launch;
+    private final Maker<P> maker;
+    private final Map<String, P> servers = new LinkedHashMap<>();
+    private final Map<String, P> hosts = new LinkedHashMap<>();
     private final Semaphore startSlots =
             new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors()));
     private boolean whole;
     private boolean closed;
 
-    LocalCluster(Launch launch) {
-        this.launch = launch;
-        reread();
+    /** Makes the handle of one process. */
+    public interface Maker<P> {
+        P make(String name, List<String> command, Path log);
     }
 
-    public static Launch of(ClusterFolder folder) {
-        return new Launch(folder);
+    /** It has no processes until {@link #reread}. */
+    protected ProcessGroup(Launch<?> launch, Maker<P> maker) {
+        this.launch = launch;
+        this.maker = maker;
+    }
+
+    public static Launch<ProcessGroup<ChildProcess>> in(ClusterFolder folder) {
+        return new Launch<>(folder, launch -> new ProcessGroup<>(launch, ChildProcess::new));
     }
 
     public ClusterFolder folder() {
@@ -58,10 +62,10 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Follows the cluster file: kills the processes that it no longer has, and returns the new ones, not started. */
-    public synchronized List<Puppet> reread() {
+    public synchronized List<P> reread() {
         ClusterFile file = launch.folder.read();
         ClusterMap map = file.map();
-        List<Puppet> added = new ArrayList<>();
+        List<P> added = new ArrayList<>();
         follow(
                 servers,
                 map.servers().stream()
@@ -80,35 +84,35 @@ public final class LocalCluster implements AutoCloseable {
         return added;
     }
 
-    private static void follow(
-            Map<String, Puppet> running, Stream<String> wanted, Function<String, Puppet> make, List<Puppet> added) {
+    private void follow(
+            Map<String, P> running, Stream<String> wanted, Function<String, List<String>> command, List<P> added) {
         Set<String> names = wanted.collect(Collectors.toCollection(LinkedHashSet::new));
         running.values().stream()
                 .filter(process -> !names.contains(process.name()))
-                .forEach(Puppet::kill);
+                .forEach(ChildProcess::kill);
         running.keySet().retainAll(names);
         for (String name : names) {
             if (!running.containsKey(name)) {
-                added.add(make.apply(name));
+                added.add(maker.make(name, command.apply(name), folder().log(name)));
                 running.put(name, added.getLast());
             }
         }
     }
 
-    public synchronized List<Puppet> servers() {
+    public synchronized List<P> servers() {
         return List.copyOf(servers.values());
     }
 
-    public synchronized List<Puppet> hosts() {
+    public synchronized List<P> hosts() {
         return List.copyOf(hosts.values());
     }
 
-    public synchronized List<Puppet> processes() {
+    public synchronized List<P> processes() {
         return Stream.concat(servers.values().stream(), hosts.values().stream()).toList();
     }
 
-    public synchronized Puppet process(String name) {
-        Puppet process = servers.getOrDefault(name, hosts.get(name));
+    public synchronized P process(String name) {
+        P process = servers.getOrDefault(name, hosts.get(name));
         if (process == null) {
             throw new IllegalArgumentException("this machine runs no process named " + name);
         }
@@ -138,8 +142,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Starts about one process for each core at a time, so that those already serving keep their share of the CPU. */
-    public void startPaced(List<Puppet> processes) {
-        for (Puppet process : processes) {
+    public void startPaced(List<P> processes) {
+        for (P process : processes) {
             startSlots.acquireUninterruptibly();
             synchronized (this) {
                 if (closed) {
@@ -155,8 +159,8 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    void awaitReady(List<Puppet> processes, long deadlineNanos) throws IOException {
-        for (Puppet process : processes) {
+    protected void awaitReady(List<P> processes, long deadlineNanos) throws IOException {
+        for (P process : processes) {
             try {
                 process.ready()
                         .copy()
@@ -171,7 +175,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** The cause that a process gave as it ended, and where to read more. */
-    static String lastWords(Puppet process) {
+    static String lastWords(ChildProcess process) {
         try (RandomAccessFile log = new RandomAccessFile(process.log().toFile(), "r")) {
             byte[] tail = new byte[(int) Math.min(log.length(), 16 << 10)];
             log.seek(log.length() - tail.length);
@@ -193,38 +197,15 @@ public final class LocalCluster implements AutoCloseable {
                 folder().map().seeds(), folder().credentials(ClusterFolder.ADMIN), Duration.ofSeconds(30));
     }
 
-    /** Adds a spare to a trial cluster, starts it, and returns its name. */
-    public String addServer(String region) throws IOException {
-        try (ClientNode client = connect()) {
-            String name = Names.nextServer(new Operator(client).map());
-            addServer(new ClusterMap.Server(name, Ports.free(1).getFirst(), region, Planner.LOCAL_MACHINE));
-            return name;
-        }
-    }
-
-    /** Adds a spare on this machine and starts it. The folder needs the authority. */
-    public void addServer(ClusterMap.Server server) throws IOException {
-        try (ClientNode client = connect()) {
-            Operator operator = new Operator(client);
-            operator.addServer(server, true);
-            folder().refresh(operator.map());
-        }
-        folder().issue(new Identity(Identity.Role.SERVER, server.name()));
-        reread();
-        List<Puppet> spare = List.of(process(server.name()));
-        startPaced(spare);
-        awaitReady(spare, System.nanoTime() + START_TIMEOUT.toNanos());
-    }
-
     /** Asks hosts and then servers to stop, and kills those that take longer than that. Starts nothing afterwards. */
     public void stop(Duration patience) {
         synchronized (this) {
             closed = true;
         }
-        for (List<Puppet> tier : List.of(hosts(), servers())) {
-            List<Puppet> running = tier.stream().filter(Puppet::running).toList();
-            running.forEach(Puppet::stop);
-            CompletableFuture.allOf(running.stream().map(Puppet::exited).toArray(CompletableFuture<?>[]::new))
+        for (List<P> tier : List.of(hosts(), servers())) {
+            List<P> running = tier.stream().filter(ChildProcess::running).toList();
+            running.forEach(ChildProcess::stop);
+            CompletableFuture.allOf(running.stream().map(ChildProcess::exited).toArray(CompletableFuture<?>[]::new))
                     .completeOnTimeout(null, patience.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
         }
@@ -233,7 +214,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Kills every process. {@link #start} brings them back. */
     public void killAll() {
-        processes().parallelStream().forEach(Puppet::kill);
+        processes().parallelStream().forEach(ChildProcess::kill);
     }
 
     /** Kills every process, for good. Their data stays. */

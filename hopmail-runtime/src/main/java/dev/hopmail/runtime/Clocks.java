@@ -1,4 +1,4 @@
-package dev.hopmail.runtime.fault;
+package dev.hopmail.runtime;
 
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,7 @@ public final class Clocks {
     }
 
     /** The wall clock steps to the true time plus the skew. The monotonic clock only changes its rate. */
-    void set(long skewMicros, double drift) {
+    public void set(long skewMicros, double drift) {
         Wrong before = wrong;
         long now = System.nanoTime();
         wrong = new Wrong(now, before == null ? 0 : before.gainedBefore() + before.gained(now), skewMicros, drift);
