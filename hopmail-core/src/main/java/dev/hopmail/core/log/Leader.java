@@ -88,12 +88,26 @@ final class Leader implements Role {
         if (peer == null) {
             return;
         }
+        long matched = peer.match();
         peer.receive(frame);
+        if (peer.match() > matched) {
+            peer.spare = overtaken(peer);
+        }
         if (!peer.verified() && peer.boot() != 0 && !log.roll().names(member, peer.boot())) {
             callRoll();
         }
         commit();
         runConfirmed();
+    }
+
+    /** Whether enough others had acknowledged as much before it to make a quorum with the leader. */
+    private boolean overtaken(Peer peer) {
+        List<String> voters = log.roll().voters();
+        int ahead = 0;
+        for (Peer other : peers.values()) {
+            ahead += other != peer && other.verifiedMatch() >= peer.match() && voters.contains(other.name) ? 1 : 0;
+        }
+        return ahead >= voters.size() / 2;
     }
 
     @Override
@@ -192,11 +206,13 @@ final class Leader implements Role {
                 && Quorum.reached(
                         log.roll().voters(),
                         voter -> !replica.congested.contains(voter) && responsive(voter) ? Word.VERIFIED : Word.NONE);
+        // While its own disk trails the commit, the leader needs one follower more.
+        boolean settled = leading && successor == null && log.synced() >= log.commit();
         for (Peer peer : peers.values()) {
             if (spareCongested && replica.congested.contains(peer.name)) {
                 peer.narrowWindow();
             }
-            peer.replicate(round);
+            peer.replicate(round, settled);
         }
         String wanted = successor;
         successor = null;

@@ -17,10 +17,16 @@ final class Peer {
     private record InFlight(long lastIndex, long bytes) {}
 
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
+    private static final long GATHER_NANOS = 4_000_000;
+    private static final int GATHER_BYTES = 64 << 10;
     private static final int WIDEST_WINDOW = 8;
     private static final int NARROW_WINDOW_BYTES = 2 << 10;
 
     final String name;
+
+    /** Its last acknowledgment came too late to matter, so commits are unlikely to wait for it. */
+    boolean spare;
+
     private final Replica replica;
     private final LocalLog log;
     private final long term;
@@ -48,6 +54,9 @@ final class Peer {
     private long sentCommit;
     private long beatAt = LONG_AGO;
     private long beatRound;
+    private long gatheringSince;
+    private long gatheringFromBytes;
+    private boolean wakeDue;
 
     Peer(Replica replica, String name) {
         this.name = name;
@@ -57,6 +66,7 @@ final class Peer {
         this.next = log.lastIndex() + 1;
         this.windowBytes = replica.tuning.windowBytes();
         this.attempt = replica.nextAttempt();
+        this.gatheringSince = replica.env.nanos() - GATHER_NANOS;
     }
 
     long boot() {
@@ -211,11 +221,13 @@ final class Peer {
     }
 
     /** Sends whatever is due. */
-    void replicate(long leadersRound) {
+    void replicate(long leadersRound, boolean mayGather) {
         round = leadersRound;
         if (transfer != null) {
             transfer.advance(windowBytes);
-        } else if (!probing) {
+        } else if (!probing && next <= log.lastIndex() && !(mayGather && gathers())) {
+            gatheringSince = replica.env.nanos();
+            gatheringFromBytes = log.appendedBytes();
             stream();
         }
         boolean awaitsVerdict = !verified && sentCommit < log.rollIndex() && commit() >= log.rollIndex();
@@ -229,6 +241,19 @@ final class Peer {
             beatRound = round;
             replica.network.send(name, new LogFrame.Heartbeat(term, round));
         }
+    }
+
+    /** A spare member gets small entries several at a time, which saves packets, wake-ups and syncs. See journal/wake-ups.md. */
+    private boolean gathers() {
+        if (!spare || !log.cached(next) || log.appendedBytes() - gatheringFromBytes >= GATHER_BYTES) {
+            return false;
+        }
+        long wait = gatheringSince + GATHER_NANOS - replica.env.nanos();
+        if (wait > 0 && !wakeDue) {
+            wakeDue = true;
+            replica.env.schedule(wait, () -> wakeDue = false);
+        }
+        return wait > 0;
     }
 
     private void stream() {
