@@ -55,12 +55,18 @@ The channels' target hardly matters to commands, but a low one costs goodput. In
 | 15, 75, 2 | 55,009 |
 
 A channel's round trip includes the sender's own queue, so a tight target shrinks it for delay that it did not cause.
+At 200 ms the rings later dipped under 80% of the peak for three seconds. On that code, 200 ms applied 61,121 to 63,996 messages, with cuts
+of at most a half, 30% or 20% and floors of 16 or 64 KiB, and 300 ms applied 65,626. The channels' target is now 300 ms.
 
 ## Elections
 
 With mail bounded, starved machines still collapsed, by way of elections: `steady.toml` at half its rate on 8 cores changed
 leaders about once a second and committed under 7,000 messages a second. That machine was also out of memory. A leader's thread came late, a follower stood,
 and the takeover's work made the next leader late. `log/Patience` lengthens the wait after each pause that ended.
+
+On three saturated servers (`fleet-1000.toml`), [the rule for slow servers](slow-server.md) took full lines for bad ones. Leaders fled each server
+in turn, 38 times, and the worst five seconds committed 22,000 messages a second of 80,000. Now a line that carries as much as ever through
+a queue is excused, and a member whose own lines are delayed is no relief.
 
 ## Wrong guesses
 

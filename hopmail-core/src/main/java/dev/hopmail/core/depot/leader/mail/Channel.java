@@ -11,7 +11,7 @@ import java.util.Set;
  */
 final class Channel {
     // Well above what admission allows a commit, so that the receiver holds back its own timers before our mail.
-    private static final long TARGET_NANOS = 200_000_000;
+    private static final long TARGET_NANOS = 300_000_000;
     private static final int LEAST_BYTES = 16 << 10;
     // After an outage every other depot has a full window waiting, which would swamp the leader that has just come
     // back.
