@@ -212,7 +212,8 @@ public final class Load implements AutoCloseable {
         Task write = Task.of(Verb.SEND, mortal);
         usher.send(penFriend, script.errand(write));
         usher.send(script.any(script.agents), script.errand(Task.of(Verb.CREATE, mortal), write));
-        Crew.sleep(millis(script.upTo(40)));
+        // Under load the client would win nearly every close race.
+        Crew.sleep(millis(script.upTo(script.chance(0.3) ? 1_000 : 40)));
         rival.create(mortal);
         for (int i = 0; i < 8; i++) {
             Task task = i == 4 ? Task.of(Verb.RETIRE, "") : script.hop();
