@@ -35,6 +35,8 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Scale](scale.md) |
 | **Checking** | [The simulator](simulator.md) |
 | | [Seeing overload in the simulator](finite-capacity.md) |
+| | [Checking from outside, under overload](checking-overload.md) |
+| | [The outside check of 0.2.0](verification-0.2.0.md) |
 | | [Timers under a jumped clock](jumped-timers.md) |
 | **The product** | [Bundles](bundles.md) |
 | | [Values that come back as written](values.md) |
