@@ -266,7 +266,7 @@ public final class Nemesis implements HostClocks {
         all(List.of(jumpClock(server, serverSeconds), jumpClock(host, hostSeconds)));
         return () -> {
             all(List.of(server.clock(Duration.ZERO, 0), host.clock(Duration.ZERO, 0)));
-            recorder.clocksWereWrong(from, System.currentTimeMillis() + HANDLER_LAG.toMillis());
+            recorder.clocksWereWrong(from, System.currentTimeMillis());
             if (hostSeconds > 0) {
                 leads.add(new Lead(host.name(), hostSeconds, from, System.currentTimeMillis()));
             }
