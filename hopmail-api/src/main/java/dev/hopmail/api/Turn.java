@@ -113,8 +113,8 @@ public interface Turn {
     }
 
     /**
-     * Creates an agent on a host, with a first message from this one. Only this agent's own earlier
-     * mail to that name can come before it. If the name was ever used, that message comes back through
+     * Creates an agent on a host, with a first message from this one. If this agent has written to that name
+     * already, the message follows that mail, and others' may pass it. If the name was ever used, that message comes back through
      * {@link Agent#onUndeliverable}, and later mail goes to whoever has the name. If the type or the host is unknown, what
      * this turn sends to the name afterwards comes back too.
      */

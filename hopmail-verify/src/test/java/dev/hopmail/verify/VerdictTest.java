@@ -353,7 +353,7 @@ class VerdictTest {
                 breaks(
                         FIRST_MESSAGE,
                         "an agent's comes second",
-                        run -> run.take("b", Cause.MAIL, run.act(Verb.CREATE, "b"), "a")),
+                        run -> run.take("a", Cause.MAIL, run.act(Verb.CREATE, "a"), "a")),
                 breaks(RECALL, "recalled mail is applied", run -> run.take("b", Cause.MAIL, run.recalled(), "a")),
                 breaks(RECALL, "recalled mail is dropped", SampleRun::recalled),
                 breaks(FLOOD, "a drop is lost", run -> run.flows.add(flow(new Totals(8, 7, 0)))),

@@ -72,17 +72,19 @@ final class MailChecks {
         }
     }
 
-    /** What its creator had sent to the name before stays ahead of it. */
+    /** What its creator had sent to the name before stays ahead of it, and then only the creator's order is promised. */
     private static void comesFirst(Ledger ledger, Verdict verdict, String errand, String kind) {
-        for (Taken first : ledger.applied(errand)) {
-            verdict.saw(kind);
-            verdict.require(
-                    ledger.history(first.agent()).stream()
-                            .filter(step -> step.cause() == Cause.MAIL
-                                    && step.number() < first.step().number())
-                            .allMatch(step -> ledger.outputs.containsKey(errand)
-                                    && step.detail().equals(first.step().detail())),
-                    () -> "other mail came before " + first);
+        for (Taken creation : ledger.applied(errand)) {
+            List<Step> earlier = ledger.history(creation.agent()).stream()
+                    .filter(step -> step.cause() == Cause.MAIL
+                            && step.number() < creation.step().number())
+                    .toList();
+            boolean wroteBefore = ledger.outputs.containsKey(errand)
+                    && earlier.stream()
+                            .anyMatch(
+                                    step -> step.detail().equals(creation.step().detail()));
+            verdict.saw(wroteBefore ? "behind its creator's own mail" : kind);
+            verdict.require(wroteBefore || earlier.isEmpty(), () -> earlier + " came before " + creation);
         }
     }
 
