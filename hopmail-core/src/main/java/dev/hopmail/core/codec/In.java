@@ -28,6 +28,7 @@ public final class In {
     }
 
     /** Starts again, on another range. */
+    @SuppressWarnings("ReferenceEquality") // The very same array, not an equal one.
     public void reset(byte[] other, int offset, int length) {
         // Storing a reference into a long-lived object costs a memory fence.
         if (buffer != other) {

@@ -86,7 +86,7 @@ final class Applier {
     private void applyCached() {
         long bytes = 0;
         while (applied < log.commit() && bytes < stepBytes) {
-            Entry entry = log.cachedEntry(applied + 1);
+            LogEntry entry = log.cachedEntry(applied + 1);
             bytes += entry.bytes();
             apply(entry);
         }
@@ -94,7 +94,7 @@ final class Applier {
         onApplied.run();
     }
 
-    private void applyRead(List<Entry> entries, long commit) {
+    private void applyRead(List<LogEntry> entries, long commit) {
         if (entries.isEmpty()) {
             // A snapshot that is being installed covers them. Its arrival starts the next step.
             busy = false;
@@ -105,7 +105,7 @@ final class Applier {
     }
 
     /** Cold code can take half a second over one read, and the group's commits may be waiting for this member's answer. */
-    private void applySlice(List<Entry> entries, int from, long commit) {
+    private void applySlice(List<LogEntry> entries, int from, long commit) {
         if (stopped) {
             return;
         }
@@ -126,7 +126,7 @@ final class Applier {
         pace.afterEntries(applied, this::resume);
     }
 
-    private void apply(Entry entry) {
+    private void apply(LogEntry entry) {
         applied++;
         if (!entry.roll()) {
             machine.apply(entry.data());

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The log's newest entries, in a ring. */
 final class EntryCache {
-    private @Nullable Entry[] ring = new Entry[64];
+    private @Nullable LogEntry[] ring = new LogEntry[64];
     private long first;
     private long end;
     private long bytes;
@@ -23,13 +23,13 @@ final class EntryCache {
         return bytes;
     }
 
-    Entry get(long index) {
+    LogEntry get(long index) {
         return Objects.requireNonNull(ring[slot(index, ring)]);
     }
 
-    void add(Entry entry) {
+    void add(LogEntry entry) {
         if (end - first == ring.length) {
-            @Nullable Entry[] larger = new Entry[ring.length * 2];
+            @Nullable LogEntry[] larger = new LogEntry[ring.length * 2];
             for (long index = first; index < end; index++) {
                 larger[slot(index, larger)] = get(index);
             }
@@ -57,7 +57,7 @@ final class EntryCache {
         ring[slot(index, ring)] = null;
     }
 
-    private static int slot(long index, @Nullable Entry[] ring) {
+    private static int slot(long index, @Nullable LogEntry[] ring) {
         return (int) index & (ring.length - 1);
     }
 }

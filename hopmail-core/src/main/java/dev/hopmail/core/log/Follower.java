@@ -90,7 +90,7 @@ final class Follower implements Role {
         ackDue |= answerNow;
         attempt = Math.max(attempt, append.attempt());
         long index = append.previousIndex();
-        for (Entry entry : append.entries()) {
+        for (LogEntry entry : append.entries()) {
             if (!log.holds(++index, entry.term())) {
                 if (index <= log.lastIndex()) {
                     log.truncate(index);

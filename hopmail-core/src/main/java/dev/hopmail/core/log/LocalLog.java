@@ -170,10 +170,10 @@ final class LocalLog {
     }
 
     void append(MembershipEntry next) {
-        append(new Entry(ballot.term(), true, ROLLS.encode(next)));
+        append(new LogEntry(ballot.term(), true, ROLLS.encode(next)));
     }
 
-    void append(Entry entry) {
+    void append(LogEntry entry) {
         long previousTerm = lastTerm;
         note(entry);
         storage.append(last, previousTerm, entry);
@@ -182,7 +182,7 @@ final class LocalLog {
         unflushed = true;
     }
 
-    private void note(Entry entry) {
+    private void note(LogEntry entry) {
         if (entry.roll()) {
             roll = ROLLS.decode(entry.data());
             rolls.put(last + 1, roll);
@@ -240,7 +240,7 @@ final class LocalLog {
     }
 
     /** As {@link Storage#read}, for an entry that is not cached. */
-    void read(long from, int maxBytes, Consumer<List<Entry>> found) {
+    void read(long from, int maxBytes, Consumer<List<LogEntry>> found) {
         // Past here the disk may still hold entries that have been replaced in memory.
         long count = synced - from + 1;
         storage.read(
@@ -251,16 +251,16 @@ final class LocalLog {
         return index >= cache.firstIndex();
     }
 
-    Entry cachedEntry(long index) {
+    LogEntry cachedEntry(long index) {
         return cache.get(index);
     }
 
     /** About {@code maxBytes} of entries, from a cached one on. */
-    List<Entry> cachedEntries(long from, int maxBytes) {
-        List<Entry> entries = new ArrayList<>();
+    List<LogEntry> cachedEntries(long from, int maxBytes) {
+        List<LogEntry> entries = new ArrayList<>();
         long bytes = 0;
         for (long index = from; index <= last && bytes < maxBytes; index++) {
-            Entry entry = cache.get(index);
+            LogEntry entry = cache.get(index);
             entries.add(entry);
             bytes += entry.bytes();
         }

@@ -43,7 +43,13 @@ public sealed interface LogFrame extends Frame {
      */
     @Tag(6)
     record Append(
-            long term, int attempt, long previousIndex, long previousTerm, List<Entry> entries, long commit, long round)
+            long term,
+            int attempt,
+            long previousIndex,
+            long previousTerm,
+            List<LogEntry> entries,
+            long commit,
+            long round)
             implements LogFrame {}
 
     /** The sender has synced the leader's log through {@code match}. */

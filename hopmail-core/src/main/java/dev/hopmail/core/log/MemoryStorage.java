@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A disk in memory, with seeded delays and faults, for the simulator and the test kit. It outlives its member's boots. */
 public final class MemoryStorage implements Storage {
-    private record Stored(long previousTerm, Entry entry) {}
+    private record Stored(long previousTerm, LogEntry entry) {}
 
     /** What a machine remembers about one place for a disk. */
     private static final class Machine {
@@ -149,7 +149,7 @@ public final class MemoryStorage implements Storage {
     }
 
     @Override
-    public void append(long index, long previousTerm, Entry entry) {
+    public void append(long index, long previousTerm, LogEntry entry) {
         if (env != null) {
             bytesSinceSnapshot += entry.bytes();
             unsynced.add(() -> {
@@ -209,8 +209,8 @@ public final class MemoryStorage implements Storage {
     }
 
     @Override
-    public void read(long index, int maxBytes, Consumer<List<Entry>> found) {
-        List<Entry> read = new ArrayList<>();
+    public void read(long index, int maxBytes, Consumer<List<LogEntry>> found) {
+        List<LogEntry> read = new ArrayList<>();
         long bytes = 0;
         for (Stored stored; bytes < maxBytes && (stored = entries.get(index + read.size())) != null; ) {
             read.add(stored.entry());

@@ -289,10 +289,10 @@ final class Peer {
         });
     }
 
-    private void sendEntries(List<Entry> entries) {
+    private void sendEntries(List<LogEntry> entries) {
         send(next - 1, entries);
         long bytes = 0;
-        for (Entry entry : entries) {
+        for (LogEntry entry : entries) {
             bytes += entry.bytes();
         }
         next += entries.size();
@@ -300,7 +300,7 @@ final class Peer {
         inFlightBytes += bytes;
     }
 
-    private void send(long previous, List<Entry> entries) {
+    private void send(long previous, List<LogEntry> entries) {
         sentAt = replica.now();
         sentRound = round;
         sentCommit = commit();

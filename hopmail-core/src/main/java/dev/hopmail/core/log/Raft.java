@@ -97,7 +97,7 @@ public final class Raft implements ReplicatedLog {
     @Override
     public void propose(byte[] entry) {
         Invariant.check(replica().role() instanceof Leader, "only a leader proposes");
-        replica().log.append(new Entry(term(), false, entry));
+        replica().log.append(new LogEntry(term(), false, entry));
     }
 
     @Override

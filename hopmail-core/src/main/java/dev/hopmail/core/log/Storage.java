@@ -16,7 +16,7 @@ public interface Storage {
      * @param entries those that follow the snapshot; only rolls come with their data
      * @param damage what was found damaged and dropped, or empty
      */
-    record Recovered(Ballot ballot, Snapshot snapshot, List<Entry> entries, String damage) {}
+    record Recovered(Ballot ballot, Snapshot snapshot, List<LogEntry> entries, String damage) {}
 
     /**
      * Consecutive chunks of a snapshot.
@@ -52,13 +52,13 @@ public interface Storage {
     void save(Ballot ballot);
 
     /** Writes an entry, which replaces any at or after its index. Its data must never change. */
-    void append(long index, long previousTerm, Entry entry);
+    void append(long index, long previousTerm, LogEntry entry);
 
     /** Calls back, in order, once every ballot and entry given so far is durable. */
     void sync(Runnable durable);
 
     /** Reads synced entries from an index on: about {@code maxBytes}, at least one, or none if it has vanished. */
-    void read(long index, int maxBytes, Consumer<List<Entry>> found);
+    void read(long index, int maxBytes, Consumer<List<LogEntry>> found);
 
     /** Whether it is this member's turn to take a snapshot, which bounds its replay and frees space. If so it must. */
     boolean wantsSnapshot();

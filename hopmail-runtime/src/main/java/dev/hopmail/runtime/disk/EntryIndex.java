@@ -16,7 +16,7 @@ final class EntryIndex {
     // Entries through here are covered by a durable snapshot, and keep no segment alive.
     private long covered;
 
-    synchronized void add(long index, Place place) {
+    synchronized void add(long index, WalPosition place) {
         if (index < first || index > first + size) {
             first = index;
         }
@@ -59,12 +59,13 @@ final class EntryIndex {
     }
 
     /** The places of about {@code maxBytes} of entries from that index on. */
-    synchronized List<Place> find(long index, int maxBytes) {
-        List<Place> places = new ArrayList<>();
+    synchronized List<WalPosition> find(long index, int maxBytes) {
+        List<WalPosition> places = new ArrayList<>();
         long bytes = 0;
         for (long at = index - first; at >= 0 && at < size && bytes < maxBytes; at++) {
             long span = spans[(int) at];
-            places.add(new Place(segments[(int) at], span >>> LENGTH_BITS, (int) span & ((1 << LENGTH_BITS) - 1)));
+            places.add(
+                    new WalPosition(segments[(int) at], span >>> LENGTH_BITS, (int) span & ((1 << LENGTH_BITS) - 1)));
             bytes += places.getLast().bytes();
         }
         return places;

@@ -1,7 +1,7 @@
 package dev.hopmail.runtime.disk;
 
 import dev.hopmail.core.log.Ballot;
-import dev.hopmail.core.log.Entry;
+import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.ReplayBudget;
 import dev.hopmail.core.log.RestartEvidence;
 import dev.hopmail.core.log.Snapshot;
@@ -89,7 +89,7 @@ final class MemberStorage implements Storage {
     }
 
     @Override
-    public void append(long at, long previousTerm, Entry entry) {
+    public void append(long at, long previousTerm, LogEntry entry) {
         logBytes += entry.bytes();
         write(WalRecord.of(group, at, previousTerm, entry), index);
     }
@@ -107,7 +107,7 @@ final class MemberStorage implements Storage {
     }
 
     @Override
-    public void read(long from, int maxBytes, Consumer<List<Entry>> found) {
+    public void read(long from, int maxBytes, Consumer<List<LogEntry>> found) {
         read(() -> files.reader.read(index.find(from, maxBytes)), found, false);
     }
 

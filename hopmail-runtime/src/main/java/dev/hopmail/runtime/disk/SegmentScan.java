@@ -15,7 +15,7 @@ import java.util.List;
  * @param unreadable whether some block could not be read. Even past the end, it may have held a batch.
  */
 record SegmentScan(Segment segment, List<Found> records, long end, boolean holed, boolean unreadable) {
-    record Found(WalRecord record, Place place) {}
+    record Found(WalRecord record, WalPosition place) {}
 
     static SegmentScan of(Segment segment, Disk.Contents contents) {
         MemorySegment file = contents.bytes();
@@ -44,7 +44,8 @@ record SegmentScan(Segment segment, List<Found> records, long end, boolean holed
             for (batch.position(WalBatch.HEADER_BYTES); batch.hasRemaining(); ) {
                 int start = batch.position();
                 WalRecord record = WalRecord.read(batch, segment.salt(), true);
-                records.add(new Found(record, new Place(segment.number(), offset + start, batch.position() - start)));
+                records.add(
+                        new Found(record, new WalPosition(segment.number(), offset + start, batch.position() - start)));
             }
             return true;
         } catch (DamageException e) {

@@ -1,6 +1,6 @@
 package dev.hopmail.runtime.disk;
 
-import dev.hopmail.core.log.Entry;
+import dev.hopmail.core.log.LogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -24,18 +24,18 @@ final class WalReader {
     }
 
     /** The entries at the first of those places that share a segment, or none if it has been reclaimed. */
-    List<Entry> read(List<Place> places) throws IOException {
+    List<LogEntry> read(List<WalPosition> places) throws IOException {
         Segment segment =
                 places.isEmpty() ? null : segments.find(places.getFirst().segment());
         if (segment == null) {
             return List.of();
         }
-        List<Entry> entries = new ArrayList<>();
+        List<LogEntry> entries = new ArrayList<>();
         try (FileChannel channel = FileChannel.open(segment.file())) {
-            if (places.stream().mapToInt(Place::bytes).average().orElseThrow() < SMALL_ENTRY_BYTES) {
+            if (places.stream().mapToInt(WalPosition::bytes).average().orElseThrow() < SMALL_ENTRY_BYTES) {
                 readAhead(segment, channel);
             }
-            for (Place place : places) {
+            for (WalPosition place : places) {
                 if (place.segment() == segment.number()) {
                     entries.add(read(segment, channel, place).entry());
                 }
@@ -66,7 +66,7 @@ final class WalReader {
         }
     }
 
-    private WalRecord read(Segment segment, FileChannel channel, Place place) throws IOException {
+    private WalRecord read(Segment segment, FileChannel channel, WalPosition place) throws IOException {
         try {
             return WalRecord.read(Disk.read(channel, place.offset(), place.bytes()), segment.salt(), false);
         } catch (DamageException cached) {

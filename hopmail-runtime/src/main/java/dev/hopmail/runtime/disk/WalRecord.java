@@ -1,7 +1,7 @@
 package dev.hopmail.runtime.disk;
 
 import dev.hopmail.core.log.Ballot;
-import dev.hopmail.core.log.Entry;
+import dev.hopmail.core.log.LogEntry;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
@@ -41,7 +41,7 @@ record WalRecord(Kind kind, int group, long index, long term, long other, byte[]
         return new WalRecord(Kind.BALLOT, group, 0, ballot.term(), ballot.votedForBoot(), NO_DATA);
     }
 
-    static WalRecord of(int group, long index, long previousTerm, Entry entry) {
+    static WalRecord of(int group, long index, long previousTerm, LogEntry entry) {
         return new WalRecord(
                 entry.roll() ? Kind.ROLL : Kind.ENTRY, group, index, entry.term(), previousTerm, entry.data());
     }
@@ -68,8 +68,8 @@ record WalRecord(Kind kind, int group, long index, long term, long other, byte[]
         return new Ballot(term, other);
     }
 
-    Entry entry() {
-        return new Entry(term, kind == Kind.ROLL, data);
+    LogEntry entry() {
+        return new LogEntry(term, kind == Kind.ROLL, data);
     }
 
     int bytes() {

@@ -223,7 +223,7 @@ final class WalWriter {
                     case ENTRY, ROLL, OPENING -> ballots.putIfAbsent(record.group(), Ballot.NONE);
                 }
                 if (index != null) {
-                    index.add(record.index(), new Place(segment.number(), offset, record.bytes()));
+                    index.add(record.index(), new WalPosition(segment.number(), offset, record.bytes()));
                 }
                 offset += record.bytes();
             }

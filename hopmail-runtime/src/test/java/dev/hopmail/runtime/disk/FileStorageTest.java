@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.log.Ballot;
-import dev.hopmail.core.log.Entry;
+import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.RestartEvidence;
 import dev.hopmail.core.log.Snapshot;
 import java.io.IOException;
@@ -81,13 +81,13 @@ class FileStorageTest {
         new SplittableRandom(1).nextBytes(large);
         try (FileStorage files = open()) {
             TestLog log = new TestLog(files, 1).nextTerm().append(30).sync();
-            log.storage.append(11, 1, new Entry(2, false, large));
+            log.storage.append(11, 1, new LogEntry(2, false, large));
             log.sync();
         }
         try (FileStorage files = open()) {
             TestLog log = new TestLog(files, 1);
             assertThat(log.last).isEqualTo(11);
-            List<Entry> read = log.thread.await(found -> log.storage.read(11, 1, found));
+            List<LogEntry> read = log.thread.await(found -> log.storage.read(11, 1, found));
             assertThat(Arrays.equals(read.getFirst().data(), large)).isTrue();
         }
     }
@@ -96,13 +96,13 @@ class FileStorageTest {
     void entriesThatReplaceOthersAreReadInPlaceOfThoseReadAhead() throws IOException {
         try (FileStorage files = open()) {
             TestLog log = new TestLog(files, 1).nextTerm();
-            List<Entry> expected = new ArrayList<>();
+            List<LogEntry> expected = new ArrayList<>();
             for (int from : new int[] {1, 41, 11}) {
                 expected.subList(from - 1, expected.size()).clear();
                 for (int index = from; index < from + 60; index++) {
                     long previousTerm =
                             expected.isEmpty() ? 0 : expected.getLast().term();
-                    expected.add(new Entry(
+                    expected.add(new LogEntry(
                             log.term,
                             false,
                             (log.term + "/" + index).repeat(500).getBytes(UTF_8)));
@@ -115,9 +115,9 @@ class FileStorageTest {
         }
     }
 
-    private static List<Entry> readAll(TestLog log) {
-        List<Entry> all = new ArrayList<>();
-        List<Entry> read;
+    private static List<LogEntry> readAll(TestLog log) {
+        List<LogEntry> all = new ArrayList<>();
+        List<LogEntry> read;
         do {
             read = log.thread.await(found -> log.storage.read(all.size() + 1, 3_000, found));
         } while (all.addAll(read));
@@ -132,7 +132,7 @@ class FileStorageTest {
                 Recording recording = new Recording()) {
             TestLog log = new TestLog(files, 1).nextTerm();
             for (int index = 1; index <= 100; index++) {
-                log.storage.append(index, index == 1 ? 0 : 1, new Entry(1, false, new byte[entryBytes]));
+                log.storage.append(index, index == 1 ? 0 : 1, new LogEntry(1, false, new byte[entryBytes]));
                 log.sync();
             }
             recording.enable("jdk.FileRead").withoutThreshold().with("throttle", "off");
@@ -267,7 +267,7 @@ class FileStorageTest {
     @Test
     void aTornTailIsCutAndIsNotDamage() throws IOException {
         Path segment = writeThreeBatches();
-        Place last = scan(segment).records().getLast().place();
+        WalPosition last = scan(segment).records().getLast().place();
         Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), (int) last.offset() + last.bytes() - 1));
         for (int expected : new int[] {2, 3}) {
             try (FileStorage files = open()) {

@@ -3,7 +3,7 @@ package dev.hopmail.runtime.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.log.Ballot;
-import dev.hopmail.core.log.Entry;
+import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.Snapshot;
 import dev.hopmail.core.log.Storage;
 import java.util.ArrayList;
@@ -54,7 +54,7 @@ final class TestLog {
 
     TestLog append(int count) {
         for (int i = 0; i < count; i++) {
-            storage.append(++last, lastTerm, new Entry(term, false, content(last, term)));
+            storage.append(++last, lastTerm, new LogEntry(term, false, content(last, term)));
             lastTerm = term;
         }
         return this;
@@ -112,7 +112,7 @@ final class TestLog {
             }
             assertThat(chunks).containsExactlyElementsOf(chunks(base));
         }
-        List<Entry> entries = new ArrayList<>();
+        List<LogEntry> entries = new ArrayList<>();
         while (entries.size() < found.entries().size() && isCurrent(found)) {
             int before = entries.size();
             storage.read(base + 1 + before, 20_000, read -> {

@@ -2,7 +2,7 @@ package dev.hopmail.runtime.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hopmail.core.log.Entry;
+import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.Snapshot;
 import dev.hopmail.core.log.Storage;
 import java.io.IOException;
@@ -73,7 +73,7 @@ class WalFuzzTest {
             Log log = new Log(
                     found.snapshot().index(),
                     found.snapshot().term(),
-                    found.entries().stream().map(Entry::term).toList());
+                    found.entries().stream().map(LogEntry::term).toList());
             assertThat(allowed).contains(log);
             assertThat(found.damage()).isEmpty();
             settle(log);
@@ -106,7 +106,7 @@ class WalFuzzTest {
             term += replacing || term == 0 ? 1 : 0;
             faults.failSyncs(random.nextInt(300) == 0 ? 1 : 0);
             for (int left = 1 + random.nextInt(4); left > 0; left--) {
-                Entry entry = new Entry(term, false, new byte[random.nextInt(5_000)]);
+                LogEntry entry = new LogEntry(term, false, new byte[random.nextInt(5_000)]);
                 disk.append(log.last() + 1, log.termAt(log.last()), entry);
                 List<Long> terms = new ArrayList<>(log.terms);
                 terms.add(term);

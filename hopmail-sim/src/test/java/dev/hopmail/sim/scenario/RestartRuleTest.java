@@ -3,7 +3,7 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.codec.Codec;
-import dev.hopmail.core.log.Entry;
+import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.MembershipEntry;
 import dev.hopmail.core.log.MemoryStorage;
@@ -78,9 +78,9 @@ class RestartRuleTest {
         assertThat(log.status().verified()).isTrue();
     }
 
-    private static Entry rollNaming(long boot) {
+    private static LogEntry rollNaming(long boot) {
         MembershipEntry roll = new MembershipEntry(VOTERS, List.of(), Map.of("a", boot));
-        return new Entry(1, true, Codec.of(MembershipEntry.class).encode(roll));
+        return new LogEntry(1, true, Codec.of(MembershipEntry.class).encode(roll));
     }
 
     private LogFrame.VoteRequest stand() {

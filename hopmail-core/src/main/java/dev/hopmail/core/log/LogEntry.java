@@ -5,7 +5,7 @@ package dev.hopmail.core.log;
  *
  * @param roll whether the data is a {@link MembershipEntry}, rather than the state machine's
  */
-public record Entry(long term, boolean roll, byte[] data) {
+public record LogEntry(long term, boolean roll, byte[] data) {
     private static final int OVERHEAD_BYTES = 32;
 
     /** Roughly what it takes in a frame or a file. */
