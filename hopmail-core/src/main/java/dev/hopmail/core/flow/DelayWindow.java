@@ -16,6 +16,7 @@ public final class DelayWindow {
     private static final double CAUTIOUS_GROWTH = 1.125;
     private static final long NO_SAMPLE = Long.MAX_VALUE;
 
+    private final double stretch;
     private final long targetNanos;
     private final long restingSize;
     private long size;
@@ -36,6 +37,12 @@ public final class DelayWindow {
      * @param restingSize where it starts, and sinks back to while it is little used
      */
     public DelayWindow(long targetNanos, long restingSize, long now) {
+        this(1, targetNanos, restingSize, now);
+    }
+
+    /** One that allows {@code stretch} times the path's own delay, and the target on top. */
+    public DelayWindow(double stretch, long targetNanos, long restingSize, long now) {
+        this.stretch = stretch;
         this.targetNanos = targetNanos;
         this.restingSize = restingSize;
         this.size = restingSize;
@@ -72,7 +79,7 @@ public final class DelayWindow {
             return;
         }
         baseNanos = Math.min(baseNanos, leastNanos);
-        long allowedNanos = baseNanos + targetNanos;
+        long allowedNanos = (long) (stretch * baseNanos) + targetNanos;
         lateIntervals = leastNanos > allowedNanos ? lateIntervals + 1 : 0;
         // By Little's law, this is the factor that brings the delay to what is allowed.
         double factor = Math.clamp(

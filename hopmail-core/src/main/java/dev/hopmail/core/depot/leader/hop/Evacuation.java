@@ -21,12 +21,11 @@ final class Evacuation {
 
     Evacuation(
             GroupContext<?> context,
-            long queueingNanos,
-            int leastMoves,
+            MovePace pace,
             BiPredicate<Resident, HostSession> mayLeave,
             MoveQueue.Mover mover) {
         this.mayLeave = mayLeave;
-        this.queue = new MoveQueue(context, queueingNanos, leastMoves, this::mustMove, mover);
+        this.queue = new MoveQueue(context, pace, this::mustMove, mover);
     }
 
     private boolean mustMove(Resident agent) {

@@ -21,6 +21,7 @@ final class MoveQueue {
     /** A move that takes longer waits for something else than a queue, such as a dead depot or a slow handler. */
     private static final long LONGEST_MOVE_NANOS = 500_000_000;
 
+    private static final long SAMPLE_NANOS = 50_000_000;
     private static final int MISSES_AT_ONCE = 32;
     private static final int BYTES_PER_MOVE = 32 << 10;
     private static final int LARGE_BYTES = 4 << 20;
@@ -35,24 +36,24 @@ final class MoveQueue {
 
     private final GroupContext<?> context;
     private final Env env;
-    private final DelayWindow window;
-    private final int leastMoves;
+    private final MovePace pace;
     private final Predicate<Resident> mustMove;
     private final Mover mover;
     private final ArrayDeque<Resident> waiting = new ArrayDeque<>();
     private final List<UnderWay> underWay = new ArrayList<>();
+    private DelayWindow window;
+    private long sampledAt;
     private long used;
     private long delaysNanos;
     private int delays;
     private boolean polling;
     private boolean stopped;
 
-    /** {@code queueingNanos} is how much longer than on an idle path a move may take. */
-    MoveQueue(GroupContext<?> context, long queueingNanos, int leastMoves, Predicate<Resident> mustMove, Mover mover) {
+    MoveQueue(GroupContext<?> context, MovePace pace, Predicate<Resident> mustMove, Mover mover) {
         this.context = context;
         this.env = context.env();
-        this.window = new DelayWindow(queueingNanos, 2L * leastMoves, env.nanos());
-        this.leastMoves = leastMoves;
+        this.pace = pace;
+        this.window = pace.newWindow(env.nanos());
         this.mustMove = mustMove;
         this.mover = mover;
     }
@@ -64,7 +65,10 @@ final class MoveQueue {
     /** Replaces those that wait. One that cannot move when its turn comes is dropped, to be offered again. */
     void offer(List<Resident> agents) {
         if (waiting.isEmpty() && underWay.isEmpty()) {
-            window.restart();
+            window = pace.newWindow(env.nanos());
+            sampledAt = env.nanos();
+            delaysNanos = 0;
+            delays = 0;
         }
         waiting.clear();
         for (Resident agent : agents) {
@@ -79,9 +83,10 @@ final class MoveQueue {
 
     void tick() {
         // The mean, since the quickest receiver says nothing of the others.
-        if (delays > 0) {
+        if (delays >= pace.leastMoves / 2 && env.nanos() - sampledAt >= SAMPLE_NANOS) {
+            sampledAt = env.nanos();
             window.sample(delaysNanos / delays);
-            window.review(env.nanos(), leastMoves, mostMoves());
+            window.review(env.nanos(), pace.leastMoves, mostMoves());
             delaysNanos = 0;
             delays = 0;
         }
@@ -112,7 +117,7 @@ final class MoveQueue {
                 if (move == null) {
                     misses++;
                 } else {
-                    long weight = Math.min(1 + agent.memory.bytes() / BYTES_PER_MOVE, leastMoves / 2);
+                    long weight = Math.min(1 + agent.memory.bytes() / BYTES_PER_MOVE, pace.leastMoves / 2);
                     underWay.add(new UnderWay(move, weight, env.nanos()));
                     used += weight;
                 }

@@ -22,11 +22,6 @@ import org.jspecify.annotations.Nullable;
  * suspicion costs only time, since each departure fences the copy that it leaves behind.
  */
 public final class Rescue {
-    // Agents without a host answer nobody, so others may wait a little for them. A draining host still runs its own.
-    private static final long RESCUE_QUEUEING_NANOS = 25_000_000;
-    private static final int RESCUE_LEAST_MOVES = 128;
-    private static final long DRAIN_QUEUEING_NANOS = 2_000_000;
-    private static final int DRAIN_LEAST_MOVES = 16;
     private static final int CLOSED_TICKS = 3;
     // A new leader's hosts get time to find it.
     private static final int RECONNECT_TICKS = 50;
@@ -59,21 +54,12 @@ public final class Rescue {
         this.departures = departures;
         destinations = new Destinations(context, hosts, departures, shipper);
         rescues = new Evacuation(
-                context,
-                RESCUE_QUEUEING_NANOS,
-                RESCUE_LEAST_MOVES,
-                (agent, session) -> session.down && needsHelp(agent),
-                this::move);
+                context, MovePace.RESCUE, (agent, session) -> session.down && needsHelp(agent), this::move);
         drains = new Evacuation(
-                context,
-                DRAIN_QUEUEING_NANOS,
-                DRAIN_LEAST_MOVES,
-                (agent, _) -> !Releases.holdsDrain(agent) && needsHelp(agent),
-                this::move);
+                context, MovePace.DRAIN, (agent, _) -> !Releases.holdsDrain(agent) && needsHelp(agent), this::move);
         diversions = new Evacuation(
                 context,
-                RESCUE_QUEUEING_NANOS,
-                RESCUE_LEAST_MOVES,
+                MovePace.RESCUE,
                 (agent, session) -> session.missing && justHopped(agent) && needsHelp(agent),
                 this::move);
         returns = new Returns(context, departures, destinations);

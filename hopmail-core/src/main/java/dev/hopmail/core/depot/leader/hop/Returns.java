@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Returns {
     private static final int TICKS_PER_REVIEW = 50;
-    private static final long QUEUEING_NANOS = 1_000_000;
-    private static final int LEAST_MOVES = 8;
 
     /** Those that chose one host. */
     private static final class Displaced {
@@ -43,7 +41,7 @@ final class Returns {
         this.context = context;
         this.departures = departures;
         this.destinations = destinations;
-        this.queue = new MoveQueue(context, QUEUEING_NANOS, LEAST_MOVES, this::mayReturn, this::begin);
+        this.queue = new MoveQueue(context, MovePace.RETURN, this::mayReturn, this::begin);
     }
 
     void seated(Resident agent) {

@@ -1,0 +1,30 @@
+package dev.hopmail.core.depot.leader.hop;
+
+import dev.hopmail.core.flow.DelayWindow;
+
+/**
+ * How hard a kind of move may press on its receivers. The delay that is allowed grows with the path's own, or a long
+ * line or an uneven machine would be taken for a queue, and keep the window at its least.
+ */
+enum MovePace {
+    /** Agents without a host answer nobody, so others may wait a little for them. */
+    RESCUE(2.0, 25_000_000, 256),
+    /** A draining host still runs its agents. */
+    DRAIN(1.25, 2_000_000, 24),
+    /** Nobody waits for it. */
+    RETURN(1.1, 1_000_000, 16);
+
+    final int leastMoves;
+    private final double stretch;
+    private final long queueingNanos;
+
+    MovePace(double stretch, long queueingNanos, int leastMoves) {
+        this.stretch = stretch;
+        this.queueingNanos = queueingNanos;
+        this.leastMoves = leastMoves;
+    }
+
+    DelayWindow newWindow(long now) {
+        return new DelayWindow(stretch, queueingNanos, leastMoves, now);
+    }
+}
