@@ -42,4 +42,8 @@ public sealed interface CallFrame extends Frame {
     /** This member does not lead. {@code leader} is empty if it knows of none. */
     @Tag(32)
     record NotLeader(long id, String leader, long term) implements CallFrame {}
+
+    /** From a home: some depot has a new leader, so calls that were passed on to it before may have been lost. */
+    @Tag(36)
+    record AskAgain() implements CallFrame {}
 }

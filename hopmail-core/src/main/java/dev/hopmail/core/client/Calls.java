@@ -320,6 +320,13 @@ final class Calls {
     void receive(Link link, Frame frame) {
         long now = env.nanos();
         lines.heard(link, now, false);
+        if (frame instanceof CallFrame.AskAgain) {
+            // A newer call may only be on its way, and has little patience anyway.
+            repeatNow(call -> call.group == link.peerGroup()
+                    && call.target instanceof Attempt.Near
+                    && now - call.startedAt > RepeatPolicy.MIN_PATIENCE_NANOS);
+            return;
+        }
         long id = frame instanceof CallFrame.Return answer
                 ? answer.id()
                 : frame instanceof CallFrame.NotLeader other ? other.id() : 0;

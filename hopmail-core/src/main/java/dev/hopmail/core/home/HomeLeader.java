@@ -35,6 +35,9 @@ import java.util.function.LongSupplier;
 
 /** A home's leader: forwards envelopes without a log write, takes reports, and creates agents. */
 final class HomeLeader {
+    // A run of new leaders brings a few repeats, and not one each.
+    private static final int ASK_AGAIN_GAP_TICKS = 20;
+
     private final GroupContext<HomeRecord> context;
     private final Map<String, HomeItem.Name> names;
     private final Set<HomeItem.Denied> denied;
@@ -46,6 +49,9 @@ final class HomeLeader {
     private final Holding chasing = new Holding();
     /** Requests for room with agents that do not exist yet. */
     private final Holding unborn = new Holding();
+
+    private boolean callsLost;
+    private int ticksSinceAskAgain;
 
     HomeLeader(
             GroupContext<HomeRecord> context,
@@ -252,6 +258,7 @@ final class HomeLeader {
 
     void leaderChanged(int group) {
         shipper.leaderChanged(group);
+        callsLost = true;
     }
 
     void closed(Link link) {
@@ -260,6 +267,13 @@ final class HomeLeader {
 
     void tick() {
         shipper.tick();
+        ticksSinceAskAgain = Math.min(ticksSinceAskAgain + 1, ASK_AGAIN_GAP_TICKS);
+        if (callsLost && ticksSinceAskAgain == ASK_AGAIN_GAP_TICKS) {
+            // A client's own questions are rationed, so after an outage thousands of its calls would take seconds.
+            desk.tellClients(new CallFrame.AskAgain());
+            callsLost = false;
+            ticksSinceAskAgain = 0;
+        }
         chasing.expire(context.env().nanos());
         unborn.expire(context.env().nanos());
     }

@@ -2,6 +2,7 @@ package dev.hopmail.core.log;
 
 import dev.hopmail.core.node.Env;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Brings the state machine up to the commit index, a little at a time so that a replay starves nothing else. */
 final class Applier {
@@ -17,6 +18,7 @@ final class Applier {
 
     private long applied;
     private boolean stopped;
+    private @Nullable Read ahead;
 
     // A read or a later step is pending, and will carry on.
     private boolean busy;
@@ -60,6 +62,8 @@ final class Applier {
             return;
         }
         starved = false;
+        Read begun = ahead;
+        ahead = null;
         if (applied < log.snapshot().index()) {
             busy = true;
             restoring = true;
@@ -69,9 +73,7 @@ final class Applier {
             applyCached();
         } else {
             busy = true;
-            // An entry that is not committed yet may be replaced while the read is under way.
-            long commit = log.commit();
-            log.read(applied + 1, stepBytes, entries -> applyRead(entries, commit));
+            (begun != null && begun.from == applied + 1 ? begun : new Read(applied + 1)).applyWhenDone();
         }
     }
 
@@ -100,6 +102,11 @@ final class Applier {
             busy = false;
             starved = true;
             return;
+        }
+        // The disk works on the next step while this one is applied.
+        long next = applied + entries.size() + 1;
+        if (!stopped && next <= Math.min(commit, log.commit()) && !log.cached(next)) {
+            ahead = new Read(next);
         }
         applySlice(entries, 0, commit);
     }
@@ -157,6 +164,33 @@ final class Applier {
                 resume();
             }
         });
+    }
+
+    /** One step's entries, on their way from the disk. */
+    private final class Read {
+        final long from;
+        // An entry that is not committed yet may be replaced while the read is under way.
+        private final long commit = log.commit();
+        private @Nullable List<LogEntry> entries;
+        private boolean awaited;
+
+        Read(long from) {
+            this.from = from;
+            log.read(from, stepBytes, found -> {
+                entries = found;
+                if (awaited) {
+                    applyRead(found, commit);
+                }
+            });
+        }
+
+        void applyWhenDone() {
+            awaited = true;
+            List<LogEntry> found = entries;
+            if (found != null) {
+                env.execute(() -> applyRead(found, commit));
+            }
+        }
     }
 
     private void resume() {

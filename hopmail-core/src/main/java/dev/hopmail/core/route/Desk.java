@@ -11,6 +11,7 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Desk {
     private final GroupContext<?> context;
     // Random, so that an answer meant for an earlier leader's client reaches nobody.
-    private final Map<Link, Long> sessions = new HashMap<>();
+    private final Map<Link, Long> sessions = new LinkedHashMap<>();
     private final Map<Long, Link> links = new HashMap<>();
 
     public Desk(GroupContext<?> context) {
@@ -95,6 +96,10 @@ public final class Desk {
     /** Many reads may be let in before the first is answered, each for a whole state. Their callers ask again. */
     private static boolean mustWaitForRoom(Answer answer) {
         return answer instanceof AgentAnswer.State;
+    }
+
+    public void tellClients(CallFrame frame) {
+        sessions.keySet().forEach(link -> link.send(frame));
     }
 
     public void closed(Link link) {

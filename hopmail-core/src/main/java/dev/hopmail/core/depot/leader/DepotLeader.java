@@ -150,7 +150,7 @@ public final class DepotLeader implements DepotEvents {
             if (!agent.ended) {
                 hosts.seat(agent);
                 rescue.seated(agent);
-                reports.rest(agent);
+                reports.inherit(agent);
             }
         }
         for (Resident agent : busy) {

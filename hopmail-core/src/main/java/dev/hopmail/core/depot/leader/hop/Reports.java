@@ -28,6 +28,8 @@ public final class Reports {
     private static final long RETRY_NANOS = 2_000_000_000;
     private static final int RETRIES_PER_TICK = 16;
     private static final int REPORTS_PER_TICK = 256;
+    // Homes know of nearly all of these already, and mail that misses one has it reported at once.
+    private static final int INHERITED_PER_TICK = 32;
 
     private record Resting(Resident agent, long incarnation, long due) {}
 
@@ -35,13 +37,17 @@ public final class Reports {
 
     private final GroupContext<DepotRecord> context;
     private final DepotState state;
+    private final long inheritedDue;
     private final ArrayDeque<Resting> resting = new ArrayDeque<>();
+    private final ArrayDeque<Resident> inherited = new ArrayDeque<>();
+
     /** Unacknowledged, one for each agent, in the order of their retries. */
     private final Map<String, Sent> sent = new LinkedHashMap<>();
 
     public Reports(GroupContext<DepotRecord> context, DepotState state) {
         this.context = context;
         this.state = state;
+        this.inheritedDue = context.env().nanos() + context.tuning().restMillis() * 1_000_000L;
     }
 
     public void seated(Resident agent) {
@@ -54,8 +60,13 @@ public final class Reports {
         }
     }
 
+    /** Reports, at leisure, an agent whose report the last leader may have lost. */
+    public void inherit(Resident agent) {
+        inherited.add(agent);
+    }
+
     /** Reports the agent if it is still on this host after a rest. */
-    public void rest(Resident agent) {
+    private void rest(Resident agent) {
         resting.add(new Resting(
                 agent,
                 agent.incarnation,
@@ -140,6 +151,12 @@ public final class Reports {
             Resting rested = resting.remove();
             if (rested.agent().session != null && rested.agent().incarnation == rested.incarnation()) {
                 report(rested.agent());
+            }
+        }
+        for (int i = 0; i < INHERITED_PER_TICK && !inherited.isEmpty() && now - inheritedDue >= 0; i++) {
+            Resident agent = inherited.remove();
+            if (agent.session != null && !agent.ended) {
+                report(agent);
             }
         }
         for (int i = 0; i < RETRIES_PER_TICK && !sent.isEmpty(); i++) {
