@@ -13,6 +13,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [A server that is up but slow](slow-server.md) |
 | | [The control plane](control-plane.md) |
 | **Trade-offs, measured on both sides** | [District size](district-size.md) |
+| | [Spreading load over servers](load-spreading.md) |
 | | [Telling the home](telling-the-home.md) |
 | | [Two commits against three](two-commits.md) |
 | | [An anchored mailbox](anchored-mailbox.md) |
@@ -26,7 +27,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Stragglers after a change of leader](stragglers.md) |
 | | [Many leaders fail over at once](failover.md) |
 | | [A server comes back under load](returning-server.md) |
-| | [The pace of a drain](drain-pace.md) |
+| | [The pace of a rescue or a drain](drain-pace.md) |
 | | [Links that a server's groups share](shared-links.md) |
 | | [Why a slow machine fell behind](backlog.md) |
 | | [Flow control](flow-control.md) |

@@ -25,6 +25,8 @@ servers. [experiments/](../experiments/README.md) has the method. Times are in m
 A district for each region. It halves the servers' CPU against districts of one, and its tail is within about a
 millisecond of the best. A region is split only at 250 hosts, or when its traffic is more than one leader can take.
 
+On several machines this has given way to [a striped district for each server](load-spreading.md).
+
 Districts of hundreds of hosts, and the reach of a leader's failure, were not measured here.
 
 ## Wrong guesses

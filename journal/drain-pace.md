@@ -1,13 +1,55 @@
-# The pace of a drain
+# The pace of a rescue or a drain
 
 ## The problem
+
+A depot moved 128 agents a tick off dead hosts, so 25,000 needed 2 s at best, and over 5 s on real servers. While half a district was up
+they all stayed in it, and none ever went back. A drain took 3 s, or 4.3 s on a busy machine, whatever its receivers could take.
+
+## A window that follows the receivers
+
+A move ends when the agent has run on its new host in the district, or when another depot has committed it. The moves under way have a
+window, which follows their mean delay. These are single runs of `EvacuationTest`, in the finite simulator with six hosts.
+
+| | Fixed pace | Window |
+|---|---|---|
+| 25,000 agents' host killed, quick processors: ms until all have run | 2,000 | 580 |
+| The most that one host got | 25,000 | 15,300 |
+| 3,000 agents' host killed, slow processors: ms | 840 | 680 |
+| The most that one host got | 3,000 | 691 |
+| Others' p99 meanwhile, from 11 ms | 169 | 125 |
+| The same host drained: ms | 3,300 | 1,120 |
+| Others' p99 over 3 s, from 11 ms | 12 | 16 |
+
+A host is filled to its district's mean before the fleet helps, and in the first case the neighbour began empty.
+
+**The bound of 2 s has not been shown on real processes.** The only runs were on 12 cores that other work kept full, at a load average of 90 to 140,
+where a message's p50 was about 20 ms. They had 25,000 agents on the killed host and 10,000 elsewhere. Recovery took 7.1 s with 0.2.0, 10.2 s with the first
+window and 6.2 s with the present one. The five checks held. `workloads/host-kill.toml` is the whole test, for a quiet machine. Those cores could not carry
+its load, and with the first window it took 23.6 s there.
+
+`storm.toml` has not run with the window. A quicker drain presses harder on lookups, so its bound on them may suffer.
+
+## What failed
+
+- With no bound from the parcels' credit, the window outgrew what other depots granted, and the neighbour got 21,747.
+- The first window allowed a fixed 25 ms over the least delay seen. On starved cores ordinary delay was more than that. It now allows a multiple of the
+  delay at the start.
+
+## What it does not see
+
+Another depot acknowledges a parcel before its host has loaded the agent. A slow host in another district therefore slows nothing, unless its depot falls behind.
+
+## Going back
+
+Agents return to the hosts that they chose, which restores the load as it was and needs no knowledge of other depots' loads. Only a depot with 32 or
+more sends any, since each move is an arrival that the agent must handle. The rule is checked again when the move commits.
+
+## Earlier: a drain by the clock
 
 In `storm.toml`, `locate`'s p99 may at most double during a drain, which must end within 5 s. With `--district-size 1` on one machine
 it rose 1.9 to 2.1 times on a quiet day, and more on a busy one. That layout keeps the machine about 75% busy before the drain, which
 then triples the hops. The servers' young collections come twice as often and take 12 ms instead of 8, and a lookup passes two or
 three servers.
-
-## Options
 
 | Option | Result |
 |---|---|
@@ -33,11 +75,11 @@ It is better, and it still misses on that machine in two runs of three. Three sh
 overloaded before the drain, say little: `locate`'s p99 went from 135 to 1,002 ms, from 106 to 143 and from 609 to 191. Their drains took
 4.9, 4.3 and 4.5 s.
 
-## What is left
+### What was left
 
 Among 25 depots, each with links of its own, almost every message is a packet. A profile put a third of the servers' time into sockets,
 TLS and wake-ups. [Shared links](shared-links.md) came of that.
 
-## Wrong guesses
+### Wrong guesses
 
 That timers were cutting the leaders' pace short, and that this was why a slower pace saved nothing. Ignoring them changed nothing, until links were shared.
