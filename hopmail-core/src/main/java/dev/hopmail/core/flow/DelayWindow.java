@@ -23,6 +23,10 @@ public final class DelayWindow {
     /** The delay with no queue. */
     private long baseNanos = NO_SAMPLE;
 
+    /** The least delay of recent intervals in which too little was under way to cause any. */
+    private long unloadedNanos;
+
+    private boolean loaded;
     private long leastNanos = NO_SAMPLE;
     private int samples;
     private long mostUsed;
@@ -63,6 +67,12 @@ public final class DelayWindow {
     }
 
     public void sample(long delayNanos) {
+        loaded = true;
+        sampleUnloaded(delayNanos);
+    }
+
+    /** A delay that is the path's own, or its other users'. Holding back would not shorten it. */
+    public void sampleUnloaded(long delayNanos) {
         leastNanos = Math.min(leastNanos, delayNanos);
         samples++;
     }
@@ -79,8 +89,14 @@ public final class DelayWindow {
             return;
         }
         baseNanos = Math.min(baseNanos, leastNanos);
-        long allowedNanos = (long) (stretch * baseNanos) + targetNanos;
-        lateIntervals = leastNanos > allowedNanos ? lateIntervals + 1 : 0;
+        if (!loaded && leastNanos > unloadedNanos) {
+            unloadedNanos += (leastNanos - unloadedNanos) / 2;
+        } else if (leastNanos < unloadedNanos) {
+            // Slowly, or on a jittery path each lucky interval would bring a cut.
+            unloadedNanos -= (unloadedNanos - leastNanos) / 16;
+        }
+        long allowedNanos = (long) (stretch * Math.max(baseNanos, unloadedNanos)) + targetNanos;
+        lateIntervals = loaded && leastNanos > allowedNanos ? lateIntervals + 1 : 0;
         // By Little's law, this is the factor that brings the delay to what is allowed.
         double factor = Math.clamp(
                 (double) allowedNanos / Math.max(1, leastNanos),
@@ -89,7 +105,7 @@ public final class DelayWindow {
         if (lateIntervals == 0) {
             // Unused, it has proved nothing, and a sudden burst would fill it before any delay could be seen.
             long proved = Math.max(Math.max(restingSize, 2 * mostUsed), size - size / 16);
-            size = Math.min((long) (size * factor), proved);
+            size = Math.min((long) (size * Math.max(1, factor)), proved);
         } else if (lateIntervals > 1) {
             size = (long) (Math.min(size, mostUsed) * factor);
             shrankAt = now;
@@ -101,6 +117,7 @@ public final class DelayWindow {
         size = Math.clamp(size, Math.min(least, most), most);
         reviewAt = now + Math.clamp(leastNanos, LEAST_INTERVAL_NANOS, MOST_INTERVAL_NANOS);
         samples = 0;
+        loaded = false;
         leastNanos = NO_SAMPLE;
         mostUsed = 0;
     }

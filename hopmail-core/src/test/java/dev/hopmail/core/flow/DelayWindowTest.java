@@ -37,6 +37,19 @@ class DelayWindowTest {
     }
 
     @Test
+    void delayThatItDidNotCauseCutsNothing() {
+        for (int interval = 0; interval < 100; interval++, now += 50 * MILLI) {
+            for (int i = 0; i < 5; i++) {
+                window.used(10);
+                window.sampleUnloaded((interval % 10 == 0 ? 2 : 45) * MILLI);
+            }
+            window.review(now, 10, 1_000_000);
+        }
+        run(1_000, RESTING, _ -> 50);
+        assertThat(window.shrankWithin(Long.MAX_VALUE, now)).isFalse();
+    }
+
+    @Test
     void onePauseChangesNothing() {
         run(1_000, 10, _ -> 5);
         run(50, 10, _ -> 300);

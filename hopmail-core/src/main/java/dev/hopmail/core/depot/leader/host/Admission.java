@@ -19,6 +19,8 @@ public final class Admission {
     private static final int TURN_BYTES_IN_ALL = 64 << 20;
     private static final int LEAST_TIMER_BYTES_IN_ALL = 256 << 10;
     private static final int RESTING_TIMER_BYTES = 256 << 10;
+    // A depot that takes longer than this over little work is slow itself.
+    private static final long MOST_JITTER_NANOS = 100_000_000;
     private static final int MOST_PULSE_BYTES = 64 << 10;
     private static final long BEHIND_NANOS = 1_000_000_000;
     // The window of an overloaded depot grows for seconds between cuts, and agents would flow in during each lull.
@@ -28,6 +30,9 @@ public final class Admission {
     private final DepotState state;
     private final DelayWindow timers;
     private int turnBytes;
+    // All hosts' turns, by weight.
+    private long received;
+    private long applied;
     private boolean closed;
     private long keptUpAt;
     private long heldBackAt;
@@ -58,21 +63,32 @@ public final class Admission {
     /** Counts a turn, and returns the host's credit once enough have been applied. */
     public void turnReceived(HostSession session, long weight) {
         session.turnsReceived += weight;
+        received += weight;
         // About as much again is on its way here, or has been applied without the host's knowing yet.
         timers.used(2 * (session.turnsReceived - session.turnsApplied));
         long window = Math.min(timers.size(), session.timerBytesTold);
         if (session.turnsReceived - session.turnsPulsed >= Math.min(window / 4, MOST_PULSE_BYTES)) {
             Uplinks.Uplink uplink = session.uplink;
             long turns = session.turnsReceived;
+            long receivedThen = received;
             long proposedAt = context.env().nanos();
             session.turnsPulsed = turns;
             context.afterCommit(() -> {
-                timers.sample(context.env().nanos() - proposedAt);
+                sample(context.env().nanos() - proposedAt);
+                applied = receivedThen;
                 if (session.uplink == uplink) {
                     session.turnsApplied = turns;
                     session.send(pulse(session));
                 }
             });
+        }
+    }
+
+    private void sample(long commitNanos) {
+        if (received - applied > LEAST_TIMER_BYTES_IN_ALL || commitNanos > MOST_JITTER_NANOS) {
+            timers.sample(commitNanos);
+        } else {
+            timers.sampleUnloaded(commitNanos);
         }
     }
 
