@@ -39,7 +39,7 @@ public class ConnectorsTest {
             a.url=http://gateway:99999                             | has the port 99999
             a.url=modbus://rtu_7                                   | a DNS name has only
             a.url=gateway/breakers                                 | needs a scheme and an address
-            a.url=http://127.0.0.1 a.store_ids=true                | store_ids is not one of its settings: class, read_url, shared, stores_ids
+            a.url=http://127.0.0.1 a.store_ids=true                | store_ids is not one of its settings: class, devices, read_url, shared, stores_ids
             a.url=http://127.0.0.1 a.stores_ids=yes                | true or false
             a.url=http://127.0.0.1 a.timeout_ms=5s                 | timeout_ms must be a whole number
             a.url=modbus://127.0.0.1                               | at least one device
