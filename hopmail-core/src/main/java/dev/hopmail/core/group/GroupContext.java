@@ -57,7 +57,7 @@ public interface GroupContext<R> {
     /** As {@link #reachable}, but with no guessing. Whenever this becomes true, the service hears of a new leader. */
     boolean connected(int group);
 
-    /** Whether other groups' mail may be passed on to that group. */
+    /** Whether little waits on the link to that group, be it reachable or not. */
     boolean hasRoom(int group);
 
     Grant grantFrom(int group);

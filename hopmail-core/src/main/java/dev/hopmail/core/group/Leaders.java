@@ -117,7 +117,7 @@ final class Leaders {
 
     boolean hasRoom(int group) {
         Leader leader = leaders.get(group);
-        return leader != null && reachable(group) && peers.backlogBytes(leader.peer) < FORWARDING_BACKLOG_BYTES;
+        return leader != null && peers.backlogBytes(leader.peer) < FORWARDING_BACKLOG_BYTES;
     }
 
     Grant grantFrom(int group) {

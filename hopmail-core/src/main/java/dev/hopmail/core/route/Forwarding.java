@@ -16,7 +16,8 @@ public final class Forwarding {
 
     /** Sends an envelope on its next leg, and says whether it did. {@code place} is the best that is known. */
     public boolean forward(int group, Envelope next, Place place) {
-        if (next.legs() > Envelope.MAX_LEGS || (next.body() instanceof Body.Awaited && !context.hasRoom(group))) {
+        if (next.legs() > Envelope.MAX_LEGS
+                || (next.body() instanceof Body.Awaited && !(context.reachable(group) && context.hasRoom(group)))) {
             turnBack(next, place);
             return false;
         }
