@@ -125,9 +125,14 @@ public final class Lanes {
         return last.get(sender);
     }
 
-    /** As {@link NameTable#peek}. */
-    public long peek(int senderHash) {
-        return last.peek(senderHash);
+    /** As {@link NameTable#peekSlot}. */
+    public long peekSlot(int senderHash) {
+        return last.peekSlot(senderHash);
+    }
+
+    /** As {@link NameTable#peekEntry}. */
+    public long peekEntry(int senderHash) {
+        return last.peekEntry(senderHash);
     }
 
     /** Takes its lanes out of the totals, when its agent leaves. A parcel may still read them. */

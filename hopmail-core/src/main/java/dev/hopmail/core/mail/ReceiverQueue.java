@@ -23,8 +23,9 @@ public final class ReceiverQueue {
     private int head;
     private long bytes;
     private long footprint;
-    // Spares the usual acknowledgment, which is for all of it, a walk through the letters.
+    // Of all that it has ever held. They spare most searches a look at the letters.
     private long highestSeq;
+    private long lowestSeq = Long.MAX_VALUE;
 
     /** Not replicated. It is kept here to spare each acknowledgment a lookup. */
     public @Nullable Tracker tracker;
@@ -36,6 +37,7 @@ public final class ReceiverQueue {
     void add(Outbox.Outgoing outgoing) {
         queue.add(outgoing);
         highestSeq = outgoing.letter().seq();
+        lowestSeq = Math.min(lowestSeq, highestSeq);
         bytes += outgoing.letter().bytes();
         footprint += outgoing.letter().footprint();
     }
@@ -82,6 +84,9 @@ public final class ReceiverQueue {
 
     /** The position of that number, or -1. */
     public int indexOf(long seq) {
+        if (seq < lowestSeq || seq > highestSeq) {
+            return -1;
+        }
         int index = indexAfter(seq) - 1;
         return index >= 0 && seq(index) == seq ? index : -1;
     }

@@ -39,7 +39,6 @@ public final class NameTable {
     private static final int FREE = 0;
     private static final int MIN_SLOTS = 8;
     private static final int USUAL_ENTRY_BYTES = 24;
-    private static final int CACHE_LINE = 64;
 
     private byte[] bytes;
     /** Where the slots end. A power of two. */
@@ -112,13 +111,20 @@ public final class NameTable {
         return entry == FREE ? ABSENT : value(bytes, entry);
     }
 
-    /** Brings the slot of the name with that {@code hashCode} into the cache, and likely entries. The result means nothing. */
-    public long peek(int nameHash) {
-        int last = entriesEnd - 1;
-        return (long) bytes[firstSlot(Probing.hash(nameHash))]
-                + bytes[Math.min(last, entriesFrom + CACHE_LINE / 2)]
-                + bytes[Math.min(last, entriesFrom + 3 * CACHE_LINE / 2)]
-                + bytes[last];
+    /** Brings the first slot of the name with that {@code hashCode} into the cache. The result means nothing. */
+    public long peekSlot(int nameHash) {
+        return entryIn(firstSlot(Probing.hash(nameHash)));
+    }
+
+    /** The same for its entry, or for where that would go. */
+    public long peekEntry(int nameHash) {
+        int hash = Probing.hash(nameHash);
+        int slot = firstSlot(hash);
+        while (entryIn(slot) != FREE && hashIn(slot) != hash) {
+            slot = slotAfter(slot);
+        }
+        int entry = entryIn(slot);
+        return entry == FREE ? bytes[entriesEnd - 1] : (long) bytes[entry] + bytes[entry + ENTRY_NAME - 1];
     }
 
     public void put(String name, long value) {

@@ -30,7 +30,8 @@ class ContainersTest {
         for (int step = 1; step <= STEPS; step++) {
             String name = name(random);
             assertThat(table.get(name)).isEqualTo(model.getOrDefault(name, NameTable.ABSENT));
-            table.peek(name.hashCode());
+            table.peekSlot(name.hashCode());
+            table.peekEntry(name.hashCode());
             if (adds(random, step)) {
                 table.put(name, step);
                 model.put(name, (long) step);

@@ -25,6 +25,9 @@ public final class Lookahead {
     private static final int OUTBOX = 8;
     private static final int MEMORY = 16;
     private static final int TIMER = 32;
+    private static final int SESSION = 64;
+    /** The mail in its outbox. */
+    private static final int SENT_MAIL = 128;
 
     private static final int MOST_VISITS = 2 * WIDTH;
 
@@ -74,9 +77,9 @@ public final class Lookahead {
         } else if (item instanceof DepotRecord.Commit commit) {
             planTurn(commit.turn(), commit.turn().input().kind() == Input.Kind.TIMER ? TIMER : 0);
         } else if (item instanceof DepotRecord.Settle settle) {
-            visit(settle.attachment(), OUTBOX);
+            visit(settle.attachment(), MAILBOX | OUTBOX | SENT_MAIL);
         } else if (item instanceof HostFrame.Turned turn) {
-            visit(turn.attachment(), 0);
+            visit(turn.attachment(), SESSION);
         } else if (item instanceof Envelope envelope) {
             planEnvelope(envelope);
         } else if (item instanceof DepotRecord.Forget forget) {
@@ -91,9 +94,9 @@ public final class Lookahead {
         Actions.Encoded actions = turn.actions().encoded();
         senderHashes[visits] = inputNeeds == LANE ? turn.input().key().hashCode() : 0;
         patchOffsets[visits] = actions.patchOffset();
-        visit(turn.attachment(), MEMORY | MAILBOX | OUTBOX | inputNeeds);
+        visit(turn.attachment(), MEMORY | MAILBOX | OUTBOX | SESSION | inputNeeds);
         if (actions.sends()) {
-            visit(actions.receiverHash(), NAME | MAILBOX);
+            visit(actions.receiverHash(), NAME | MAILBOX | SESSION);
             hintHashes[hints++] = actions.receiverHash();
         }
     }
@@ -101,10 +104,11 @@ public final class Lookahead {
     private void planEnvelope(Envelope envelope) {
         int parts = OUTBOX;
         if (envelope.body() instanceof Body.Mail mail) {
-            parts = MAILBOX | LANE;
+            parts = MAILBOX | LANE | SESSION;
             senderHashes[visits] = mail.sender().hashCode();
             hintHashes[hints++] = mail.sender().hashCode();
         } else if (envelope.body() instanceof Body.Response response) {
+            parts = OUTBOX | SENT_MAIL;
             hintHashes[hints++] = response.receiver().hashCode();
         } else if (envelope.body() instanceof Body.Mark mark) {
             parts = LANE;
@@ -158,7 +162,7 @@ public final class Lookahead {
                 sum += (need & LANE) == 0 ? 0 : agent.lanes.size();
                 sum += (need & OUTBOX) == 0 ? 0 : agent.outbox.peekHeader();
                 sum += (need & MEMORY) == 0 ? 0 : agent.memory.peekHeader() + agent.effects.size();
-                sum += agent.session == null ? 0 : agent.session.peekHeader();
+                sum += (need & SESSION) == 0 || agent.session == null ? 0 : agent.session.peekHeader();
             }
         }
         return sum;
@@ -169,7 +173,7 @@ public final class Lookahead {
         for (int i = 0; i < agents.length; i++) {
             if (agents[i] instanceof Resident agent) {
                 int need = needs[i];
-                sum += (need & LANE) == 0 ? 0 : agent.lanes.peek(senderHashes[i]);
+                sum += (need & LANE) == 0 ? 0 : agent.lanes.peekSlot(senderHashes[i]);
                 sum += (need & MEMORY) == 0 ? 0 : agent.memory.peek(patchOffsets[i]);
                 sum += (need & TIMER) == 0 ? 0 : agent.memory.peekTimer();
             }
@@ -183,8 +187,9 @@ public final class Lookahead {
             if (agents[i] instanceof Resident agent) {
                 int need = needs[i];
                 sum += (need & MEMORY) == 0 ? 0 : agent.mailbox.peek();
-                sum += (need & OUTBOX) == 0 ? 0 : agent.outbox.peek();
-                sum += agent.session == null ? 0 : agent.session.peekQueues();
+                sum += (need & SENT_MAIL) == 0 ? 0 : agent.outbox.peek();
+                sum += (need & LANE) == 0 ? 0 : agent.lanes.peekEntry(senderHashes[i]);
+                sum += (need & SESSION) == 0 || agent.session == null ? 0 : agent.session.peekQueues();
             }
         }
         return sum;

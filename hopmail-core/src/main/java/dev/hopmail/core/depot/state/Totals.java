@@ -17,9 +17,13 @@ public final class Totals {
     /** Counts a resident as it is now, in place of how it was. */
     void count(Resident agent) {
         replace(agent, agent.footprintWithoutMail(), agent.effects.size());
-        if (!agent.listedAsUnusual && isUnusual(agent)) {
-            agent.listedAsUnusual = true;
-            unusual.add(agent);
+        if (agent.listedAsUnusual != isUnusual(agent)) {
+            agent.listedAsUnusual = !agent.listedAsUnusual;
+            if (agent.listedAsUnusual) {
+                unusual.add(agent);
+            } else {
+                unusual.remove(agent);
+            }
         }
     }
 
