@@ -16,9 +16,16 @@ import org.jspecify.annotations.Nullable;
 final class QuietWait {
     private static final int ALERTS = 5;
 
+    private static final long RETURNS_PATIENCE_MICROS = 20_000_000;
+
     private final RunContext stage;
     private final List<String> outstanding = new ArrayList<>();
     private long deadline;
+    /** Agents that go back after an outage get more time while they make headway. Mail gets none. */
+    private long returnsDeadline;
+
+    private long returnsDue;
+    private long workLeft;
     private long residents;
     private boolean countable;
 
@@ -40,7 +47,12 @@ final class QuietWait {
             boolean last = stage.board().now() >= deadline;
             // A look makes each depot count all its agents, which would slow the draining.
             if (last || census.turns() == turns) {
+                long dueBefore = returnsDue;
                 look();
+                if (returnsDue != dueBefore) {
+                    returnsDeadline = stage.board().now() + RETURNS_PATIENCE_MICROS;
+                }
+                last &= workLeft > 0 || stage.board().now() >= returnsDeadline;
                 if (last || outstanding.isEmpty()) {
                     return outstanding.isEmpty();
                 }
@@ -63,6 +75,8 @@ final class QuietWait {
         note(stage.outsiders().unacknowledged(), "external messages unacknowledged");
         Groups.Leaders leaders = stage.groups().refresh();
         residents = 0;
+        returnsDue = 0;
+        workLeft = agents - stage.census().done() + stage.outsiders().unacknowledged();
 
         for (int depot : stage.groups().topology().depots()) {
             look(depot, leaders.byGroup().get(depot));
@@ -87,10 +101,13 @@ final class QuietWait {
             return;
         }
         residents += leader.agents();
+        returnsDue += status.returnsDue();
+        workLeft += status.mailbox() + status.outbox() + status.effects();
         int before = outstanding.size();
         note(status.mailbox(), "entries in mailboxes of depot " + depot);
         note(status.outbox(), "entries in outboxes of depot " + depot);
         note(status.effects(), "unfinished effects in depot " + depot);
+        note(status.returnsDue(), "agents due to go back from depot " + depot);
         note(status.parcels(), "parcels from depot " + depot);
         note(
                 leader.agents()

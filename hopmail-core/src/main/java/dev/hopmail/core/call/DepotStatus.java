@@ -7,6 +7,7 @@ import java.util.Map;
  * What a depot's leader adds to its status. Distributions and flows count from its member's start.
  *
  * @param parcels agents that have left and are not yet known to have landed
+ * @param returnsDue agents that will go back to the hosts that they chose, after an outage or a drain
  * @param legs how many messages landed here after 0, 1, 2, … legs between depots and homes
  * @param latency a compressed HdrHistogram of microseconds from a message's sending to its turn's commit
  * @param flows hops away from this district's hosts, by the region that they went to
@@ -19,6 +20,7 @@ public record DepotStatus(
         long lanes,
         long pointers,
         long parcels,
+        long returnsDue,
         List<Long> legs,
         byte[] latency,
         Map<String, Long> flows,

@@ -32,7 +32,7 @@ public final class Progress {
         await(() -> ledger.owed().or(this::unwell));
     }
 
-    /** Waits until no mail, effect, lane, pointer, parcel or retired agent is left anywhere. */
+    /** Waits until no mail, effect, lane, pointer, parcel, due return or retired agent is left anywhere. */
     public void awaitRest() {
         await(() -> ledger.owed().or(this::unwell).or(this::leftover));
     }
@@ -73,7 +73,14 @@ public final class Progress {
             SimServer.Running leader = cluster.leader(depot).orElseThrow();
             DepotStatus held = Objects.requireNonNull(leader.depotStatus());
             agents += leader.service().agents();
-            if (held.mailbox() + held.outbox() + held.effects() + held.lanes() + held.pointers() + held.parcels() > 0) {
+            if (held.mailbox()
+                            + held.outbox()
+                            + held.effects()
+                            + held.lanes()
+                            + held.pointers()
+                            + held.parcels()
+                            + held.returnsDue()
+                    > 0) {
                 return Optional.of("depot " + depot + " still holds something: " + Printer.print(held));
             }
         }

@@ -383,7 +383,7 @@ public final class DepotLeader implements DepotEvents {
         List<DepotStatus.Alert> heldBack = new ArrayList<>();
         admission.addAlerts(heldBack);
         outboxes.addAlerts(heldBack);
-        return Census.status(context, state, hosts, distributions, ofAgents, heldBack);
+        return Census.status(context, state, hosts, distributions, rescue.returnsDue(), ofAgents, heldBack);
     }
 
     public void status(Consumer<@Nullable DepotStatus> answer) {

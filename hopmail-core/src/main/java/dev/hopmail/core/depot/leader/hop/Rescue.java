@@ -73,6 +73,11 @@ public final class Rescue {
         returns.unseating(agent);
     }
 
+    /** How many agents are due to go back to the hosts that they chose. */
+    public long returnsDue() {
+        return returns.due();
+    }
+
     public void stop() {
         List.of(rescues, drains, diversions).forEach(Evacuation::stop);
         returns.stop();

@@ -78,14 +78,12 @@ final class Returns {
         byHost.values().removeIf(displaced -> displaced.agents.isEmpty());
         int waiting = 0;
         for (Map.Entry<String, Displaced> each : byHost.entrySet()) {
-            ClusterMap.Host host = context.topology().host(each.getKey());
             Displaced displaced = each.getValue();
-            boolean fit = host != null && departures.obstacle(host) == null;
+            boolean fit = isFit(each.getKey());
             displaced.fitNanos = fit ? displaced.fitNanos + TICKS_PER_REVIEW * GroupContext.TICK_NANOS : 0;
             waiting += fit ? displaced.agents.size() : 0;
         }
-        // A few are not worth a move. Once many are, the hosts that come back last get theirs too.
-        returning = waiting >= (returning ? 1 : context.tuning().returnAgents());
+        returning = areEnough(waiting);
         if (queue.isEmpty() && returning) {
             List<Resident> agents = byHost.values().stream()
                     .filter(this::hasProved)
@@ -95,11 +93,40 @@ final class Returns {
         }
     }
 
+    /** How many agents will go back unless something changes, also those whose hosts have yet to prove fit. */
+    long due() {
+        List<Map.Entry<String, Displaced>> fit =
+                byHost.entrySet().stream().filter(each -> isFit(each.getKey())).toList();
+        if (!areEnough(
+                fit.stream().mapToInt(each -> each.getValue().agents.size()).sum())) {
+            return 0;
+        }
+        return fit.stream()
+                .mapToLong(each -> each.getValue().agents.stream()
+                        .filter(agent -> isFree(agent, each.getKey()))
+                        .count())
+                .sum();
+    }
+
+    private boolean isFit(String name) {
+        ClusterMap.Host host = context.topology().host(name);
+        return host != null && departures.obstacle(host) == null;
+    }
+
+    /** A few are not worth a move. Once many are, the hosts that come back last get theirs too. */
+    private boolean areEnough(int agents) {
+        return agents >= (returning ? 1 : context.tuning().returnAgents());
+    }
+
+    /** Nothing forces this move, so an agent that may have killed its host is not carried to another. */
+    private static boolean isFree(Resident agent, String chosen) {
+        return Binding.freeToReturn(agent, chosen) && !agent.health.isPaused() && !agent.health.careful();
+    }
+
     private boolean hasProved(Displaced displaced) {
         return displaced.fitNanos > context.tuning().returnMillis() * 1_000_000L;
     }
 
-    /** Nothing forces this move, so an agent that may have killed its host is not carried to another. */
     private boolean mayReturn(Resident agent) {
         String chosen = chosenHosts.get(agent);
         if (chosen != null && !chosen.equals(Binding.chosenHost(agent))) {
@@ -109,10 +136,8 @@ final class Returns {
         }
         return chosen != null
                 && hasProved(Objects.requireNonNull(byHost.get(chosen)))
-                && Binding.freeToReturn(agent, chosen)
                 && agent.arrival == null
-                && !agent.health.isPaused()
-                && !agent.health.careful();
+                && isFree(agent, chosen);
     }
 
     private Destinations.@Nullable Move begin(Resident agent) {

@@ -193,6 +193,7 @@ public final class Census {
             DepotState state,
             HostSessions hosts,
             Distributions distributions,
+            long returnsDue,
             Alerts ofAgents,
             List<DepotStatus.Alert> heldBack) {
         List<DepotStatus.Alert> alerts = new ArrayList<>(heldBack);
@@ -227,6 +228,7 @@ public final class Census {
                 state.totals.mail.lanes(),
                 state.pointers.size(),
                 state.outbound.parcels().size(),
+                returnsDue,
                 distributions.legs(),
                 distributions.latency(),
                 distributions.flows(),
