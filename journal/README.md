@@ -28,6 +28,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Stragglers after a change of leader](stragglers.md) |
 | | [Many leaders fail over at once](failover.md) |
 | | [A server comes back under load](returning-server.md) |
+| | [Handing back, and coming back from a power cut](recovery.md) |
 | | [The pace of a rescue or a drain](drain-pace.md) |
 | | [Links that a server's groups share](shared-links.md) |
 | | [Why a slow machine fell behind](backlog.md) |

@@ -37,7 +37,7 @@ that barely carries that. All five checks held. Medians and ranges, in ms:
 
 A follower votes and acknowledges by its log alone, so its replay restores no redundancy, and can give way. It does so only while the
 machine is over 70% busy: on a machine of its own, or after a blackout, waiting would help nobody. The sending of missed entries is
-not paced, since that does restore redundancy. The price is that a returning server is ready to lead later.
+not paced, since that does restore redundancy. The price is that a returning server is ready to lead later. [A budget](recovery.md#a-budget-for-replay) has since replaced the test of the machine's load.
 
 ## What failed
 
