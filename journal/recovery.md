@@ -5,7 +5,7 @@
 In five of six runs of `peak-kill.toml` the worst wait came with the killed server's return, not its death. And a power cut of
 everything took 9 to 17 s to recover from.
 
-All real runs here shared a machine whose load was three to four times its cores. Their times rank nothing. The choices rest on
+All real runs here shared a machine whose load was two to five times its cores. Their times rank nothing. The choices rest on
 the [finite simulator](finite-capacity.md), which has no compiler, and on counts of CPU time.
 
 ## Handing a depot back
