@@ -74,3 +74,5 @@ settled figure was not measured. A restart may read up to 2.7 times as much.
   could then count as growth. Both now use one formula.
 - A settlement that names an attachment is lost if the agent is reloaded first, and its letter would stay for ever. The leader now
   proposes the whole answer again whenever an attachment ends.
+- Reading queues and their letters ahead in two passes, with shortcuts to each object, gained nothing (`experiments/speed/shorter-chains.patch`).
+  Reading ahead took 18.0% of the servers' samples against 18.6%, in one run each. The cost seems to follow the number of cache lines, not the length of their chains.
