@@ -23,19 +23,26 @@ that must precede its start was late. That needs no allowance for a slow machine
 
 ## Runs
 
-On 12 cores of a 32-core machine whose load average was 50 to 90, without `hopmail prepare`. Every run is listed.
+On 12 cores of a 32-core machine whose load average was 50 to 180, without `hopmail prepare`. Runs 1 and 11 had no flood. Rates swing with that load, so they show only that nothing collapsed.
 
 | Seed | District size | Faults | Acknowledged | Flood mail | Flood's turns a second, before and after | Result |
 |---|---|---|---|---|---|---|
 | 1 | 1 | All, with the earlier check | 65,944 | | | A retired agent was seen again, 40 times |
 | 2 | Default | Three | 31,602 | 2,419,700 | 7,430 and 59,724 | The same, 432 times |
 | 3 | 1 | All | 126,594 | 4,086,700 | 19,636 and 10,321, in the eighth window | One creation's message was passed |
+| 4 | Default | Six | 46,595 | 1,935,800 | 22,757 and 11,565, in the third window | The same |
+| 11 | Default | All | 91,084 | | | Every promise held |
+| 14 | 1 | Two kills, with `--seeds` | 31,483 | 1,272,100 | 11,748 and 41,385 | Every promise held |
+| 12 | Default | Eight | 47,707 | 1,993,300 | 4,751 and 79,295 | Every promise held, with the narrower one below |
 
 **A retired agent was seen again.** `locate` refused an agent that had ended, while `inspect` and `read` showed it until its lanes were
 swept. Every view now refuses it.
 
 **A creation's message was passed** by another agent's. Its creator had written to the name before, so the message could not travel
-in the newborn's parcel, and nothing holds other senders back meanwhile.
+in the newborn's parcel, and nothing holds other senders back meanwhile. The promise was narrowed to say so, and the check with it.
+
+**The check itself** failed a run of clock jumps. A host whose clock was ahead gave a command for the busy device a deadline an hour
+away, so its agent never came to rest. The operator now withdraws such a command too.
 
 ## Upgrading a running 0.2.0
 

@@ -52,7 +52,7 @@ final class Ending {
         for (AgentInfo.PendingEffect effect : info.effects()) {
             if (effect.unknown()) {
                 JavaDoor.await(client.resolve(agent, effect.id(), devices.hasActed(effect.id())));
-            } else if (effect.device().equals(Witness.STUBBORN) && effect.deadline() == null && effect.attempts() > 1) {
+            } else if (effect.device().equals(Witness.STUBBORN) && isEndless(effect) && effect.attempts() > 1) {
                 JavaDoor.await(client.withdraw(agent, effect.id()));
                 watcher.recorder()
                         .tried(Via.JAVA, Trial.WITHDRAWAL, effect.id(), Long.toString(System.currentTimeMillis()));
@@ -62,6 +62,12 @@ final class Ending {
             JavaDoor.await(client.resume(agent));
         }
         return info;
+    }
+
+    /** A clock that was ahead may have put its deadline an hour away. */
+    private static boolean isEndless(AgentInfo.PendingEffect effect) {
+        Instant deadline = effect.deadline();
+        return deadline == null || deadline.isAfter(Instant.now().plusSeconds(10));
     }
 
     /**
