@@ -35,6 +35,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Flow control](flow-control.md) |
 | | [The transport](transport.md) |
 | | [Large frames on narrow lines](fragments.md) |
+| | [A server's wake-ups](wake-ups.md) |
 | | [Scale](scale.md) |
 | **Checking** | [The simulator](simulator.md) |
 | | [Seeing overload in the simulator](finite-capacity.md) |
