@@ -39,7 +39,8 @@ range of six passes:
 | Log | 461 B | 430 B | 430 B |
 
 Whole clusters of three servers, offered 180,000 a second of `chains.toml`, over 8 s. Each figure is one run. Only the first run
-of this change caught up with the load. Its build also has other changes to the runtime.
+of this change caught up with the load. Its build also has other changes to the runtime. Two later runs under a profiler gave 24.2 and 27.8 µs,
+about 6,100 B allocated, and 1,434 and 1,403 B of disk, both with a backlog.
 
 | | 0.2.0 | Just before | With this change |
 |---|---|---|---|
@@ -51,7 +52,10 @@ of this change caught up with the load. Its build also has other changes to the 
 
 At 96,000 a second, which 0.2.0 reached only with a backlog, batches were smaller and a message cost more: 44 µs against 34. On an
 eighth of `steady.toml` there was no clear change: 84 µs against 85, and 8.9 KB against 10.5. There a depot's own work is about a
-third of the servers' CPU. The gains of the single changes in CPU were smaller than the noise, and that of lapsed hints was not measured.
+third of the servers' CPU. The gains of the single changes in CPU were smaller than the noise.
+
+Among 150,000 strangers at 15,000 messages a second, sweeping by lapsed hints took home lookups from 0.28 a message to 0.16, in one run
+each. The servers used 3.5 cores and 3.4, mostly fixed cost at that rate.
 
 ## What it costs
 
