@@ -21,6 +21,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Overload](overload.md) |
 | | [A server's memory budget](memory-budget.md) |
 | | [What a message costs](cost-of-a-message.md) |
+| | [What a host costs](host-cost.md) |
 | | [Applying turns in place](in-place.md) |
 | | [Where a message waited](waiting-stages.md) |
 | | [The collector, and a cold process](collector.md) |
