@@ -32,6 +32,10 @@ final class LineMonitor {
     private final Peers peers;
     private final Map<String, RoundTrips> fellows = new TreeMap<>();
     private final Map<Integer, Long> appendedByGroup = new HashMap<>();
+    private final Map<Integer, Long> lastIndexes = new HashMap<>();
+    // By group. A narrow line is busy with a burst until its last entry has committed, however long ago that was
+    // appended.
+    private final Map<Integer, Long> burstEnds = new HashMap<>();
     private final List<Long> appendedByBeat = new ArrayList<>();
     private final Map<String, String> addresses = new HashMap<>();
     private long appendedBytes;
@@ -87,18 +91,25 @@ final class LineMonitor {
                     status -> env.execute(() -> {
                         appendedBytes += Math.max(0, status.appendedBytes() - appendedByGroup.getOrDefault(group, 0L));
                         appendedByGroup.put(group, status.appendedBytes());
+                        lastIndexes.put(group, status.lastIndex());
+                        if (status.appliedIndex() >= burstEnds.getOrDefault(group, 0L)) {
+                            burstEnds.remove(group);
+                        }
                     }));
         }
         appendedByBeat.addFirst(appendedBytes);
         if (appendedByBeat.size() > WINDOW + ONSET + 1) {
             appendedByBeat.removeLast();
         }
-        excusedBeats = Math.max(0, excusedBeats - 1);
+        lastIndexes.keySet().retainAll(groups);
+        burstEnds.keySet().retainAll(groups);
+        excusedBeats = Math.max(0, excusedBeats - (burstEnds.isEmpty() ? 1 : 0));
         quickBeats = fellowsThat(RoundTrips::delayed).size() > fellows.size() / 2 ? 0 : Math.min(ONSET, quickBeats + 1);
         if (quickBeats == ONSET) {
             carriedBytes = appendedInWindow(ONSET);
         } else if (appendedInWindow(0) > carriedBytes * 3 / 2 + (256 << 10) || carriesAsMuchThroughAQueue()) {
             excusedBeats = DRAINING;
+            burstEnds.putAll(lastIndexes);
         } else if (appendedInWindow(0) > carriedBytes * 9 / 8 + (32 << 10)) {
             // A line that was already well used cannot take much more. A rise this small may be chance, so it soon
             // lapses.
