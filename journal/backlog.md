@@ -54,7 +54,7 @@ On the busiest day, `95cbf3c` carried all of `steady.toml`, at a p99 of 0.8 s. O
 On a family 25 machine, `95cbf3c` missed once in three runs of `chase.toml` with district size 1: other agents' p99 was 25.9.
 
 On a quiet machine, where [smaller and more frequent collections had won](leader-cores.md#the-choice), one run of `steady.toml` showed no price: p99
-was 17.7, against 18.1 on `0dbe900`. A tight heap does suffer sooner. In a reviewing model's synthetic test, one of three times its live data had full collections, where the old flags had none.
+was 17.7, against 18.1 on `0dbe900`. A tight heap does suffer sooner. In a synthetic test, one of three times its live data had full collections, where the old flags had none.
 
 ## Near saturation on a quiet machine
 

@@ -32,3 +32,19 @@ Where the code departs from the first design:
 An agent's `create` travels as mail. If the home refused it for an unknown type, the first message came back as
 undeliverable. A late repeat could then succeed once the type was deployed, and deliver that same message. The home now
 commits each refusal.
+
+## A million one-time senders
+
+One run of [`OneTimeSendersTest`](../docs/testing.md#a-million-one-time-senders), recorded in commit `3ae0ce6`, on 8 shared cores of an AMD EPYC. Heaps are after a
+full collection.
+
+| Senders so far | The receiver's lanes | Agents in depots | A server's heap | A host's heap |
+|---|---|---|---|---|
+| 0 | 0 | 1 | 11 MiB | 9 MiB |
+| 100,000 | 48,361 | 23,722 | 79 MiB | 11 MiB |
+| 500,000 | 46,845 | 22,934 | 172 MiB | 11 MiB |
+| 1,000,000 | 43,407 | 22,796 | 280 MiB | 11 MiB |
+| 1,000,000, at rest | 0 | 1 | 241 MiB | 10 MiB |
+
+Lanes, retired agents in depots and hosts' memory level off: there were never more than 50,069 lanes. A server's heap does
+not. Homes keep every name for ever, and each server here runs every home, so it grows by about 240 bytes a name.

@@ -16,8 +16,8 @@ plain that those timers were not yet due. The check was wrong, and had to be rep
 
 ## What failed
 
-The first version trusted the recorded due time, which comes from the host under test. A second model reviewed it by planting four
-bugs. It caught a far timer that never fires, one dropped on a hop, and ordinary timers that are 30 minutes late. It missed a
+The first version trusted the recorded due time, which comes from the host under test. Four bugs were planted to test
+it. It caught a far timer that never fires, one dropped on a hop, and ordinary timers that are 30 minutes late. It missed a
 host that tells one turn in ten the wrong time. A timer now waits for the advance only if the machine's own clock shows that
 it was set on the jumped host, during the jump or within 5 s of its end. That catches all four.
 

@@ -44,7 +44,7 @@ not paced, since that does restore redundancy. The price is that a returning ser
 - The first rule rested whenever the last step had gained on the leader. That allows two steps a rest at most, so a busy leader
   could outrun it for ever. A test found that. A rest now needs a new low in the lag.
 - The first direct reads went into buffers on the heap. The JDK then leaks its own aligned buffers, about a byte for each byte of a
-  large snapshot. A model that reviewed the change measured that before it was merged.
+  large snapshot. That was measured before the change was merged.
 - Wider windows, meant to ride out slow syncs. Syncs grew from 60 to 300 ms instead: the disk was short of bandwidth, not of requests.
 
 ## Four compilers

@@ -57,7 +57,7 @@ With [a gentler stretch](backlog.md#the-choice) and nothing running beside it, t
 
 ## What failed
 
-The first version had one link. A reviewing model sent 3 MiB of one group's parcels through a 10 Mbit/s proxy, and another group's
+The first version had one link. A test sent 3 MiB of one group's parcels through a 10 Mbit/s proxy, and another group's
 round trip went from 4 ms to 2.5 s. Parcels and bulky letters now have a second link. There they still wait for each other, and a
 pair of groups that has sent a bulky letter waits with them for 10 s. It also found that a link used in one direction was taken for dead,
 and that nobody heard of a member that had stopped.

@@ -43,3 +43,103 @@ regions. Syncs were too quick for a blackout to catch every member with an unsyn
 reachable by a client. Two aimed faults, `BLACKOUT_WHILE_SYNCING` and `LEADER_CUT_OFF`, closed two of the gaps, and
 direct tests closed the rest. Voiding a vouching was caught by seed 22 in one run and by none of 300 in the next, so it has
 a direct test too.
+
+## Twenty thousand seeds, for 0.2.0
+
+On commit `5e8346b`, `./hopmail sim --seeds 1-20000 --paths` passed every seed: 104 simulated hours, in about an hour of CPU time.
+The counts below are of that run. Commit `2cda82b` passed them all too.
+
+| Path | Seeds that took it | Times |
+|---|---|---|
+| Messages applied | 20,000 | 28,241,938 |
+| Saved by their own turn (two commits) | 19,465 | 6,564,354 |
+| Handed to a host, then saved by themselves | 18,349 | 849,809 |
+| Outside mail shown to a host before it was saved | 19,999 | 5,018,757 |
+| Repeats recognised | 17,833 | 1,756,404 |
+| Mail in doubt | 11,823 | 141,343 |
+| Lanes forgotten | 19,498 | 6,036,351 |
+| Mail returned | 17,357 | 1,468,860 |
+| Hops between depots | 17,513 | 2,546,277 |
+| Pointers followed | 17,422 | 3,107,026 |
+| Pointers expired | 17,516 | 1,627,319 |
+| Turns fenced | 19,749 | 5,902,499 |
+| Agents recovered from a failed host | 8,927 | 66,749 |
+| A kill with a parcel committed and unacknowledged | 1,668 | 2,056 |
+| A breaker fenced an old incarnation | 2,941 | 4,647 |
+| An effect's outcome was unknown | 10,192 | 26,293 |
+| Old disks | 6,263 | 14,117 |
+| Empty disks | 6,141 | 14,166 |
+| Damaged disks | 6,363 | 14,604 |
+| Servers added | 3,677 | 5,076 |
+| Servers replaced | 6,546 | 9,643 |
+
+## A large fleet, before the two-commit path
+
+`./hopmail sim --hosts N` on commit `e6d068b`:
+
+| | 5,000 hosts | 50,000 hosts |
+|---|---|---|
+| Servers, groups | 20, 41 | 200, 401 |
+| Messages applied, for each host and second | 5.8 | 5.7 |
+| Frames on a host's links, each second | 30.8 | 30.6 |
+| Bytes on a host's links, each second | 1,856 | 1,885 |
+| Most links of a host | 3 | 3 |
+| Frames between servers, for each host and second | 29.8 | 32.0 |
+| Leaders' announcements, for each host and second | 0.3 | 3.2 |
+| Most links of a server | 1,158 | 2,497 |
+| CPU time to simulate | 1 min | 13 min, with `HOPMAIL_JAVA_OPTS=-Xmx10g` |
+
+## Rule removals, for 0.2.0
+
+On commit `2cda82b` all 39 removals of that time were caught. The rows that were added later give what caught each when it was written.
+
+| Mutant | Caught by |
+|---|---|
+| `commit-on-minority` | seed 2: an invariant |
+| `ack-before-sync` | seed 3: `Progress` |
+| `saved-before-commit` | seed 1: `Progress` |
+| `partial-turn` | seed 1: `Progress` |
+| `unconfirmed-read` | seed 27: `OneIncarnation` |
+| `unconfirmed-absence` | `MailScenariosTest` |
+| `old-attachment-commits` | seed 1: `OneIncarnation` |
+| `attachment-reused` | seed 4: an exception |
+| `any-copy-kept` | `HopScenariosTest` |
+| `clock-is-sequence` | seed 23: `Progress` |
+| `frozen-agent-saves` | seed 1: `Progress` |
+| `lane-forgotten-by-time` | seed 1: `AppliedOnce` |
+| `no-floor` | seed 1: `AppliedOnce` |
+| `vouching-never-expires` | `LaneRuleTest` |
+| `value-not-read-back` | `RoundTripTest` |
+| `no-gap-check` | seed 1: `NeverLost` |
+| `shortcut-overtakes` | seed 3: `SenderOrder` |
+| `express-leaves-no-lane` | seed 1: `AppliedOnce` |
+| `number-reuse-saved` | seed 2: `Progress` |
+| `two-clients-one-name` | seed 18: `NeverLost` |
+| `unknown-name-returned` | seed 2: `NeverLost` |
+| `buried-with-lanes` | seed 44: `NeverLost` |
+| `parcel-lands-twice` | seed 1: an invariant |
+| `pointer-expires-by-time` | `HopScenariosTest` |
+| `coil-retried` | seed 9: `EffectsOnce` |
+| `expired-after-release` | seed 1: `EffectsOnce` |
+| `effect-follows-agent` | seed 1: `EffectsOnce` |
+| `late-attempt` | seed 1: `EffectsOnce` |
+| `restart-trusted` | seed 17: `NeverLost` |
+| `unverified-majority` | seed 21: `NeverLost` |
+| `unnamed-vote-counts` | `RestartRuleTest` |
+| `match-survives-restart` | seed 1: `Progress` |
+| `verified-by-any-commit` | `RestartRuleTest` |
+| `vote-for-any-boot` | `RestartRuleTest` |
+| `snapshot-sees-later-mail` | seed 12: `AppliedOnce` |
+| `evidence-ignores-log` | `ResumptionTest` |
+| `evidence-ignores-vote` | `ResumptionTest` |
+| `witness-ignores-boots` | `ResumptionTest` |
+| `witness-ignores-voters` | `ResumptionTest` |
+| `witness-ignores-snapshot` | `ResumptionTest` |
+| `members-share-a-machine` | `PlannerTest` |
+| `members-share-a-region` | `PlacementRuleTest` |
+| `fragile-depot-placed` | `PlannerTest` |
+| `no-checksum` | `FileStorageTest` |
+| `failed-sync-ignored` | `FileStorageTest` |
+| `any-disk-format` | `FileStorageTest` |
+| `any-wire-format` | `NetworkTest` |
+| `preview-unchecked` | `MailScenariosTest` |
