@@ -5,18 +5,18 @@ import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Identity;
 import org.jspecify.annotations.Nullable;
 
-/** Requests for a steward, a member or a group's leader. */
+/** Requests for a supervisor, a member or a group's leader. */
 public sealed interface ServerRequest extends Request {
     @Override
     default Identity.Role needs() {
         return Identity.Role.READ;
     }
 
-    /** Of a steward. Answered with the map, or with {@code Done} if it has nothing newer than {@code have}. */
+    /** Of a supervisor. Answered with the map, or with {@code Done} if it has nothing newer than {@code have}. */
     @Tag(1)
     record GetMap(long have) implements ServerRequest {}
 
-    /** Of a steward, by a host. */
+    /** Of a supervisor, by a host. */
     @Tag(2)
     record FindDistrict() implements ServerRequest {}
 

@@ -114,7 +114,7 @@ final class Calls {
         leaveWindow(call);
     }
 
-    /** Asks a steward for the map. */
+    /** Asks a supervisor for the map. */
     CompletableFuture<Topology> topology() {
         Topology known = lines.topology();
         return start(to(

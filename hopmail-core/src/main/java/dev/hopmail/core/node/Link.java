@@ -6,7 +6,7 @@ package dev.hopmail.core.node;
  * any of this, and the simulator drops, repeats and reorders frames there.
  */
 public interface Link {
-    /** Stands in for a group's number: a server's steward, or a node that is no group's member. */
+    /** Stands in for a group's number: a server's supervisor, or a node that is no group's member. */
     int SUPERVISOR = -1;
 
     /** Past this backlog of answers, a caller's further calls wait unread. */

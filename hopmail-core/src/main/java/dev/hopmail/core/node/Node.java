@@ -1,7 +1,7 @@
 package dev.hopmail.core.node;
 
 /**
- * One single-threaded participant: a group's member, a server's steward, a host or a client. Its {@link Env} makes
+ * One single-threaded participant: a group's member, a server's supervisor, a host or a client. Its {@link Env} makes
  * every call, one at a time, and never from inside another.
  */
 public interface Node {

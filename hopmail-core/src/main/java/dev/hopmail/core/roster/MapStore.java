@@ -3,7 +3,7 @@ package dev.hopmail.core.roster;
 import dev.hopmail.core.cluster.ClusterMap;
 import org.jspecify.annotations.Nullable;
 
-/** Where a steward keeps its last map, so that its server can start while the roster is down. */
+/** Where a supervisor keeps its last map, so that its server can start while the roster is down. */
 public interface MapStore {
     /** The last map saved, or null if there is none that can be read. */
     @Nullable

@@ -6,7 +6,7 @@ import dev.hopmail.core.group.LineQuality;
 import dev.hopmail.core.log.LogStatus;
 import java.util.function.Consumer;
 
-/** The members of groups that one server runs, as its {@link ServerSupervisor} controls them. Called on the steward's thread. */
+/** The members of groups that one server runs, as its {@link ServerSupervisor} controls them. Called on the supervisor's thread. */
 public interface Members {
     /** Starts this server's member of a group. */
     void start(ClusterMap.Group group, Topology topology);

@@ -14,7 +14,7 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
- * The requests that a steward has passed to the roster. Pieces of bundles are kept, and fetched once however many
+ * The requests that a supervisor has passed to the roster. Pieces of bundles are kept, and fetched once however many
  * hosts ask, so a deployment costs the roster one copy for each server.
  */
 final class Relays {

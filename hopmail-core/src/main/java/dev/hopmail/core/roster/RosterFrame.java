@@ -7,10 +7,10 @@ import dev.hopmail.core.node.Identity;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What stewards say to the roster and to each other. */
+/** What supervisors say to the roster and to each other. */
 public sealed interface RosterFrame extends Frame {
     /**
-     * A steward's heartbeat. Answered with {@link Pulse}.
+     * A supervisor's heartbeat. Answered with {@link Pulse}.
      *
      * @param have the version of its map
      * @param settled groups that it leads, and whose logs have committed exactly the members in that map
@@ -22,7 +22,7 @@ public sealed interface RosterFrame extends Frame {
      * The answer to a heartbeat, which the roster's leader also sends unasked when the map changes.
      *
      * @param version of the sender's map
-     * @param map present if it is newer than the steward's
+     * @param map present if it is newer than the supervisor's
      */
     @Tag(111)
     record Pulse(boolean leading, long version, @Nullable ClusterMap map) implements RosterFrame {
@@ -32,7 +32,7 @@ public sealed interface RosterFrame extends Frame {
         }
     }
 
-    /** A request that a steward passes to the roster's leader. Answered with {@code CallFrame.Return}. */
+    /** A request that a supervisor passes to the roster's leader. Answered with {@code CallFrame.Return}. */
     @Tag(112)
     record Relay(long id, Identity caller, SupervisorRequest request) implements RosterFrame {}
 

@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A steward's one link to the roster's leader, and its search for that leader. An unchanged map costs two small frames
+ * A supervisor's one link to the roster's leader, and its search for that leader. An unchanged map costs two small frames
  * a beat.
  */
 final class RosterLink {
@@ -51,7 +51,7 @@ final class RosterLink {
     }
 
     /**
-     * Tries each member of the roster and then one other steward. The steward is what saves a server whose map is so
+     * Tries each member of the roster and then one other supervisor. The supervisor is what saves a server whose map is so
      * old that the roster has since moved to other servers.
      */
     private Link dialNext(Topology topology) {

@@ -78,7 +78,7 @@ public sealed interface RosterRequest extends Request {
         }
     }
 
-    /** Answered with {@code CurrentMap}, which unlike a steward's is never behind. */
+    /** Answered with {@code CurrentMap}, which unlike a supervisor's is never behind. */
     @Tag(61)
     record ReadMap() implements RosterRequest {
         @Override

@@ -47,7 +47,7 @@ public final class ServerSupervisor implements Node {
     private @Nullable Runnable exit;
 
     /**
-     * Makes a server's steward.
+     * Makes a server's supervisor.
      *
      * @param seed any map of this cluster, however old; used unless the store has a newer one
      */

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks whichever steward answers, without holding the cluster map. It is how a host fetches a bundle or asks to be
+ * Asks whichever supervisor answers, without holding the cluster map. It is how a host fetches a bundle or asks to be
  * drained, and how a join token is redeemed. It keeps a link only while it has calls.
  */
 public final class SupervisorCaller implements Node {
@@ -33,7 +33,7 @@ public final class SupervisorCaller implements Node {
     private @Nullable Link link;
     private boolean watching;
     private long heardNanos;
-    // Doubles while stewards stay silent, so that a large piece can cross a slow line.
+    // Doubles while supervisors stay silent, so that a large piece can cross a slow line.
     private long patienceNanos = FIRST_PATIENCE_NANOS;
     private long lastId;
     private int seed;

@@ -7,7 +7,7 @@ import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Identity;
 import java.util.List;
 
-/** What a host, an operator or the bearer of a join token asks of a steward. The steward decides who may ask. */
+/** What a host, an operator or the bearer of a join token asks of a supervisor. The supervisor decides who may ask. */
 public sealed interface SupervisorRequest extends Request {
     @Override
     default Identity.Role needs() {

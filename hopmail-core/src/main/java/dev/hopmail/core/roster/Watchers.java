@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** The stewards that follow the roster's leader: which map each has, and when each was last heard. */
+/** The supervisors that follow the roster's leader: which map each has, and when each was last heard. */
 final class Watchers {
     private static final long UP_NANOS = 3_000_000_000L;
     private static final long PUSH_GAP_NANOS = 50_000_000;
@@ -88,7 +88,7 @@ final class Watchers {
         }
     }
 
-    /** Whether this leader has led long enough to have heard every steward that runs. */
+    /** Whether this leader has led long enough to have heard every supervisor that runs. */
     boolean complete() {
         return env.nanos() - sinceNanos > UP_NANOS;
     }

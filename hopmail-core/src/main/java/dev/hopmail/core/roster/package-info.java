@@ -1,4 +1,4 @@
-/** The roster, which keeps the cluster map and code bundles, and the steward that follows it on each server. */
+/** The roster, which keeps the cluster map and code bundles, and the supervisor that follows it on each server. */
 @NullMarked
 package dev.hopmail.core.roster;
 

@@ -97,7 +97,7 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
                 .count();
     }
 
-    /** Lets time pass, with every steward that is up beating. */
+    /** Lets time pass, with every supervisor that is up beating. */
     void pass(int seconds) {
         for (int i = 0; i < seconds; i++) {
             nanos += 1_000_000_000;

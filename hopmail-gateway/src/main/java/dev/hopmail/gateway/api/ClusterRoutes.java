@@ -82,7 +82,7 @@ final class ClusterRoutes {
         call.context().status(draining ? 202 : 204);
     }
 
-    /** The roster names the hosts, because a steward's map may not show a drain that has just been accepted. */
+    /** The roster names the hosts, because a supervisor's map may not show a drain that has just been accepted. */
     private static void drainProgress(Call call) {
         List<String> hosts = operator(call).map().hosts().stream()
                 .filter(ClusterMap.Host::draining)

@@ -128,7 +128,8 @@ public final class Operator {
     }
 
     public DrainProgress awaitDrained(List<String> hosts, Duration timeout, Consumer<DrainProgress> progress) {
-        // A depot may hear of the drain a moment after the steward that answered, so one empty reading is not enough.
+        // A depot may hear of the drain a moment after the supervisor that answered, so one empty reading is not
+        // enough.
         AtomicInteger emptyReadings = new AtomicInteger();
         return poll(
                 timeout,

@@ -1,4 +1,4 @@
-/** The server process: a steward, and the members of groups that it runs. */
+/** The server process: a supervisor, and the members of groups that it runs. */
 @NullMarked
 package dev.hopmail.runtime.server;
 

@@ -58,7 +58,7 @@ public interface DepotEvents {
     /** An entry joined its mailbox. */
     default void saved(Resident agent, Entry entry) {}
 
-    /** A strand of its outbox grew or shrank. */
+    /** A queue of its outbox grew or shrank. */
     default void outboxChanged(Resident agent, ReceiverQueue queue) {}
 
     default void vouched(Resident agent, ReceiverQueue queue, long seq, long sweeps) {}

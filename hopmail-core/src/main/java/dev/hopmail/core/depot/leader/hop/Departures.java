@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Decides each hop that was asked for: go now, wait for arrears, credit or the home, or fail. */
+/** Decides each hop that was asked for: go now, wait for unfinished work, credit or the home, or fail. */
 public final class Departures {
     private final GroupContext<DepotRecord> context;
     private final HostSessions hosts;

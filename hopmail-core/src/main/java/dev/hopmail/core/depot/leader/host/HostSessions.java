@@ -85,7 +85,7 @@ public final class HostSessions {
         }
     }
 
-    /** The host's berth. A link that this leader has not met before starts a new session. */
+    /** The host's session. A link that this leader has not met before starts a new one. */
     public HostSession welcome(Uplinks.Uplink uplink) {
         HostSession session = session(uplink.host);
         if (session.uplink != uplink) {
