@@ -51,6 +51,22 @@ class ReadScenariosTest {
     }
 
     @Test
+    void aReadDoesNotPassACommandThatIsHeldBehindAnUnknownOutcome() {
+        grid.failure = AttemptException.uncertain("no answer");
+        grid.run(turn -> {
+            turn.effect(OPEN);
+            turn.effect(Effect.of(UNIT, "breaker-7", "close"));
+            turn.read(POSITION);
+        });
+        grid.runSeconds(2);
+        grid.failure = null;
+        grid.runSeconds(10);
+
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.UNKNOWN);
+        assertThat(grid.readings).map(DeviceReading::status).containsExactly(EXPIRED);
+    }
+
+    @Test
     void aReadThatKeepsFailingExpiresWithItsErrorAndNoAlert() {
         grid.failure = AttemptException.uncertain("no answer");
         grid.run(turn -> {

@@ -144,13 +144,17 @@ public final class Effects {
         return heads;
     }
 
-    /** Whether an older command for that device at that host comes first. A read is how to settle an unknown one. */
+    /**
+     * Whether an older command for that device at that host comes first. A read is how to settle an unknown one, but it
+     * must not report the device as it was before the commands that are held behind that.
+     */
     private boolean waitsFor(String host, Device device, long number) {
         SequencedSet<Long> commands = queues.get(new Device(host, device.connector(), device.name(), false));
         return commands != null
-                && commands.getFirst() < number
-                && !(device.reads()
-                        && Objects.requireNonNull(get(commands.getFirst())).unknown());
+                && commands.stream()
+                        .takeWhile(command -> command < number)
+                        .anyMatch(command -> !(device.reads()
+                                && Objects.requireNonNull(get(command)).unknown()));
     }
 
     /** Those with a deadline that wait for an attempt, the most urgent first. */
