@@ -14,6 +14,7 @@ import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.cluster.Software;
 import dev.hopmail.sim.load.Crowd;
+import dev.hopmail.sim.load.Extras;
 import dev.hopmail.sim.load.Habits;
 import dev.hopmail.sim.load.Stage;
 import dev.hopmail.sim.load.Worker;
@@ -71,7 +72,7 @@ public final class FleetRun {
 
     private Figures measure(World world, Shape shape, int agents) {
         Ledger ledger = new Ledger(world);
-        Stage stage = new Stage(world, ledger, HABITS, shape.hosts());
+        Stage stage = new Stage(world, ledger, HABITS, Extras.NONE, shape.hosts());
         SimCluster cluster =
                 new SimCluster(world, shape, new Software(Map.of(Worker.TYPE, _ -> new Worker(stage)), _ -> Map.of()));
         cluster.observe(ledger);

@@ -7,6 +7,7 @@ import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.cluster.Software;
 import dev.hopmail.sim.fault.Nemesis;
 import dev.hopmail.sim.load.Devices;
+import dev.hopmail.sim.load.Extras;
 import dev.hopmail.sim.load.Load;
 import dev.hopmail.sim.load.Stage;
 import dev.hopmail.sim.load.Worker;
@@ -42,10 +43,12 @@ public final class Simulation {
     }
 
     private void play(Plan plan) {
-        world.trace(() -> Printer.print(plan));
+        Extras extras = Extras.draw(seed);
+        world.trace(() -> Printer.print(plan) + " " + extras);
         world.limit(plan.capacity());
         Ledger ledger = new Ledger(world);
-        Stage stage = new Stage(world, ledger, plan.habits(), plan.shape().hosts());
+        Stage stage =
+                new Stage(world, ledger, plan.habits(), extras, plan.shape().hosts());
         Devices devices = new Devices(stage);
         SimCluster cluster = new SimCluster(
                 world, plan.shape(), new Software(Map.of(Worker.TYPE, _ -> new Worker(stage)), devices::connectors));
@@ -57,6 +60,10 @@ public final class Simulation {
         if (plan.bitsPerSecond() > 0) {
             cluster.network().bandwidth(cluster.machines(), plan.bitsPerSecond());
         }
+        SimServer small = cluster.servers().getFirst();
+        if (extras.memoryBytes() > 0) {
+            small.memory(extras.memoryBytes());
+        }
         cluster.start();
         load.start();
         nemesis.start(plan.faultGapNanos());
@@ -64,6 +71,12 @@ public final class Simulation {
 
         // Load goes on for a while after healing, so that recovery is raced too.
         nemesis.heal();
+        if (extras.memoryBytes() > 0 && cluster.servers().contains(small)) {
+            // The agents alone may fill so small a budget, and then only a larger heap helps.
+            small.memory(SimServer.AMPLE_MEMORY);
+            small.machine().kill();
+            cluster.restart(small.machine());
+        }
         world.runFor(World.SECOND);
         stage.windDown();
         Progress progress = new Progress(cluster, ledger);

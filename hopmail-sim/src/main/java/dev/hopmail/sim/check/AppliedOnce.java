@@ -16,8 +16,11 @@ public final class AppliedOnce extends Checker {
     private final Map<Long, Letter> awaited = new LinkedHashMap<>();
     private final Map<Long, Long> replies = new HashMap<>();
 
-    AppliedOnce(World world) {
+    private final Purges purges;
+
+    AppliedOnce(World world, Purges purges) {
         super(world);
+        this.purges = purges;
     }
 
     @Override
@@ -53,7 +56,7 @@ public final class AppliedOnce extends Checker {
 
     public void readAfter(List<Letter> acknowledged) {
         for (Letter letter : acknowledged) {
-            require(applied.contains(letter.id()), () -> "a read did not wait for " + letter);
+            require(applied.contains(letter.id()) || purges.cover(letter), () -> "a read did not wait for " + letter);
         }
     }
 
@@ -63,6 +66,9 @@ public final class AppliedOnce extends Checker {
 
     @Override
     Optional<String> owed() {
-        return awaited.values().stream().findFirst().map(letter -> letter + " was acknowledged and not applied");
+        return awaited.values().stream()
+                .filter(letter -> !purges.cover(letter))
+                .findFirst()
+                .map(letter -> letter + " was acknowledged and not applied");
     }
 }

@@ -12,6 +12,9 @@ public abstract class Checker {
         this.world = world;
     }
 
+    /** Called once for each committed turn, before its deeds. */
+    void turned(String agent, Step step) {}
+
     /** Called once for each deed of each committed turn, in an order that respects cause and effect. */
     void committed(String agent, Step.Deed deed) {}
 

@@ -5,9 +5,11 @@ import dev.hopmail.api.Outcome;
 import dev.hopmail.sim.world.World;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Only committed effects reach a device, in order, on their own host and never after their deadline. None acts
- * twice. Each gets one outcome, which is true.
+ * twice. Each gets one outcome, which is true, and none is given up without a cause.
  *
  * <p>A host may wake late, so a command whose outcome was unknown may act at any later time, though still only once.
  */
@@ -25,6 +27,12 @@ public final class EffectsOnce extends Checker {
         final String agent;
         final Step.Commanded recorded;
         final Predicate<String> places;
+        final Moves moves;
+        final long incarnation;
+        final int unaskedMoves;
+        final boolean recordedAway;
+        /** The device's commands that had no final outcome when this one was recorded. */
+        final List<Entry> ahead;
 
         @Nullable
         String place;
@@ -34,15 +42,37 @@ public final class EffectsOnce extends Checker {
         boolean acted;
         Outcome.@Nullable Status outcome;
 
-        Entry(String agent, Step.Commanded recorded, Predicate<String> places) {
+        Entry(String agent, Step.Commanded recorded, Predicate<String> places, Moves moves, List<Entry> ahead) {
             this.agent = agent;
             this.recorded = recorded;
             this.places = places;
+            this.moves = moves;
+            this.ahead = ahead;
+            incarnation = moves.incarnation();
+            unaskedMoves = moves.unasked();
+            recordedAway = !moves.isAt(recorded.host());
         }
 
         /** Any other is tried until its device answers or its deadline passes. */
         boolean mayBeGivenUp() {
-            return withdrawn || !recorded.kind().shared;
+            return withdrawn || (!recorded.kind().shared && (neverGotThere() || leftBehind()));
+        }
+
+        private boolean neverGotThere() {
+            return recordedAway && place == null;
+        }
+
+        /** A hop waits for it, unless it is itself waiting behind an unknown outcome or a command for another host. */
+        private boolean leftBehind() {
+            return moves.unasked() > unaskedMoves
+                    || (moves.incarnation() > incarnation
+                            && ahead.stream()
+                                    .anyMatch(other -> other.recordedAway || other.outcome == Outcome.Status.UNKNOWN));
+        }
+
+        /** A device without ids gets one attempt, even if that found no connection. */
+        boolean usedItsAttempt() {
+            return !recorded.kind().storesIds && place != null;
         }
 
         Key device() {
@@ -56,6 +86,8 @@ public final class EffectsOnce extends Checker {
     private final Map<Key, Entry> lastSent = new HashMap<>();
     private final Map<Key, Entry> lastActed = new HashMap<>();
     private final Map<String, Choices> choices = new HashMap<>();
+    private final Map<String, Moves> moves = new HashMap<>();
+    private final Map<Key, List<Entry>> queues = new HashMap<>();
     private final Set<String> unfinished = new LinkedHashSet<>();
     /** Where each unanswered read may be made. */
     private final Map<String, Predicate<String>> reads = new HashMap<>();
@@ -67,11 +99,21 @@ public final class EffectsOnce extends Checker {
     }
 
     @Override
+    void turned(String agent, Step step) {
+        moves(agent).turned(step);
+    }
+
+    @Override
     void committed(String agent, Step.Deed deed) {
         choices(agent).committed(deed);
         if (deed instanceof Step.Commanded recorded) {
             Entry entry = new Entry(
-                    agent, recorded, recorded.host().isEmpty() ? choices(agent).now() : recorded.host()::equals);
+                    agent,
+                    recorded,
+                    recorded.host().isEmpty() ? choices(agent).now() : recorded.host()::equals,
+                    moves(agent),
+                    List.copyOf(queue(agent, recorded)));
+            queue(agent, recorded).add(entry);
             require(effects.put(recorded.effect(), entry) == null, () -> "two effects share " + recorded.effect());
             unfinished.add(recorded.effect());
         } else if (deed instanceof Step.Heard(String id, Outcome.Status status)) {
@@ -97,17 +139,35 @@ public final class EffectsOnce extends Checker {
         boolean byOperator = entry.outcome == Outcome.Status.UNKNOWN && resolving.contains(id);
         require(entry.outcome == null || byOperator, () -> id + " was " + entry.outcome + " and then " + status);
         unfinished.remove(id);
+        if (status != Outcome.Status.UNKNOWN) {
+            queue(agent, entry.recorded).remove(entry);
+        }
         if (byOperator) {
             return;
         }
         entry.outcome = status;
         boolean truthful = switch (status) {
             case CONFIRMED -> entry.acted;
-            case REFUSED -> !entry.acted && (entry.handedOver || entry.mayBeGivenUp());
+            case REFUSED -> !entry.acted && (entry.handedOver || entry.usedItsAttempt() || entry.mayBeGivenUp());
             case EXPIRED -> entry.recorded.mayExpire() && !entry.handedOver;
-            case UNKNOWN -> entry.recorded.mayExpire() || entry.mayBeGivenUp();
+            case UNKNOWN -> !entry.recorded.kind().storesIds || entry.recorded.mayExpire() || entry.mayBeGivenUp();
         };
-        require(truthful, () -> id + " is " + status + ": handed over " + entry.handedOver + ", acted " + entry.acted);
+        require(
+                truthful,
+                () -> id + " is " + status + ": handed over " + entry.handedOver + ", acted " + entry.acted
+                        + ", may be given up " + entry.mayBeGivenUp());
+    }
+
+    private List<Entry> queue(String agent, Step.Commanded recorded) {
+        return queues.computeIfAbsent(new Key(agent, null, recorded.device()), _ -> new ArrayList<>());
+    }
+
+    private Moves moves(String agent) {
+        return moves.computeIfAbsent(agent, _ -> new Moves());
+    }
+
+    boolean mayHaveChosen(String agent, String host) {
+        return choices(agent).now().test(host);
     }
 
     private Choices choices(String agent) {

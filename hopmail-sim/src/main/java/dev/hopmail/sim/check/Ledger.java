@@ -19,6 +19,7 @@ public final class Ledger implements Observer {
     private final Set<String> retiring = new HashSet<>();
     private final List<String> names = new ArrayList<>();
     private final Set<String> named = new HashSet<>();
+    private final Purges purges = new Purges();
     private final AppliedOnce appliedOnce;
     private final OneIncarnation oneIncarnation;
     private final NeverLost neverLost;
@@ -28,12 +29,17 @@ public final class Ledger implements Observer {
 
     public Ledger(World world) {
         this.world = world;
-        appliedOnce = new AppliedOnce(world);
+        appliedOnce = new AppliedOnce(world, purges);
         oneIncarnation = new OneIncarnation(world);
-        neverLost = new NeverLost(world, letters, retiring);
+        neverLost = new NeverLost(world, letters, retiring, purges);
         effectsOnce = new EffectsOnce(world);
         checkers = List.of(
-                appliedOnce, new SenderOrder(world, letters), neverLost, new TimersOnce(world, retiring), effectsOnce);
+                appliedOnce,
+                new SenderOrder(world, letters),
+                neverLost,
+                new TimersOnce(world, retiring),
+                effectsOnce,
+                new Stays(world, effectsOnce::mayHaveChosen));
     }
 
     @Override
@@ -43,6 +49,7 @@ public final class Ledger implements Observer {
             return;
         }
         world.trace(() -> "turn " + turn + " of " + agent + " commits: " + Printer.print(step));
+        checkers.forEach(checker -> checker.turned(agent, step));
         for (Step.Deed deed : step.deeds()) {
             checkers.forEach(checker -> checker.committed(agent, deed));
             if (deed instanceof Step.Retired) {
@@ -80,6 +87,22 @@ public final class Ledger implements Observer {
     /** Records that the agent has retired, or that an operator has asked it to. */
     public void retiring(String agent) {
         retiring.add(agent);
+    }
+
+    /** An operator is about to purge the agent's mailbox. Returns what is surely in it. */
+    public List<Letter> purging(String agent) {
+        purges.ordered(agent);
+        return appliedOnce.awaitedBy(agent);
+    }
+
+    /** None of those letters may be applied from now on, and all later ones must be. */
+    public void purged(String agent, List<Letter> saved) {
+        purges.done(agent, lastId);
+        saved.forEach(neverLost::purged);
+    }
+
+    public void purgeRefused(String agent) {
+        purges.refused(agent);
     }
 
     public boolean isRetiring(String agent) {

@@ -2,12 +2,16 @@ package dev.hopmail.sim.check;
 
 import dev.hopmail.client.Lane;
 import dev.hopmail.sim.world.World;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delay or refuse, never lose: a committed send reaches its receiver and no other, or comes back for a cause that the
@@ -18,14 +22,20 @@ public final class NeverLost extends Checker {
 
     private final Map<Long, Letter> letters;
     private final Set<String> retiring;
+    private final Purges purges;
     private final Map<Long, Letter> underWay = new LinkedHashMap<>();
     private final Map<Long, String> fates = new HashMap<>();
     private final Set<Pair> creations = new HashSet<>();
+    /** What each recall covers that may yet take effect. */
+    private final List<Predicate<Letter>> recalls = new ArrayList<>();
 
-    NeverLost(World world, Map<Long, Letter> letters, Set<String> retiring) {
+    private final Set<Long> recalled = new HashSet<>();
+
+    NeverLost(World world, Map<Long, Letter> letters, Set<String> retiring, Purges purges) {
         super(world);
         this.letters = letters;
         this.retiring = retiring;
+        this.purges = purges;
     }
 
     @Override
@@ -34,6 +44,9 @@ public final class NeverLost extends Checker {
             Letter letter = new Letter(id, agent, agent, receiver);
             letters.put(id, letter);
             underWay.put(id, letter);
+            if (recalls.stream().anyMatch(recall -> recall.test(letter))) {
+                recalled.add(id);
+            }
         } else if (deed instanceof Step.Created created) {
             creations.add(new Pair(agent, created.name()));
         } else if (deed instanceof Step.Applied(String sender, long id)) {
@@ -41,14 +54,48 @@ public final class NeverLost extends Checker {
         } else if (deed instanceof Step.Returned(String receiver, long id)) {
             end(id, agent, receiver, "returned");
             require(
-                    retiring.contains(receiver) || creations.contains(new Pair(agent, receiver)),
-                    () -> "letter " + id + " came back to " + agent + ", though " + receiver + " has not retired");
+                    mayReturn(agent, receiver, id),
+                    () -> "letter " + id + " came back to " + agent + ", though " + receiver
+                            + " has not retired and nobody recalled it");
         }
+    }
+
+    private boolean mayReturn(String sender, String receiver, long id) {
+        return retiring.contains(receiver) || recalled.contains(id) || creations.contains(new Pair(sender, receiver));
+    }
+
+    /** From its receiver's mailbox, or from its sender's once it had come back. */
+    private boolean mayBePurged(Letter letter) {
+        return purges.cover(letter)
+                || (purges.cover(letter, letter.sender())
+                        && mayReturn(letter.sender(), letter.receiver(), letter.id()));
+    }
+
+    /**
+     * An operator is about to recall the sender's mail for that receiver, or for all. Run the result once the order is
+     * answered: it covers no mail that is sent after that.
+     */
+    public Runnable recalling(String sender, @Nullable String receiver) {
+        Predicate<Letter> recall = letter -> letter.sender().equals(sender)
+                && (receiver == null || letter.receiver().equals(receiver));
+        underWay.values().stream().filter(recall).forEach(letter -> recalled.add(letter.id()));
+        recalls.add(recall);
+        return () -> recalls.remove(recall);
+    }
+
+    /** The agents' letters that are neither applied nor returned. */
+    public List<Letter> underWay() {
+        return List.copyOf(underWay.values());
     }
 
     /** A client was told that this letter will never be applied. */
     public void refused(Letter letter) {
         end(letter.id(), letter.sender(), letter.receiver(), "refused");
+    }
+
+    /** It was in a mailbox that has been purged, perhaps more than once. */
+    void purged(Letter letter) {
+        fates.putIfAbsent(letter.id(), "purged");
     }
 
     /** A client was told that the agent has retired. */
@@ -82,6 +129,9 @@ public final class NeverLost extends Checker {
 
     @Override
     Optional<String> owed() {
-        return underWay.values().stream().findFirst().map(letter -> letter + " was neither applied nor returned");
+        return underWay.values().stream()
+                .filter(letter -> !mayBePurged(letter))
+                .findFirst()
+                .map(letter -> letter + " was neither applied nor returned");
     }
 }

@@ -59,6 +59,9 @@ public record Step(String host, long incarnation, long before, long after, List<
     @Tag(20)
     public record AskedToHop(String host) implements Deed {}
 
+    @Tag(24)
+    public record AskedToStay(boolean staying) implements Deed {}
+
     @Tag(22)
     public record AskedToRead(String id, boolean shared) implements Deed {}
 

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A server: the production steward, and the members that it starts. */
 public final class SimServer {
+    public static final long AMPLE_MEMORY = 16L << 30;
+
     /** A member, with its thread and its state machine. */
     public record Running(SimNode thread, Member<?> member, Service<?> service) {
         /** Null unless it leads a depot. */
@@ -47,7 +49,7 @@ public final class SimServer {
     private final ClusterMap seed;
     private final SortedMap<Integer, Running> running = new TreeMap<>();
     private Folder folder;
-    private long memoryBytes = 16L << 30;
+    private long memoryBytes = AMPLE_MEMORY;
     private @Nullable ServerSupervisor steward;
 
     SimServer(SimCluster cluster, ClusterMap.Server server, ClusterMap seed) {

@@ -49,6 +49,9 @@ public final class Load {
         create("brief-", stage.dice.between(0, 4));
         world.repeat(700 * World.MILLI, () -> true, operator::makeRounds);
         world.repeat(4 * World.SECOND, stage::busy, operator::meddle);
+        if (stage.extras.recall()) {
+            world.repeat(300 * World.MILLI, stage::busy, operator::recall);
+        }
         for (int left = stage.dice.between(1, 3); left > 0; left--) {
             runClient(cluster.addClientMachine());
         }

@@ -4,6 +4,7 @@ import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.sim.check.Letter;
 import dev.hopmail.sim.world.World;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,26 @@ final class Operator {
         }
     }
 
+    /** Races a letter that is on its way. It spares creations, since others already write to the names that they promise. */
+    void recall() {
+        boolean creations = stage.habits.create() > 0;
+        List<Letter> letters = stage.ledger.neverLost().underWay().stream()
+                .filter(letter -> !creations || !Worker.mayRetire(letter.receiver()))
+                .toList();
+        if (letters.isEmpty()) {
+            return;
+        }
+        Letter letter = stage.dice.pick(letters);
+        String sender = letter.sender();
+        String receiver = creations || stage.dice.chance(0.5) ? letter.receiver() : null;
+        Runnable answered = stage.ledger.neverLost().recalling(sender, receiver);
+        stage.call(sender, () -> client.recall(sender, receiver, false), _ -> answered.run(), problem -> {
+            if (problem == Problem.CONFLICT) {
+                answered.run();
+            }
+        });
+    }
+
     private void retire(String agent) {
         stage.call(agent, () -> client.retire(agent), _ -> {}, problem -> {
             if (problem != Problem.RETIRED) {
@@ -69,12 +90,31 @@ final class Operator {
 
     private void attend(AgentInfo agent) {
         String name = agent.name();
-        if (agent.phase() == AgentInfo.Phase.PAUSED) {
+        boolean paused = agent.phase() == AgentInfo.Phase.PAUSED;
+        if (paused && stage.busy() && stage.dice.chance(stage.extras.purge())) {
+            purge(name);
+        } else if (paused) {
             stage.call(name, () -> client.resume(name), _ -> stage.world.reach("paused agent resumed"), _ -> {});
         }
         if (agent.unfinishedEffects() > 0) {
             stage.call(name, () -> client.inspect(name), this::resolve, _ -> {});
         }
+    }
+
+    private void purge(String agent) {
+        List<Letter> saved = stage.ledger.purging(agent);
+        stage.call(
+                agent,
+                () -> client.purge(agent),
+                _ -> {
+                    stage.world.reach("mailbox purged");
+                    stage.ledger.purged(agent, saved);
+                },
+                problem -> {
+                    if (problem == Problem.CONFLICT) {
+                        stage.ledger.purgeRefused(agent);
+                    }
+                });
     }
 
     private void resolve(AgentInfo agent) {

@@ -21,15 +21,17 @@ public final class Stage {
     final Dice dice;
     final Ledger ledger;
     final Habits habits;
+    final Extras extras;
     final List<String> hosts;
     private final Set<String> failing = new HashSet<>();
     private boolean busy = true;
 
-    public Stage(World world, Ledger ledger, Habits habits, List<String> hosts) {
+    public Stage(World world, Ledger ledger, Habits habits, Extras extras, List<String> hosts) {
         this.world = world;
         this.dice = world.dice();
         this.ledger = ledger;
         this.habits = habits;
+        this.extras = extras;
         this.hosts = hosts;
     }
 

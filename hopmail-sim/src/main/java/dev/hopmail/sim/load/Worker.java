@@ -112,7 +112,7 @@ public final class Worker implements Agent {
 
     @Override
     public void onUndeliverable(Turn turn, Undeliverable returned) {
-        stage.world.reach("mail returned");
+        stage.world.reach(returned.reason().contains("recalled") ? "mail recalled" : "mail returned");
         act(turn, () -> deeds.add(new Step.Returned(returned.receiver(), Letter.idOf(returned.payload()))));
     }
 
@@ -174,6 +174,9 @@ public final class Worker implements Agent {
                     .before(turn.now().plusNanos(dice.anyScale(World.MILLI, 2 * World.SECOND)));
             deeds.add(new Step.AskedToRead(turn.read(read), kind.shared));
         }
+        if (dice.chance(stage.extras.stay())) {
+            stayOrRoam(turn);
+        }
         if (dice.chance(habits.create())) {
             create(turn);
         }
@@ -186,6 +189,17 @@ public final class Worker implements Agent {
     /** Some agents always stay, so that the load never dies out. */
     static boolean mayRetire(String agent) {
         return agent.startsWith("brief");
+    }
+
+    private void stayOrRoam(Turn turn) {
+        boolean staying = dice.chance(0.7);
+        if (staying) {
+            stage.world.reach("asked to stay");
+            turn.stay();
+        } else {
+            turn.roam();
+        }
+        deeds.add(new Step.AskedToStay(staying));
     }
 
     private void hop(Turn turn, String host) {

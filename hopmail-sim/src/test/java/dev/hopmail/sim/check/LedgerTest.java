@@ -3,11 +3,15 @@ package dev.hopmail.sim.check;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Connector;
+import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
 import dev.hopmail.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Plants each kind of wrong answer, and sees the right checker catch it. */
 class LedgerTest {
@@ -84,6 +88,68 @@ class LedgerTest {
         commit("a", new Step.TimerSet("t", 1), new Step.TimerCancelled("t"));
         commit("a", new Step.TimerFired("t", 1));
         expect("TimersOnce");
+    }
+
+    private void arrive(String host, int incarnation, Arrival.Cause cause, Step.Deed deed) {
+        List<Step.Deed> deeds = List.of(new Step.Arrived(host, incarnation, cause), deed);
+        commit("a", incarnation, new Step(host, incarnation, incarnation - 1, incarnation, deeds));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LOCAL_BREAKER,REFUSED", "LOCAL_BREAKER,UNKNOWN", "COIL,REFUSED"})
+    void aLocalEffectThatIsGivenUpForAHop(DeviceKind kind, Outcome.Status status) {
+        arrive("h1", 1, Arrival.Cause.CREATED, new Step.Commanded("a#1", kind, "", "d", 1, false));
+        arrive("h2", 2, Arrival.Cause.HOPPED, new Step.Heard("a#1", status));
+        expect("may be given up false");
+    }
+
+    @Test
+    void aCrashExcusesOnlyTheEffectsThatItCutShort() {
+        arrive("h1", 1, Arrival.Cause.CREATED, new Step.Commanded("a#1", DeviceKind.LOCAL_BREAKER, "", "d", 1, false));
+        arrive("h2", 2, Arrival.Cause.RECOVERED, new Step.Heard("a#1", Outcome.Status.REFUSED));
+        arrive("h3", 3, Arrival.Cause.HOPPED, new Step.Commanded("a#2", DeviceKind.LOCAL_BREAKER, "", "d", 2, false));
+        world.runFor(1);
+        commit("a", 4, new Step("h3", 3, 3, 4, List.of(new Step.Heard("a#2", Outcome.Status.REFUSED))));
+        expect("a#2 is REFUSED");
+    }
+
+    @Test
+    void aStayingAgentThatIsRescued() {
+        arrive("h1", 1, Arrival.Cause.CREATED, new Step.AskedToStay(true));
+        arrive("h2", 2, Arrival.Cause.RECOVERED, new Step.AskedToStay(false));
+        expect("Stays");
+    }
+
+    @Test
+    void mailThatComesBackThoughItWasSentAfterTheRecall() {
+        commit("s", new Step.Sent("a", 1));
+        ledger.neverLost().recalling("s", "a").run();
+        commit("s", new Step.Sent("a", 2), new Step.Returned("a", 1));
+        world.runFor(1);
+        commit("s", new Step.Returned("a", 2));
+        expect("nobody recalled it");
+    }
+
+    @Test
+    void recalledMailThatIsLostOrHasBothFates() {
+        commit("s", new Step.Sent("a", 1));
+        ledger.neverLost().recalling("s", null).run();
+        assertThat(ledger.owed().orElseThrow()).contains("neither applied nor returned");
+        commit("s", new Step.Returned("a", 1));
+        commit("a", new Step.Applied("s", 1));
+        expect("returned and then applied");
+    }
+
+    @Test
+    void purgedMailThatIsAppliedAndLaterMailThatIsNot() {
+        Letter before = ledger.outsideLetter("ops", "ops", "a");
+        ledger.appliedOnce().acknowledged(before);
+        ledger.purged("a", ledger.purging("a"));
+        assertThat(ledger.owed()).isEmpty();
+        ledger.appliedOnce().acknowledged(ledger.outsideLetter("ops", "ops", "a"));
+        assertThat(ledger.owed()).isPresent();
+        commit("a", new Step.Applied("@ops", before.id()));
+        expect("purged and then applied");
     }
 
     @Test
