@@ -31,9 +31,7 @@ public record DepotStatus(
     /**
      * Something that needs an operator.
      *
-     * @param kind {@code paused}, {@code unknown-effect}, {@code failing-effect}, {@code hop-held},
-     * {@code unknown-receiver}, {@code backlog}, {@code jammed},
-     *     {@code unseated}, {@code parked} or {@code clock-skew}
+     * @param kind one of the causes that docs/monitoring.md lists, such as {@code paused} or {@code overloaded}
      * @param subject an agent or a host
      */
     public record Alert(String kind, String subject, String detail) {}

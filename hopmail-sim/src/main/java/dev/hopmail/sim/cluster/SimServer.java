@@ -32,7 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A server: the production steward, and the members that it starts. */
+/** A server: the production supervisor, and the members that it starts. */
 public final class SimServer {
     public static final long AMPLE_MEMORY = 16L << 30;
 
