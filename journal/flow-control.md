@@ -68,8 +68,16 @@ On three saturated servers (`fleet-1000.toml`), [the rule for slow servers](slow
 in turn, 38 times, and the worst five seconds committed 22,000 messages a second of 80,000. Now a line that carries as much as ever through
 a queue is excused, and a member whose own lines are delayed is no relief.
 
+## Delay that is not the depot's
+
+At 12,000 messages a second on a jittery machine, depots said that they were overloaded. One lucky commit set the base delay, ordinary
+jitter then looked like a queue, and the window was cut to its floor. A commit with under 256 KiB in flight now only teaches the
+window what the path's delay is. On `depot-outage.toml`, bystanders' p99 was 86 ms in one run before, and 26, 32 and 50 after, with other changes between.
+
 ## Wrong guesses
 
+- That a depot which is behind and has grown by an eighth is attracting agents. After a cold start every depot had, through creations, so each
+  let in one hop at a time from each other. `steady.toml` then completed 13% of its hops at full rate. Depots that are equally pressed now exchange freely.
 - That a window could start at its largest, and double while idle. A sudden burst filled it before any delay was seen.
 - That a parked queue needs no probes. The model found two agents stuck at their caps, each holding a letter that was saved but never answered.
 - That each sender could ask the home about a depot that is out of reach. That was three lookups for each waiting message. Now a depot asks once for each receiver.
