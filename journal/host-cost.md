@@ -59,6 +59,19 @@ No profile was chosen, and all five checks held. Each row is one run, in which t
 
 The arrival is worse than it was, probably since twelve hosts compile the code for hops at once. Hosts with cores of their own were not measured.
 
+## Why the optimising compiler is off by default
+
+The figures marked "now" above have it on. On machines of 8 cores shared by all processes, its first minutes cost far more
+than its gain was worth, since the tail under hops and crashes comes before cost. Each figure is a run's p99 in ms.
+
+| Workload | 0.2.0 | Quick compiler only | With the optimising compiler |
+|---|---|---|---|
+| `chase.toml` at half its rate, 48 hosts | 107, 190 | 404, 547 | 6,230, 20,726 |
+| The first minute of `crash.toml`, 30 hosts | 68, 120 | 77, 87 | 4,694, 11,141 |
+
+With it, 5,000 hosts on 75 machines started in 73 and 89 s against 42, and saturated those machines for two minutes. Once warm
+they used about 0.033 cores each, against 0.050. It stays as the profile `warm-host`.
+
 ## Heavy turns
 
 Beside eight agents that each rewrote 2 MiB, a bystander fired 2 of its 100 timers, since one heavy turn filled its host's
