@@ -25,6 +25,7 @@ final class QuietWait {
     private long returnsDeadline;
 
     private long returnsDue;
+    private long leastReturnsDue = Long.MAX_VALUE;
     private long workLeft;
     private long residents;
     private boolean countable;
@@ -47,9 +48,9 @@ final class QuietWait {
             boolean last = stage.board().now() >= deadline;
             // A look makes each depot count all its agents, which would slow the draining.
             if (last || census.turns() == turns) {
-                long dueBefore = returnsDue;
                 look();
-                if (returnsDue != dueBefore) {
+                if (returnsDue < leastReturnsDue && (returnsDue > 0 || leastReturnsDue != Long.MAX_VALUE)) {
+                    leastReturnsDue = returnsDue;
                     returnsDeadline = stage.board().now() + RETURNS_PATIENCE_MICROS;
                 }
                 last &= workLeft > 0 || stage.board().now() >= returnsDeadline;

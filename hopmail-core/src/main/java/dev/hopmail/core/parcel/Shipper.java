@@ -68,14 +68,16 @@ public final class Shipper {
     }
 
     /**
- * Whether that depot would take one more agent that only asked to go there. Between two that are as pressed as each
- * other hops go freely, or depots that all fell behind while agents were being created would shut each other out.
- */
-public boolean welcomesHop(int target) {
-    Debt debt = debts.get(target);
-    int granted = context.grantFrom(target).hops();
-    return debt == null || debt.parcels < Math.max(1, granted) || context.grantFrom(context.group()).hops() <= granted;
-}
+     * Whether that depot would take one more agent that only asked to go there. Between two that are as pressed as each
+     * other hops go freely, or depots that all fell behind while agents were being created would shut each other out.
+     */
+    public boolean welcomesHop(int target) {
+        Debt debt = debts.get(target);
+        int granted = context.grantFrom(target).hops();
+        return debt == null
+                || debt.parcels < Math.max(1, granted)
+                || context.grantFrom(context.group()).hops() <= granted;
+    }
 
     /** How many parcels are on their way to that depot. */
     public int parcelsTo(int target) {
