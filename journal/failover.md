@@ -31,7 +31,7 @@ row has the rows in bold above it. A run gives four recoveries, in ms; in the fi
 Single runs on such a machine cannot rank the small steps. Those were kept because each removes work that the profile showed.
 
 The builds then ran alternately with `dc75fbf`, three times each, on machines of an older generation. Each row had its own machine,
-so compare only within a row. These are medians and ranges, in ms. [Performance](../docs/performance.md#faults-and-storms) has the
+so compare only within a row. These are medians and ranges, in ms. [The figures of 0.2.0](figures-0.2.0.md#faults-and-storms) have the
 full workloads.
 
 | With district size 1 | Commit | Before | After |

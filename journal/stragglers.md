@@ -18,7 +18,7 @@ heard, both were lost, and the next repeat came a second later. An outside clien
 | Followers keep links to other groups' leaders, to spare the handshakes | Not built. It multiplies links that already grow with the square of the groups |
 | **Whoever sends to an unconfirmed leader keeps the frames for a second, and passes them on to the real one** | In three kills, recovery took 426, 742 and 755 ms, and no message took over 656 ms |
 
-[Faults](../docs/faults.md) has the full runs.
+[The figures of 0.2.0](figures-0.2.0.md#fault-workloads-on-several-machines) have the full runs.
 
 ## What failed
 
