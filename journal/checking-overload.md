@@ -54,3 +54,11 @@ All mail was applied once and in order, the hops went on, and a repeat on the ol
 `shared`, and those of an agent that had never moved, were confirmed under their old ids. Each local effect of an agent that had been moved
 ended as unknown, one after the other, even one that had never been tried. The client worked with the new jars, and the server refused
 the old ones by their link version. Stored values all read, and a raw map of `Long`s could no longer be written.
+
+## After the last fixes
+
+Seed 21 found that a device's read passed commands that were held behind one whose outcome was unknown. `43002ba` fixed it.
+
+On `9d99375` every promise held in four runs of four on one machine, on both layouts. Two had floods, whose turns a second before and after the
+faults were 34,497 and 18,141, and 50,508 and 32,971. Every promise also held in one run on seven machines, with floods, power cuts, partitions and
+a pause: 97,380 and 73,110.
