@@ -38,6 +38,8 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Large frames on narrow lines](fragments.md) |
 | | [A server's wake-ups](wake-ups.md) |
 | | [Scale](scale.md) |
+| | [The figures of 0.2.0](figures-0.2.0.md) |
+
 | | [The fleet before 0.2.0, and beside it](fleet-0.2.0.md) |
 
 | **Checking** | [The simulator](simulator.md) |

@@ -123,7 +123,7 @@ Measured in the first 5,000-host run, at 40 agents and 80 messages a second for 
 
 Give servers 8 cores: a cold one needs them to compile while it serves. Keep a district at or below 100 hosts, and add
 servers until the round trip between them under load is near its idle value. At 5,000 hosts that took 75: a short run on 50
-had a p99 of 26.5 ms. Three servers at 20,000 messages a second each [recovered late](../docs/faults.md#servers).
+had a p99 of 26.5 ms. Three servers at 20,000 messages a second each [recovered late](figures-0.2.0.md#servers).
 
 | Hosts | Messages a second | Districts | Servers | Hosts' cores | |
 |---|---|---|---|---|---|
