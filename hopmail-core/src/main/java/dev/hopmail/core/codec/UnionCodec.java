@@ -46,6 +46,10 @@ final class UnionCodec extends Codec<Object> {
 
     @Override
     public void write(Out out, Object value) {
+        if (value instanceof Preencoded encoded) {
+            encoded.copyTo(out);
+            return;
+        }
         Integer tag = tags.get(value.getClass());
         if (tag == null) {
             throw new IllegalArgumentException(value.getClass() + " is not listed in " + type);

@@ -7,6 +7,8 @@ import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.FrameBytes;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +19,20 @@ import org.jspecify.annotations.Nullable;
 public final class FrameReader {
     private final ByteQueue records = new ByteQueue();
     private final ByteQueue fragments = new ByteQueue();
+    private final FrameBytes undecoded = new FrameBytes();
+    private final IntPredicate inPlace;
     private int lastBytes;
     private boolean sawFragment;
     private boolean sawReceipt;
+
+    public FrameReader() {
+        this(_ -> false);
+    }
+
+    /** Gives the frames whose tags pass as {@link FrameBytes}. */
+    FrameReader(IntPredicate inPlace) {
+        this.inPlace = inPlace;
+    }
 
     public void append(byte[] bytes) {
         records.tail().writeRaw(bytes, 0, bytes.length);
@@ -34,7 +47,8 @@ public final class FrameReader {
 
     /** What comes before the records: one value behind a length of 32 bits. Null if it is not all here yet. */
     public <T> @Nullable T greeting(Codec<T> codec, int mostBytes) {
-        return nextWithLength(records, codec, mostBytes);
+        int length = takeWithLength(records, mostBytes);
+        return length < 0 ? null : decode(codec, records.array(), records.start() - length, length);
     }
 
     /** Null if no whole frame is here. One that is too large is refused by its first fragment. */
@@ -51,23 +65,31 @@ public final class FrameReader {
                 sawReceipt = true;
             } else if (header != length) {
                 fragments.tail().writeRaw(records.array(), from, length);
-                Frame whole = nextWithLength(fragments, Wire.FRAMES, mostBytes);
-                sawFragment = whole == null;
-                if (whole != null && fragments.size() > 0) {
+                int whole = takeWithLength(fragments, mostBytes);
+                sawFragment = whole < 0;
+                if (whole >= 0 && fragments.size() > 0) {
                     throw new MalformedException("a fragment goes on past its frame");
-                } else if (whole != null) {
-                    return whole;
+                } else if (whole >= 0) {
+                    return frame(fragments.array(), fragments.start() - whole, whole);
                 }
             } else if (length > 0) {
-                return decode(Wire.FRAMES, records.array(), from, length);
+                return frame(records.array(), from, length);
             }
         }
         return null;
     }
 
-    private <T> @Nullable T nextWithLength(ByteQueue queue, Codec<T> codec, int mostBytes) {
+    private Frame frame(byte[] bytes, int from, int length) {
+        lastBytes = length;
+        return length > 0 && inPlace.test(bytes[from] & 0xFF)
+                ? undecoded.at(bytes, from, length)
+                : decode(Wire.FRAMES, bytes, from, length);
+    }
+
+    /** Passes over a length and that many bytes. Gives the length, or -1 if they are not all here yet. */
+    private static int takeWithLength(ByteQueue queue, int mostBytes) {
         if (queue.size() < Integer.BYTES) {
-            return null;
+            return -1;
         }
         int length = Wire.length(queue.array(), queue.start());
         if (length < 0 || length > mostBytes) {
@@ -75,14 +97,13 @@ public final class FrameReader {
                     "a frame of " + Integer.toUnsignedString(length) + " bytes is over the limit of " + mostBytes);
         }
         if (queue.size() - Integer.BYTES < length) {
-            return null;
+            return -1;
         }
         queue.skip(Integer.BYTES + length);
-        return decode(codec, queue.array(), queue.start() - length, length);
+        return length;
     }
 
-    private <T> T decode(Codec<T> codec, byte[] bytes, int from, int length) {
-        lastBytes = length;
+    private static <T> T decode(Codec<T> codec, byte[] bytes, int from, int length) {
         In in = new In(bytes, from, length);
         T value;
         try {

@@ -8,6 +8,11 @@ import dev.hopmail.core.node.Node;
 public interface LinkOwner extends Env {
     Node node();
 
+    /** As {@link Node#readsInPlace}. */
+    default boolean readsInPlace(int tag) {
+        return node().readsInPlace(tag);
+    }
+
     /** Gives the node a frame, which took that many bytes. */
     default void deliver(StreamLink link, Frame frame, int bytes) {
         node().receive(link, frame);

@@ -3,6 +3,7 @@ package dev.hopmail.core.link;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.node.Link;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,7 @@ public abstract class StreamLink implements Link {
     private record Waiter(long bytes, Runnable task) {}
 
     protected final FrameQueue queue;
-    protected final FrameReader reader = new FrameReader();
+    protected final FrameReader reader;
     private final LinkOwner owner;
     private final List<Waiter> waiters = new ArrayList<>(0);
     private long receiptAt;
@@ -24,6 +25,7 @@ public abstract class StreamLink implements Link {
 
     protected StreamLink(LinkOwner owner) {
         this.owner = owner;
+        reader = new FrameReader(owner::readsInPlace);
         queue = new FrameQueue(owner.fragmentBytes());
         receiptAt = owner.nanos() - RECEIPT_NANOS;
     }
@@ -88,7 +90,7 @@ public abstract class StreamLink implements Link {
     protected final void readFrames() {
         for (Frame frame = nextFrame(); frame != null; frame = nextFrame()) {
             heard = true;
-            owner.deliver(this, frame, reader.lastBytes());
+            deliver(frame);
             if (frame instanceof CallFrame.Call && backlogBytes() > MOST_UNREAD_ANSWER_BYTES) {
                 pause();
             }
@@ -102,6 +104,18 @@ public abstract class StreamLink implements Link {
             }
             heard = true;
             owner.node().arriving(this);
+        }
+    }
+
+    private void deliver(Frame frame) {
+        try {
+            owner.deliver(this, frame, reader.lastBytes());
+        } catch (MalformedException e) {
+            // Any other frame was checked as it was decoded, so the fault is the node's own.
+            if (!(frame instanceof FrameBytes)) {
+                throw e;
+            }
+            refuse("it sent a malformed frame: " + e.getMessage());
         }
     }
 

@@ -9,6 +9,11 @@ public interface Node {
 
     void receive(Link link, Frame frame);
 
+    /** Whether it wants the next frame, which has that tag, as {@link FrameBytes}. */
+    default boolean readsInPlace(int tag) {
+        return false;
+    }
+
     /** A large frame is on its way over that link, in either direction, so the peer is alive. */
     default void arriving(Link link) {}
 

@@ -1,10 +1,13 @@
 package dev.hopmail.sim.world;
 
 import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.link.StreamLink;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Node;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -19,6 +22,12 @@ import java.util.function.BiFunction;
 /** Who can reach whom, and how well. */
 public final class Network {
     private static final Codec<Frame> FRAMES = Codec.of(Frame.class);
+    private static final ClassValue<Integer> TAGS = new ClassValue<>() {
+        @Override
+        protected Integer computeValue(Class<?> type) {
+            return type.getAnnotation(Tag.class).value();
+        }
+    };
     private static final long CONNECT_TIMEOUT_NANOS = 2 * World.SECOND;
     private static final long CONNECT_RETRY_NANOS = 250 * World.MILLI;
 
@@ -218,8 +227,16 @@ public final class Network {
     private void hand(SimNode to, StreamLink link, Frame frame, int bytes) {
         if (!link.ended() && admit(sender(link), to.process().machine(), frame, bytes)) {
             world.trace(() -> SimNode.name(sender(link), link.peerGroup()) + " > " + to + " " + Printer.print(frame));
-            to.node().receive(link, forger.apply(sender(link), frame));
+            to.node().receive(link, asWanted(to.node(), forger.apply(sender(link), frame)));
         }
+    }
+
+    private static Frame asWanted(Node node, Frame frame) {
+        if (!node.readsInPlace(TAGS.get(frame.getClass()))) {
+            return frame;
+        }
+        byte[] bytes = FRAMES.encode(frame);
+        return new FrameBytes().at(bytes, 0, bytes.length);
     }
 
     private boolean admit(SimMachine from, SimMachine to, Frame frame, int bytes) {

@@ -118,6 +118,12 @@ public final class SimNode implements LinkOwner {
         }
     }
 
+    /** The network taps and forges decoded frames, and encodes them again for a node that asks. */
+    @Override
+    public boolean readsInPlace(int tag) {
+        return false;
+    }
+
     /** What a trunk carries is charged for, tapped and weathered once, when it reaches its member. */
     @Override
     public void deliver(StreamLink link, Frame frame, int bytes) {
