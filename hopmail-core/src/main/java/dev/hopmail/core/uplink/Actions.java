@@ -1,5 +1,6 @@
 package dev.hopmail.core.uplink;
 
+import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.CodedBy;
 import dev.hopmail.core.codec.In;
@@ -92,9 +93,14 @@ public abstract sealed class Actions {
         }
     }
 
-    /** Encodes each action as it is added, so later changes to that action's arrays do not reach it. */
+    /**
+     * Encodes each action as it is added, so later changes to that action's arrays do not reach it. The common ones need
+     * no record, and have the layouts that {@link ActionReader} gives.
+     */
     public static final class Draft extends Actions {
         private final Out bytes;
+        // Of whole actions. A handler that carries on after a stack overflow must not send half of one.
+        private int size;
         private int count;
         private long weight;
 
@@ -103,17 +109,63 @@ public abstract sealed class Actions {
         }
 
         public void add(Action action) {
-            int start = bytes.size();
-            int more = action.weight();
-            try {
-                ActionReader.ACTIONS.write(bytes, action);
-            } catch (Throwable failure) {
-                // A handler that carries on, as after a stack overflow, must not send half an action.
-                bytes.resize(start);
-                throw failure;
+            bytes.resize(size);
+            ActionReader.ACTIONS.write(bytes, action);
+            end(action.weight());
+        }
+
+        public void put(String key, byte[] value) {
+            begin(Action.PUT).writeString(key);
+            bytes.writeBytes(value);
+            end(value.length);
+        }
+
+        public void patch(String key, int offset, byte[] patch) {
+            begin(Action.PATCH).writeString(key);
+            bytes.writeInt(offset);
+            bytes.writeBytes(patch);
+            end(patch.length);
+        }
+
+        /** A send that creates no agent. */
+        public void send(String receiver, Payload payload, @Nullable String traceparent) {
+            begin(Action.SEND).writeString(receiver);
+            writePayload(payload);
+            bytes.writeBoolean(traceparent != null);
+            if (traceparent != null) {
+                bytes.writeString(traceparent);
             }
+            bytes.writeBoolean(false);
+            end(HostFrame.Turned.OVERHEAD + payload.bytes().length);
+        }
+
+        public void setTimer(String name, long dueMicros, Payload payload) {
+            begin(Action.SET_TIMER).writeString(name);
+            bytes.writeLong(dueMicros);
+            writePayload(payload);
+            end(payload.bytes().length);
+        }
+
+        public void note(byte[] note) {
+            begin(Action.NOTE).writeBytes(note);
+            end(0);
+        }
+
+        private Out begin(int tag) {
+            bytes.resize(size);
+            bytes.writeByte(tag);
+            return bytes;
+        }
+
+        private void writePayload(Payload payload) {
+            bytes.writeString(payload.kind());
+            bytes.writeBytes(payload.bytes());
+        }
+
+        private void end(int addedWeight) {
+            size = bytes.size();
             count++;
-            weight += more;
+            weight += addedWeight;
         }
 
         public int count() {
@@ -125,7 +177,7 @@ public abstract sealed class Actions {
         }
 
         public void clear() {
-            bytes.clear();
+            size = 0;
             count = 0;
             weight = 0;
         }
@@ -148,7 +200,7 @@ public abstract sealed class Actions {
         @Override
         void write(Out out) {
             out.writeInt(count);
-            out.writeRaw(bytes.array(), 0, bytes.size());
+            out.writeRaw(bytes.array(), 0, size);
         }
     }
 

@@ -84,7 +84,7 @@ public final class Memory {
     }
 
     /** Sets a value to a copy of that range. */
-    void put(String key, byte[] source, int from, int length) {
+    public void put(String key, byte[] source, int from, int length) {
         byte[] old = value(key);
         if (old != null && old.length == length) {
             System.arraycopy(source, from, old, 0, length);
@@ -94,7 +94,7 @@ public final class Memory {
     }
 
     /** Copies that range into a value. */
-    void patch(String key, int offset, byte[] source, int from, int length) {
+    public void patch(String key, int offset, byte[] source, int from, int length) {
         byte[] value = value(key);
         // A sound host has checked the range. A faulty one must not be able to stop the depot.
         if (value != null && offset >= 0 && offset <= value.length - length) {
@@ -144,15 +144,19 @@ public final class Memory {
     }
 
     private void set(Action.SetTimer timer) {
-        cancel(timer.name());
-        Slot slot = slot(timer.name());
+        setTimer(timer.name(), timer.dueMicros(), timer.payload());
+    }
+
+    public void setTimer(String name, long dueMicros, Payload payload) {
+        cancel(name);
+        Slot slot = slot(name);
         if (slot == null) {
-            slot = new Slot(timers.isEmpty() ? timer.name().intern() : timer.name());
+            slot = new Slot(timers.isEmpty() ? name.intern() : name);
             timers.put(slot.name, slot);
         }
-        slot.dueMicros = Math.max(1, timer.dueMicros());
-        if (!slot.payload.equals(timer.payload())) {
-            slot.payload = timer.payload();
+        slot.dueMicros = Math.max(1, dueMicros);
+        if (!slot.payload.equals(payload)) {
+            slot.payload = payload;
         }
         if (latest == null) {
             latest = slot;

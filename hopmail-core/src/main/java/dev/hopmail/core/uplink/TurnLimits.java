@@ -2,6 +2,7 @@ package dev.hopmail.core.uplink;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.mail.Spawn;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
@@ -29,25 +30,48 @@ public final class TurnLimits {
 
     /** Checks one action, and gives what it counts toward its turn: never less than it encodes to. */
     public static long measure(Action action) {
-        return ACTION_BYTES
-                + switch (action) {
-                    case Action.Patch patch -> name("a key's", patch.key()) + patch.bytes().length;
-                    case Action.Send send -> measureSend(send);
-                    case Action.Put put -> name("a key's", put.key()) + put.value().length;
-                    case Action.SetTimer timer -> name("a timer's", timer.name()) + payload(timer.payload());
-                    case Action.CancelTimer cancel -> name("a timer's", cancel.name());
-                    case Action.Remove remove -> name("a key's", remove.key());
-                    case Action.Reply reply -> payload(reply.payload());
-                    case Action.Hop hop -> name("a host's", hop.host());
-                    case Action.Act act ->
-                        name("a connector's", act.connector())
-                                + name("a device's", act.device())
-                                + (act.host().isEmpty() ? 0 : name("a host's", act.host()))
-                                + traceparent(act.traceparent())
-                                + payload(act.command());
-                    case Action.Note note -> note.note().length;
-                    case Action.Retire _, Action.Stay _ -> 0;
-                };
+        return switch (action) {
+            case Action.Patch patch -> measureWrite(patch.key(), patch.bytes());
+            case Action.Send(String receiver, Payload payload, String traceparent, Spawn spawn) ->
+                measureSend(receiver, payload, traceparent)
+                        + (spawn == null ? 0 : name("a type's", spawn.type()) + name("a host's", spawn.host()));
+            case Action.Put put -> measureWrite(put.key(), put.value());
+            case Action.SetTimer timer -> measureTimer(timer.name(), timer.payload());
+            case Action.CancelTimer cancel -> measureTimer(cancel.name(), Payload.EMPTY);
+            case Action.Remove remove -> ACTION_BYTES + name("a key's", remove.key());
+            case Action.Reply reply -> ACTION_BYTES + payload(reply.payload());
+            case Action.Hop hop -> ACTION_BYTES + name("a host's", hop.host());
+            case Action.Act act ->
+                ACTION_BYTES
+                        + name("a connector's", act.connector())
+                        + name("a device's", act.device())
+                        + (act.host().isEmpty() ? 0 : name("a host's", act.host()))
+                        + traceparent(act.traceparent())
+                        + payload(act.command());
+            case Action.Note note -> measureNote(note.note());
+            case Action.Retire _, Action.Stay _ -> ACTION_BYTES;
+        };
+    }
+
+    /** As {@link #measure}, for a put or a patch. */
+    public static long measureWrite(String key, byte[] data) {
+        return ACTION_BYTES + name("a key's", key) + data.length;
+    }
+
+    public static long measureTimer(String name, Payload payload) {
+        return ACTION_BYTES + name("a timer's", name) + payload(payload);
+    }
+
+    public static long measureNote(byte[] note) {
+        return (long) ACTION_BYTES + note.length;
+    }
+
+    public static long measureSend(String receiver, Payload payload, @Nullable String traceparent) {
+        long size = ACTION_BYTES + name("an agent's", receiver) + payload(payload);
+        if (receiver.charAt(0) == '@') {
+            Limits.checkName("an agent's", receiver);
+        }
+        return size + traceparent(traceparent);
     }
 
     private static long traceparent(@Nullable String header) {
@@ -56,19 +80,6 @@ public final class TurnLimits {
         }
         require(header.length() <= Limits.NAME_CHARS, "a traceparent's length", Limits.NAME_CHARS);
         return encoded(header);
-    }
-
-    private static long measureSend(Action.Send send) {
-        long size = name("an agent's", send.receiver()) + payload(send.payload());
-        if (send.receiver().charAt(0) == '@') {
-            Limits.checkName("an agent's", send.receiver());
-        }
-        size += traceparent(send.traceparent());
-        if (send.spawn() != null) {
-            size += name("a type's", send.spawn().type())
-                    + name("a host's", send.spawn().host());
-        }
-        return size;
     }
 
     private static long payload(Payload payload) {

@@ -60,7 +60,17 @@ public class ActionsTest {
         for (int round = 0; round < 1_000; round++) {
             List<Action> actions = actions();
             draft.clear();
-            actions.forEach(draft::add);
+            for (Action action : actions) {
+                switch (action) {
+                    case Action.Put put -> draft.put(put.key(), put.value());
+                    case Action.Patch patch -> draft.patch(patch.key(), patch.offset(), patch.bytes());
+                    case Action.Send send
+                    when send.spawn() == null -> draft.send(send.receiver(), send.payload(), send.traceparent());
+                    case Action.SetTimer timer -> draft.setTimer(timer.name(), timer.dueMicros(), timer.payload());
+                    case Action.Note note -> draft.note(note.note());
+                    default -> draft.add(action);
+                }
+            }
             assertThat(ENCODED.encode(draft)).isEqualTo(ENCODED.encode(Actions.of(actions)));
             assertThat(draft.weight()).isEqualTo(draft.encoded().weight());
         }
