@@ -144,7 +144,7 @@ public final class DepotLeader implements DepotEvents {
         Set<Resident> busy = new LinkedHashSet<>(state.totals.unusual());
         for (Resident agent : state.agents()) {
             landed(agent);
-            if (!agent.outbox.isEmpty()) {
+            if (!agent.outbox().isEmpty()) {
                 busy.add(agent);
             }
             if (!agent.ended) {

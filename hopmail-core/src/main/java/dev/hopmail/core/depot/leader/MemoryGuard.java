@@ -33,12 +33,12 @@ public final class MemoryGuard {
 
     /** Whether a mailbox may grow by that much. */
     public boolean admits(Resident agent, long footprint) {
-        return !isShort() || agent.mailbox.footprint() + footprint <= allowance();
+        return !isShort() || agent.mailbox().footprint() + footprint <= allowance();
     }
 
     /** Whether it would handle a message at once. That empties an outbox somewhere, so it is let in even past the budget. */
     public boolean wouldConsume(Resident agent) {
-        return agent.mailbox.size() == 0 && agent.attachment != 0 && headroom.left() > -headroom.budget() / 8;
+        return agent.mailbox().size() == 0 && agent.attachment != 0 && headroom.left() > -headroom.budget() / 8;
     }
 
     /** The footprint of the largest agent that may hop in. A power of two, since each change is announced. */

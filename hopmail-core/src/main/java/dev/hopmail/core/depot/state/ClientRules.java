@@ -61,7 +61,7 @@ public final class ClientRules {
         if (open.after() != epoch && open.after() != AgentRequest.Open.ANY) {
             return new AgentAnswer.Held(epoch);
         }
-        if (agent.ended || (lane == null && agent.mailbox.closed())) {
+        if (agent.ended || (lane == null && agent.mailbox().closed())) {
             return retired(agent);
         }
         if (lane == null) {
@@ -103,7 +103,7 @@ public final class ClientRules {
                             "number " + post.number() + " was saved with other content; the next is "
                                     + (lane.last() + 1));
         }
-        if (agent.mailbox.closed()) {
+        if (agent.mailbox().closed()) {
             return retired(agent);
         }
         if (post.number() > lane.last() + 1) {
@@ -112,7 +112,7 @@ public final class ClientRules {
         if (rules.fullFor(agent, "@" + post.sender())) {
             return full(agent);
         }
-        long entry = agent.mailbox.nextNumber();
+        long entry = agent.mailbox().nextNumber();
         lane.append(entry, digest);
         rules.save(
                 agent, new Entry.Letter("@" + post.sender(), entry, rules.micros, post.payload(), post.traceparent()));
@@ -163,12 +163,12 @@ public final class ClientRules {
     /** What the audit trail says of an order. */
     private String detail(Resident agent, AgentRequest.Command command) {
         if (command.verb() == AgentRequest.Verb.PURGE) {
-            return agent.mailbox.size() + " were in its mailbox";
+            return agent.mailbox().size() + " were in its mailbox";
         }
         if (command.verb() == AgentRequest.Verb.RECALL || command.verb() == AgentRequest.Verb.DISCARD) {
-            ReceiverQueue queue = agent.outbox.queueFor(command.argument());
+            ReceiverQueue queue = agent.outbox().queueFor(command.argument());
             return queue == null
-                    ? agent.outbox.size() + " messages, to all"
+                    ? agent.outbox().size() + " messages, to all"
                     : queue.size() + " messages, to " + queue.receiver();
         }
         Failure failure = command.verb() == AgentRequest.Verb.SKIP ? Skips.current(agent) : null;
@@ -208,8 +208,8 @@ public final class ClientRules {
             return agent.name + " keeps no skipped message with that id";
         } else if (kept.entry() == null) {
             return "only a message can be sent again, and this was " + kept.what();
-        } else if (agent.mailbox.closed() || agent.mailbox.full()) {
-            return "the mailbox of " + agent.name + (agent.mailbox.closed() ? " is closed" : " is full");
+        } else if (agent.mailbox().closed() || agent.mailbox().full()) {
+            return "the mailbox of " + agent.name + (agent.mailbox().closed() ? " is closed" : " is full");
         }
         Skips.resend(rules, agent, kept, kept.entry());
         return null;
@@ -249,17 +249,19 @@ public final class ClientRules {
             }
             case RECALL, DISCARD -> {
                 String receiver = command.argument();
-                if (receiver.isEmpty() ? agent.outbox.isEmpty() : agent.outbox.queueFor(receiver) == null) {
+                if (receiver.isEmpty()
+                        ? agent.outbox().isEmpty()
+                        : agent.outbox().queueFor(receiver) == null) {
                     return "no mail waits in the outbox of " + agent.name
                             + (receiver.isEmpty() ? "" : " for " + receiver);
                 }
-                agent.outbox.orderRecall(receiver, command.verb() == AgentRequest.Verb.DISCARD);
+                agent.outbox().orderRecall(receiver, command.verb() == AgentRequest.Verb.DISCARD);
             }
             case PURGE -> {
                 if (!agent.health.isPaused()) {
                     return agent.name + " is running; pause it first, and look at what would be dropped";
                 }
-                agent.mailbox.purge();
+                agent.mailbox().purge();
                 agent.outside.values().forEach(OutsideLane::skipAllWaiting);
             }
             case RETIRE -> {

@@ -111,13 +111,13 @@ public final class DepotState {
     /** For the simulator: throws unless the running totals equal sums over all agents. */
     public void checkTotals() {
         Invariant.check(
-                totals.mail.inMailboxes() == sum(agent -> agent.mailbox.size())
+                totals.mail.inMailboxes() == sum(agent -> agent.mailbox().size())
                         && totals.mail.inOutboxes()
-                                == sum(agent -> agent.outbox.queues().stream()
+                                == sum(agent -> agent.outbox().queues().stream()
                                         .mapToLong(ReceiverQueue::size)
                                         .sum())
                         && totals.effects() == sum(agent -> agent.effects.size())
-                        && totals.mail.lanes() == sum(agent -> agent.lanes.size())
+                        && totals.mail.lanes() == sum(agent -> agent.lanes().size())
                         && totals.mail.footprint() == sum(agent -> agent.footprint() - agent.footprintWithoutMail()),
                 "every change to an agent is counted");
     }
@@ -137,9 +137,9 @@ public final class DepotState {
     void remove(Resident agent) {
         agents.removeNamed(agent.name);
         totals.remove(agent);
-        agent.mailbox.discard();
-        agent.outbox.discard();
-        agent.lanes.discard();
+        agent.mailbox().discard();
+        agent.outbox().discard();
+        agent.lanes().discard();
     }
 
     void attach(Resident agent) {

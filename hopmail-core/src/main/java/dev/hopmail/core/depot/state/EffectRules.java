@@ -151,7 +151,7 @@ final class EffectRules {
         }
         String id = effect.act().id(agent.name, effect.number());
         String device = effect.act().device();
-        long seq = agent.mailbox.nextNumber();
+        long seq = agent.mailbox().nextNumber();
         rules.save(
                 agent,
                 effect.act().read()

@@ -100,7 +100,7 @@ final class HopRules {
         }
         if (agent.wantedHost.equals(failure.failure().host())) {
             agent.wantedHost = "";
-            rules.save(agent, new Entry.HopFailed(agent.mailbox.nextNumber(), failure.failure()));
+            rules.save(agent, new Entry.HopFailed(agent.mailbox().nextNumber(), failure.failure()));
         }
         rules.events.stayed(agent);
     }

@@ -158,10 +158,10 @@ public final class Lookahead {
             if (agents[i] instanceof Resident agent) {
                 int need = needs[i];
                 sum += (need & NAME) == 0 ? 0 : agent.name.length();
-                sum += (need & MAILBOX) == 0 ? 0 : agent.mailbox.peekHeader();
-                sum += (need & LANE) == 0 ? 0 : agent.lanes.size();
-                sum += (need & OUTBOX) == 0 ? 0 : agent.outbox.peekHeader();
-                sum += (need & MEMORY) == 0 ? 0 : agent.memory.peekHeader() + agent.effects.size();
+                sum += (need & MAILBOX) == 0 ? 0 : agent.mailbox().peekHeader();
+                sum += (need & LANE) == 0 ? 0 : agent.lanes().size();
+                sum += (need & OUTBOX) == 0 ? 0 : agent.outbox().peekHeader();
+                sum += (need & MEMORY) == 0 ? 0 : agent.memory().peekHeader() + agent.effects.size();
                 sum += (need & SESSION) == 0 || agent.session == null ? 0 : agent.session.peekHeader();
             }
         }
@@ -173,9 +173,9 @@ public final class Lookahead {
         for (int i = 0; i < agents.length; i++) {
             if (agents[i] instanceof Resident agent) {
                 int need = needs[i];
-                sum += (need & LANE) == 0 ? 0 : agent.lanes.peekSlot(senderHashes[i]);
-                sum += (need & MEMORY) == 0 ? 0 : agent.memory.peek(patchOffsets[i]);
-                sum += (need & TIMER) == 0 ? 0 : agent.memory.peekTimer();
+                sum += (need & LANE) == 0 ? 0 : agent.lanes().peekSlot(senderHashes[i]);
+                sum += (need & MEMORY) == 0 ? 0 : agent.memory().peek(patchOffsets[i]);
+                sum += (need & TIMER) == 0 ? 0 : agent.memory().peekTimer();
             }
         }
         return sum;
@@ -186,9 +186,9 @@ public final class Lookahead {
         for (int i = 0; i < agents.length; i++) {
             if (agents[i] instanceof Resident agent) {
                 int need = needs[i];
-                sum += (need & MEMORY) == 0 ? 0 : agent.mailbox.peek();
-                sum += (need & SENT_MAIL) == 0 ? 0 : agent.outbox.peek();
-                sum += (need & LANE) == 0 ? 0 : agent.lanes.peekEntry(senderHashes[i]);
+                sum += (need & MEMORY) == 0 ? 0 : agent.mailbox().peek();
+                sum += (need & SENT_MAIL) == 0 ? 0 : agent.outbox().peek();
+                sum += (need & LANE) == 0 ? 0 : agent.lanes().peekEntry(senderHashes[i]);
                 sum += (need & SESSION) == 0 || agent.session == null ? 0 : agent.session.peekQueues();
             }
         }

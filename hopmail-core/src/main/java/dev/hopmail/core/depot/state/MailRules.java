@@ -31,7 +31,7 @@ final class MailRules {
             case Body.Query query ->
                 rules.events.answered(agent, envelope, query.ticket(), clients.apply(agent, query));
             case Body.Bar bar -> {
-                agent.lanes.bar(bar.sender(), bar.through());
+                agent.lanes().bar(bar.sender(), bar.through());
                 rules.events.barred(agent, bar);
             }
             case Body.Barred barred -> RecallRules.finish(rules, agent, barred);
@@ -43,10 +43,10 @@ final class MailRules {
     /** One that comes after its attachment has ended does nothing. The leader has then proposed the answer itself. */
     void settle(DepotRecord.Settle settle) {
         Resident sender = rules.state.attached(settle.attachment());
-        ReceiverQueue queue = sender == null ? null : sender.outbox.queueWith(settle.seq());
+        ReceiverQueue queue = sender == null ? null : sender.outbox().queueWith(settle.seq());
         if (sender != null && queue != null) {
             rules.state.edit(sender);
-            sender.outbox.settle(queue, settle.seq());
+            sender.outbox().settle(queue, settle.seq());
             rules.events.outboxChanged(sender, queue);
             rules.endIfDrained(sender);
         }
@@ -61,26 +61,26 @@ final class MailRules {
     }
 
     private void forget(Resident agent, String sender, long mark) {
-        if (agent.lanes.forget(sender, mark)) {
+        if (agent.lanes().forget(sender, mark)) {
             rules.events.laneForgotten();
         }
     }
 
     private Body.Verdict save(Resident agent, Body.Mail mail) {
         Entry.Letter letter = mail.letter();
-        return switch (agent.lanes.judge(letter.sender(), letter.seq(), mail.prev(), mail.vouched())) {
+        return switch (agent.lanes().judge(letter.sender(), letter.seq(), mail.prev(), mail.vouched())) {
             case REPEAT -> Body.Verdict.SAVED;
             case EARLY -> Body.Verdict.GAP;
             case DOUBT -> Body.Verdict.DOUBT;
             case NEXT -> {
-                if (agent.mailbox.closed()) {
+                if (agent.mailbox().closed()) {
                     yield Body.Verdict.RETIRED;
                 }
                 // The leader looked before it proposed, but could not see the mail that was ahead in the log.
                 if (rules.fullFor(agent, letter.sender())) {
                     yield Body.Verdict.FULL;
                 }
-                agent.lanes.advance(letter.sender(), letter.seq());
+                agent.lanes().advance(letter.sender(), letter.seq());
                 rules.save(agent, letter);
                 yield Body.Verdict.SAVED;
             }
@@ -88,12 +88,12 @@ final class MailRules {
     }
 
     private void settle(Resident sender, Body.Response response) {
-        ReceiverQueue queue = sender.outbox.queueFor(response.receiver());
+        ReceiverQueue queue = sender.outbox().queueFor(response.receiver());
         if (queue == null) {
             return;
         }
         switch (response.verdict()) {
-            case SAVED -> sender.outbox.settle(queue, response.seq());
+            case SAVED -> sender.outbox().settle(queue, response.seq());
             case RETIRED -> giveBack(sender, queue, response.seq(), Long.MAX_VALUE, "it has retired");
             case NAME_TAKEN -> failCreation(sender, queue, response.seq(), response.seq(), "that name has been used");
             case BAD_SPAWN ->
@@ -105,7 +105,7 @@ final class MailRules {
                         "its type or host is unknown");
             case DOUBT -> {
                 // Being committed is what makes this a vouching: the mail was unacknowledged after that count was read.
-                if (queue.indexOf(response.seq()) >= 0 && sender.outbox.recallOf(queue, response.seq()) == null) {
+                if (queue.indexOf(response.seq()) >= 0 && sender.outbox().recallOf(queue, response.seq()) == null) {
                     rules.events.vouched(sender, queue, response.seq(), response.detail());
                 }
                 return;
@@ -139,10 +139,10 @@ final class MailRules {
     }
 
     private void giveBack(Resident sender, ReceiverQueue queue, long seq, long through, String reason) {
-        for (Outbox.Outgoing outgoing : sender.outbox.recall(queue, seq, through)) {
+        for (Outbox.Outgoing outgoing : sender.outbox().recall(queue, seq, through)) {
             Undeliverable undeliverable =
                     new Undeliverable(queue.receiver(), outgoing.letter().payload(), reason);
-            rules.save(sender, new Entry.Returned(sender.mailbox.nextNumber(), undeliverable));
+            rules.save(sender, new Entry.Returned(sender.mailbox().nextNumber(), undeliverable));
         }
     }
 }

@@ -11,8 +11,8 @@ final class RecallRules {
     private RecallRules() {}
 
     static void finish(Rules rules, Resident sender, Body.Barred barred) {
-        ReceiverQueue queue = sender.outbox.queueFor(barred.receiver());
-        Recall order = queue == null ? null : sender.outbox.recallOf(queue, queue.seq(0));
+        ReceiverQueue queue = sender.outbox().queueFor(barred.receiver());
+        Recall order = queue == null ? null : sender.outbox().recallOf(queue, queue.seq(0));
         if (queue == null || order == null) {
             return;
         }
@@ -20,10 +20,10 @@ final class RecallRules {
             if (queue.seq(i) > barred.saved()) {
                 Undeliverable returned = new Undeliverable(
                         queue.receiver(), queue.get(i).letter().payload(), "an operator recalled it");
-                rules.save(sender, new Entry.Returned(sender.mailbox.nextNumber(), returned));
+                rules.save(sender, new Entry.Returned(sender.mailbox().nextNumber(), returned));
             }
         }
-        sender.outbox.settle(queue, barred.through());
+        sender.outbox().settle(queue, barred.through());
         rules.events.outboxChanged(sender, queue);
         rules.endIfDrained(sender);
     }

@@ -38,10 +38,10 @@ public final class Resident {
 
     public final String name;
     public final String type;
-    public final Memory memory;
-    public final Mailbox mailbox;
-    public final Lanes lanes;
-    public final Outbox outbox;
+    private final Memory memory;
+    private final Mailbox mailbox;
+    private final Lanes lanes;
+    private final Outbox outbox;
     public final Effects effects;
     /** By sender, without the {@code @}. */
     public final Map<String, OutsideLane> outside = new LinkedHashMap<>();
@@ -116,6 +116,22 @@ public final class Resident {
         keptBytes = Skips.bytes(skipped);
         outside.values().forEach(lane -> keptBytes += lane.recount());
         ended = image.ended();
+    }
+
+    public Memory memory() {
+        return memory;
+    }
+
+    public Mailbox mailbox() {
+        return mailbox;
+    }
+
+    public Lanes lanes() {
+        return lanes;
+    }
+
+    public Outbox outbox() {
+        return outbox;
     }
 
     /** For a parcel. It shares the state's arrays, so this resident must never change again. */

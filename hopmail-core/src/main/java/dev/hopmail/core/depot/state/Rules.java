@@ -14,17 +14,17 @@ public final class Rules {
 
     /** Format 1 kept no part of a mailbox in reserve. */
     boolean fullFor(Resident agent, String sender) {
-        return format == 1 ? agent.mailbox.full() : agent.fullFor(sender);
+        return format == 1 ? agent.mailbox().full() : agent.fullFor(sender);
     }
 
     /** Past half, mail from the district waits its turn with other depots'. Before format 3 it could take all the room. */
     boolean takesLocalMail(Resident agent, String sender) {
-        return format < 3 ? !fullFor(agent, sender) : !agent.mailbox.halfFull();
+        return format < 3 ? !fullFor(agent, sender) : !agent.mailbox().halfFull();
     }
 
     void save(Resident agent, Entry entry) {
-        agent.mailbox.add(entry);
-        if (agent.mailbox.full()) {
+        agent.mailbox().add(entry);
+        if (agent.mailbox().full()) {
             state.recount(agent);
         }
         events.saved(agent, entry);
@@ -48,10 +48,10 @@ public final class Rules {
     }
 
     void endIfDrained(Resident agent) {
-        if (agent.mailbox.closed()
+        if (agent.mailbox().closed()
                 && !agent.ended
-                && agent.mailbox.size() == 0
-                && agent.outbox.isEmpty()
+                && agent.mailbox().size() == 0
+                && agent.outbox().isEmpty()
                 && agent.effects.size() == 0) {
             detach(agent);
             events.unseating(agent);

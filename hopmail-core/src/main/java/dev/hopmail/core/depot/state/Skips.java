@@ -43,8 +43,9 @@ public final class Skips {
         if (!agent.health.isPaused() || input == null || !agent.has(input)) {
             return null;
         }
-        Entry entry = input.kind() == Input.Kind.ENTRY ? agent.mailbox.oldestFrom(input.key()) : null;
-        Action.SetTimer timer = input.kind() == Input.Kind.TIMER ? agent.memory.timer(input.key()) : null;
+        Entry entry = input.kind() == Input.Kind.ENTRY ? agent.mailbox().oldestFrom(input.key()) : null;
+        Action.SetTimer timer =
+                input.kind() == Input.Kind.TIMER ? agent.memory().timer(input.key()) : null;
         return describe(
                 id(agent, input),
                 entry instanceof Entry.Notice notice ? what(notice) : input.describe(),

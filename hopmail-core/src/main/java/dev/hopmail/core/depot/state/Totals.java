@@ -32,8 +32,8 @@ public final class Totals {
                 || agent.effects.size() > 0
                 || !agent.wantedHost.isEmpty()
                 || Binding.strayed(agent)
-                || agent.mailbox.full()
-                || agent.outbox.mayBeBacklogged();
+                || agent.mailbox().full()
+                || agent.outbox().mayBeBacklogged();
     }
 
     void remove(Resident agent) {

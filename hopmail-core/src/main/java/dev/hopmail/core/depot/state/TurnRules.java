@@ -61,7 +61,7 @@ final class TurnRules {
         agent.turns++;
         Entry consumed = queued ? agent.consume(input) : null;
         if (!queued) {
-            agent.lanes.advance(input.key(), input.seq());
+            agent.lanes().advance(input.key(), input.seq());
         }
         Payload reply = null;
         byte[] note = NO_NOTE;
@@ -69,7 +69,7 @@ final class TurnRules {
         actions.openIn(reader);
         while (reader.next()) {
             switch (reader.kind()) {
-                case PUT, PATCH -> reader.writeTo(agent.memory, keys);
+                case PUT, PATCH -> reader.writeTo(agent.memory(), keys);
                 case SEND -> send(agent, reader.receiver(), reader.content(state.loans), null);
                 case NOTE -> note = context.elected() ? reader.note() : NO_NOTE;
                 case OTHER -> reply = perform(agent, reader.decode(), reply);
@@ -80,8 +80,9 @@ final class TurnRules {
             letter.content().release();
         }
         if (!agent.health.fine()) {
-            boolean idle = agent.mailbox.size() == 0
-                    && (turn.input().kind() == Input.Kind.TIMER || agent.memory.timerCount() == 0);
+            boolean idle = agent.mailbox().size() == 0
+                    && (turn.input().kind() == Input.Kind.TIMER
+                            || agent.memory().timerCount() == 0);
             agent.health = agent.health.afterTurn(turn.input(), input.kind() == Input.Kind.ENTRY || idle);
             forgetFailureIfGone(agent);
         }
@@ -106,7 +107,7 @@ final class TurnRules {
             case Action.Stay stay -> Binding.stay(agent, stay.staying());
             case Action.Retire _ -> agent.retire();
             case Action.Put _, Action.Patch _, Action.Remove _, Action.SetTimer _, Action.CancelTimer _ ->
-                agent.memory.apply(action);
+                agent.memory().apply(action);
             case Action.Note _ -> throw new IllegalStateException("a note is read in place");
         }
         return reply;
@@ -115,7 +116,7 @@ final class TurnRules {
     /** Only here is the state that the turn ran on at hand, since a host runs many turns ahead of their commits. */
     private boolean breaksLimit(Resident agent, HostFrame.Turned turn) {
         try {
-            TurnLimits.checkResult(turn.actions().encoded(), turn.input(), agent.memory, agent.effects.size());
+            TurnLimits.checkResult(turn.actions().encoded(), turn.input(), agent.memory(), agent.effects.size());
             return false;
         } catch (IllegalArgumentException breach) {
             fail(turn.refused(breach));
@@ -144,12 +145,13 @@ final class TurnRules {
      * replaces a rejected one is told of the backlog, and its handler waits for room.
      */
     private static boolean overflows(Resident agent, Actions actions) {
-        if (!agent.outbox.mayBeBacklogged()) {
+        if (!agent.outbox().mayBeBacklogged()) {
             return false;
         }
         Map<String, Integer> sends = null;
         for (Action action : actions.list()) {
-            ReceiverQueue queue = action instanceof Action.Send send ? agent.outbox.queueFor(send.receiver()) : null;
+            ReceiverQueue queue =
+                    action instanceof Action.Send send ? agent.outbox().queueFor(send.receiver()) : null;
             if (queue != null && queue.backlogged()) {
                 sends = sends == null ? new HashMap<>() : sends;
                 if (queue.size() + sends.merge(queue.receiver(), 1, Integer::sum) > Limits.OUTBOX_MESSAGES
@@ -164,9 +166,10 @@ final class TurnRules {
     /** Whether unsaved mail would be saved now, and nothing from its sender waits ahead of it. */
     private static boolean isNext(Resident agent, DepotRecord.SaveAndCommit unsaved) {
         Input input = unsaved.turn().input();
-        return !agent.mailbox.closed()
-                && agent.mailbox.oldestFrom(input.key()) == null
-                && agent.lanes.judge(input.key(), input.seq(), unsaved.prev(), unsaved.vouched()) == Lanes.Verdict.NEXT;
+        return !agent.mailbox().closed()
+                && agent.mailbox().oldestFrom(input.key()) == null
+                && agent.lanes().judge(input.key(), input.seq(), unsaved.prev(), unsaved.vouched())
+                        == Lanes.Verdict.NEXT;
     }
 
     /** A timer that failed may since have been cancelled by another turn. */
@@ -178,17 +181,17 @@ final class TurnRules {
     }
 
     private void send(Resident sender, String to, Content content, @Nullable Spawn spawn) {
-        Entry.Letter letter = new Entry.Letter(sender.name, sender.outbox.issue(rules.micros), rules.micros, content);
+        Entry.Letter letter = new Entry.Letter(sender.name, sender.outbox().issue(rules.micros), rules.micros, content);
         Resident receiver = spawn == null ? state.agent(to) : null;
         if (receiver != null
-                && !receiver.mailbox.closed()
+                && !receiver.mailbox().closed()
                 && rules.takesLocalMail(receiver, sender.name)
-                && sender.outbox.queueFor(to) == null) {
+                && sender.outbox().queueFor(to) == null) {
             // Never transmitted, so it can have no repeats and needs no lane.
             state.edit(receiver);
             rules.save(receiver, letter);
         } else {
-            rules.events.outboxChanged(sender, sender.outbox.add(to, new Outbox.Outgoing(letter, spawn)));
+            rules.events.outboxChanged(sender, sender.outbox().add(to, new Outbox.Outgoing(letter, spawn)));
         }
     }
 

@@ -40,13 +40,13 @@ public final class HopDelay {
     /** Its host has just been sent it. */
     public void count(Resident agent, long now) {
         loadedNanos = now;
-        mailFrom = agent.mailbox.taken();
-        mailThrough = mailFrom + agent.mailbox.size();
+        mailFrom = agent.mailbox().taken();
+        mailThrough = mailFrom + agent.mailbox().size();
         effectsThrough = agent.effects.recorded();
         firstEffects = agent.effects.size() == 0
                 ? Set.of()
                 : agent.effects.heads().stream().map(Effects.Pending::number).collect(Collectors.toSet());
-        firstTimer = agent.memory.nextTimer();
+        firstTimer = agent.memory().nextTimer();
         askedBy = null;
     }
 
@@ -67,21 +67,24 @@ public final class HopDelay {
                 return true;
             }
         }
-        boolean mailLeft = agent.mailbox.size() > 0 && agent.mailbox.taken() < mailThrough;
-        if (patient && askedBy == Input.Kind.ARRIVAL && (mailLeft || wasDue(agent, agent.memory.nextTimer(), 0))) {
+        boolean mailLeft = agent.mailbox().size() > 0 && agent.mailbox().taken() < mailThrough;
+        if (patient
+                && askedBy == Input.Kind.ARRIVAL
+                && (mailLeft || wasDue(agent, agent.memory().nextTimer(), 0))) {
             return true;
         }
         // By then a handler has finished or failed, so whatever is left waits for something else.
         if (askedBy == null || now - loadedNanos > handlerNanos + 2 * PATIENCE_NANOS) {
             return false;
         }
-        boolean mailStarved = askedBy != Input.Kind.ENTRY && mailLeft && agent.mailbox.taken() == mailFrom;
+        boolean mailStarved =
+                askedBy != Input.Kind.ENTRY && mailLeft && agent.mailbox().taken() == mailFrom;
         boolean timerStarved = askedBy != Input.Kind.TIMER
                 && !AgentSession.of(agent).timersHeld
                 && firstTimer != null
-                && firstTimer.equals(agent.memory.timer(firstTimer.name()))
+                && firstTimer.equals(agent.memory().timer(firstTimer.name()))
                 && wasDue(agent, firstTimer, askedBy == Input.Kind.ARRIVAL ? 0 : STARVED_MICROS);
-        return (mailStarved || timerStarved) && agent.outbox.queues().stream().noneMatch(ReceiverQueue::backlogged);
+        return (mailStarved || timerStarved) && agent.outbox().queues().stream().noneMatch(ReceiverQueue::backlogged);
     }
 
     /** Whether the timer had been due for that long when the agent arrived, by its host's clock. */

@@ -36,7 +36,7 @@ public final class Deliveries {
     /** Starts from the head of the mailbox. */
     void begin(Resident agent) {
         end(agent);
-        AgentSession.of(agent).undelivered.addAll(agent.mailbox.entries());
+        AgentSession.of(agent).undelivered.addAll(agent.mailbox().entries());
         feed(agent);
     }
 

@@ -92,7 +92,7 @@ public final class HeldTurns {
     }
 
     private static long growth(Resident agent, HostFrame.Turned turn) {
-        TurnLimits.Change change = TurnLimits.Change.of(turn.actions().list(), turn.input(), agent.memory);
+        TurnLimits.Change change = TurnLimits.Change.of(turn.actions().list(), turn.input(), agent.memory());
         long growth = change.bytes() + (long) Footprint.ITEM * change.items();
         Set<String> receivers = new HashSet<>();
         for (Action action : turn.actions().list()) {
@@ -110,7 +110,7 @@ public final class HeldTurns {
         if (turn.input().kind() != Input.Kind.ENTRY) {
             return growth;
         }
-        Entry consumed = agent.mailbox.oldestFrom(turn.input().key());
+        Entry consumed = agent.mailbox().oldestFrom(turn.input().key());
         return growth - (consumed == null ? Footprint.ENTRY : consumed.footprint());
     }
 
@@ -130,12 +130,12 @@ public final class HeldTurns {
             return true;
         }
         AgentSession stay = AgentSession.of(agent);
-        long own = agent.memory.footprint() + agent.effects.footprint();
+        long own = agent.memory().footprint() + agent.effects.footprint();
         if (stay.shortage != shortages) {
             stay.shortage = shortages;
             stay.footprintBeforeShortage = own;
         }
-        return Math.max(0, own - stay.footprintBeforeShortage) + agent.outbox.footprint() + growth
+        return Math.max(0, own - stay.footprintBeforeShortage) + agent.outbox().footprint() + growth
                 <= memory.allowance();
     }
 
@@ -170,7 +170,7 @@ public final class HeldTurns {
         boolean receiverHasRoom = receiver == null
                 || receiver.session == null
                 || context.headroom().spare() > margin
-                || receiver.mailbox.footprint() < memory.allowance() / 2;
+                || receiver.mailbox().footprint() < memory.allowance() / 2;
         return hold.agent().attachment != hold.attachment()
                 && (hold.bundle() != bundle() || (receiverHasRoom && fits(hold.agent(), hold.growth(), margin)));
     }

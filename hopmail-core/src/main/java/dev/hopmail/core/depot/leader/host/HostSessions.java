@@ -187,7 +187,7 @@ public final class HostSessions {
             Pieces pieces = new Pieces(
                     WorkingCopy.class,
                     agent.workingCopy(),
-                    agent.memory.bytes(),
+                    agent.memory().bytes(),
                     context.tuning().pieceBytes());
             new Loading(agent, session, session.uplink, pieces).proceed();
         }

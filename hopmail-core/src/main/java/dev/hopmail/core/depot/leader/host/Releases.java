@@ -152,7 +152,8 @@ public final class Releases {
             perform(agent, effect, true);
             return;
         }
-        boolean noRoom = effect.act().read() && (progress.reading.size() >= READS_AT_ONCE || agent.mailbox.full());
+        boolean noRoom = effect.act().read()
+                && (progress.reading.size() >= READS_AT_ONCE || agent.mailbox().full());
         long wait = noRoom || heldByDrain(agent, progress, effect) ? POLL_NANOS : nanosUntilRetry(progress, effect);
         if (wait > 0) {
             wakeIn(agent, progress, wait);

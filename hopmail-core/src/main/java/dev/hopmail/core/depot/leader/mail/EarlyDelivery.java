@@ -71,7 +71,7 @@ public final class EarlyDelivery {
             }
         }
         boolean next = ahead == Lanes.NONE
-                ? agent.lanes.judge(letter.sender(), letter.seq(), mail.prev(), mail.vouched()) == Lanes.Verdict.NEXT
+                ? agent.lanes().judge(letter.sender(), letter.seq(), mail.prev(), mail.vouched()) == Lanes.Verdict.NEXT
                 : letter.seq() > ahead && mail.prev() <= ahead;
         if (!next || envelope.missed() || !receptive(agent, letter.bytes())) {
             // In their order, or this one would be judged early.
@@ -97,7 +97,7 @@ public final class EarlyDelivery {
                 && (stay.delivered + stay.handed.size() == 0 || stay.host.deliveries.hasRoom())
                 && stay.delivered + stay.handed.size() + stay.previews.size() < WINDOW
                 && agent.wantedHost.isEmpty()
-                && !agent.mailbox.closed()
+                && !agent.mailbox().closed()
                 && !agent.health.careful();
     }
 

@@ -42,7 +42,7 @@ public final class EarlyPosts {
         if (lane == null
                 || lane.epoch() != post.epoch()
                 || context.overloaded()
-                || agent.mailbox.halfFull()
+                || agent.mailbox().halfFull()
                 // A failure must name a saved message, for an operator to skip.
                 || !agent.health.fine()
                 || !EarlyDelivery.receptive(agent, post.payload().bytes().length)) {

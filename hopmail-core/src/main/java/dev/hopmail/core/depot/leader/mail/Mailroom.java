@@ -29,7 +29,7 @@ public final class Mailroom {
     public void mail(Resident agent, Envelope envelope, Body.Mail mail) {
         // A reply is likely, and this spares it a lookup.
         router.learn(mail.letter().sender(), mail.origin());
-        if (mail.letter().seq() <= agent.lanes.last(mail.letter().sender())) {
+        if (mail.letter().seq() <= agent.lanes().last(mail.letter().sender())) {
             context.count(Counter.MESSAGES_DUPLICATE);
             respond(agent, mail, Body.Verdict.SAVED);
         } else if (refuses(agent, mail)) {
@@ -45,7 +45,7 @@ public final class Mailroom {
                 && !memory.wouldConsume(agent)
                 && !(awaited instanceof Body.Mail mail
                         && memory.admits(agent, mail.letter().footprint()));
-        return (noMemory || agent.fullFor(awaited.sender())) && !agent.mailbox.closed();
+        return (noMemory || agent.fullFor(awaited.sender())) && !agent.mailbox().closed();
     }
 
     public void respond(Resident agent, Body.Mail mail, Body.Verdict verdict) {
@@ -55,7 +55,7 @@ public final class Mailroom {
         if (verdict == Body.Verdict.DOUBT) {
             context.count(Counter.MESSAGES_DOUBTED);
             AgentSession.of(agent).doubtUntil = context.env().nanos() + DOUBT_NANOS;
-            respond(agent, mail, verdict, mail.seq(), agent.lanes.sweeps());
+            respond(agent, mail, verdict, mail.seq(), agent.lanes().sweeps());
         } else {
             router.answer(agent, mail, verdict);
         }
@@ -73,7 +73,7 @@ public final class Mailroom {
                 router.route(envelope);
                 return;
             }
-            long saved = agent.lanes.last(probe.sender());
+            long saved = agent.lanes().last(probe.sender());
             if (saved != Lanes.NONE) {
                 respond(agent, probe, Body.Verdict.SAVED, saved, 0);
             }
@@ -84,12 +84,12 @@ public final class Mailroom {
     }
 
     public void askMark(Resident sender, Body.AskMark ask) {
-        long mark = sender.ended ? Long.MAX_VALUE : sender.outbox.mark(ask.receiver());
+        long mark = sender.ended ? Long.MAX_VALUE : sender.outbox().mark(ask.receiver());
         router.reply(ask.receiver(), ask.place(), new Body.Mark(sender.name, mark));
     }
 
     public void mark(Resident agent, Envelope envelope, Body.Mark mark) {
-        long last = agent.lanes.last(mark.sender());
+        long last = agent.lanes().last(mark.sender());
         // A lane that has been used since the question would raise the floor to the present, and put fresh mail in
         // doubt.
         boolean idle = last < Sweeper.idleBefore(context) || agent.ended;

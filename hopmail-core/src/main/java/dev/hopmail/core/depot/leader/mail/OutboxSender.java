@@ -54,7 +54,7 @@ public final class OutboxSender {
 
     /** Takes over an outbox, after a landing or a change of leader. */
     public void adopt(Resident sender) {
-        for (ReceiverQueue queue : sender.outbox.queues()) {
+        for (ReceiverQueue queue : sender.outbox().queues()) {
             Transmission transmission = new Transmission(sender, queue, ++rounds);
             transmission.creates = transmission.creation() >= 0;
             queue.tracker = transmission;
@@ -64,7 +64,7 @@ public final class OutboxSender {
 
     /** Lets go of the outbox of an agent that is about to leave. */
     public void abandon(Resident sender) {
-        for (ReceiverQueue queue : sender.outbox.queues()) {
+        for (ReceiverQueue queue : sender.outbox().queues()) {
             Transmission transmission = Transmission.of(queue);
             if (transmission != null) {
                 transmission.rewind(++rounds);
@@ -98,7 +98,7 @@ public final class OutboxSender {
 
     /** Tells a host that has just loaded an agent what holds it back. */
     public void loaded(Resident sender) {
-        for (ReceiverQueue queue : sender.outbox.queues()) {
+        for (ReceiverQueue queue : sender.outbox().queues()) {
             if (queue.backlogged()) {
                 tellBacklog(sender, queue);
             }
@@ -259,7 +259,7 @@ public final class OutboxSender {
 
     public void respond(Resident sender, Envelope envelope, Body.Response response) {
         router.learn(response.receiver(), response.place());
-        ReceiverQueue queue = sender.outbox.queueFor(response.receiver());
+        ReceiverQueue queue = sender.outbox().queueFor(response.receiver());
         Transmission transmission = queue == null ? null : Transmission.of(queue);
         if (transmission == null || response.seq() < transmission.queue.seq(0)) {
             return;
@@ -298,7 +298,7 @@ public final class OutboxSender {
     private static DepotRecord settlement(Transmission transmission, Envelope answer, long seq) {
         Resident sender = transmission.sender;
         boolean findable = transmission.disputedSeq == 0
-                && sender.outbox.size() - transmission.queue.size() <= FEW_LETTERS
+                && sender.outbox().size() - transmission.queue.size() <= FEW_LETTERS
                 && transmission.queue.indexOf(seq) >= 0;
         return findable && sender.attachment != 0
                 ? new DepotRecord.Settle(sender.attachment, seq)
@@ -307,7 +307,7 @@ public final class OutboxSender {
 
     /** Its attachment ends, and with it any {@link DepotRecord.Settle} that is on its way. Nothing else would repeat those. */
     public void detaching(Resident sender) {
-        for (ReceiverQueue queue : sender.outbox.queues()) {
+        for (ReceiverQueue queue : sender.outbox().queues()) {
             Transmission transmission = Transmission.of(queue);
             if (transmission != null && transmission.acknowledgedSeq >= queue.seq(0)) {
                 Body saved = new Body.Response(

@@ -35,7 +35,7 @@ public final class Recalls {
 
     /** After an order, a landing or a change of leader. */
     public void review(Resident sender) {
-        if (sender.outbox.hasRecalls()) {
+        if (sender.outbox().hasRecalls()) {
             rounds.computeIfAbsent(sender, _ -> new Round()).nextAt =
                     context.env().nanos();
         }
@@ -61,14 +61,14 @@ public final class Recalls {
         if (sender.session == null || !round.left.isEmpty() || now - round.nextAt < 0) {
             return sender.session != null;
         }
-        sender.outbox.queues().stream()
-                .filter(queue -> sender.outbox.recallOf(queue, queue.seq(0)) != null)
+        sender.outbox().queues().stream()
+                .filter(queue -> sender.outbox().recallOf(queue, queue.seq(0)) != null)
                 .forEach(round.left::add);
         return !round.left.isEmpty();
     }
 
     private void ask(Resident sender, ReceiverQueue queue) {
-        Recall order = queue.size() == 0 ? null : sender.outbox.recallOf(queue, queue.seq(0));
+        Recall order = queue.size() == 0 ? null : sender.outbox().recallOf(queue, queue.seq(0));
         if (order == null) {
             return;
         }
@@ -89,6 +89,6 @@ public final class Recalls {
         router.reply(
                 bar.sender(),
                 bar.origin(),
-                new Body.Barred(receiver.name, bar.through(), receiver.lanes.last(bar.sender())));
+                new Body.Barred(receiver.name, bar.through(), receiver.lanes().last(bar.sender())));
     }
 }

@@ -44,19 +44,24 @@ public final class RoomRequests {
     /** Its mailbox or its outbox has shrunk. */
     public void review(Resident agent) {
         Map<Asker, Envelope> waiting = requests.isEmpty() ? null : requests.get(agent);
-        if (waiting == null || !(mostlyFree(agent) || !agent.outbox.isEmpty())) {
+        if (waiting == null || !(mostlyFree(agent) || !agent.outbox().isEmpty())) {
             return;
         }
-        boolean isShort = memory.isShort() && !agent.mailbox.closed();
+        boolean isShort = memory.isShort() && !agent.mailbox().closed();
         if (isShort && !memory.wouldConsume(agent)) {
             return;
         }
         int parts = Math.max(waiting.size(), context.topology().depots().size());
         int messages = Math.clamp(
-                (Limits.MAILBOX_MESSAGES - agent.mailbox.size()) / parts,
+                (Limits.MAILBOX_MESSAGES - agent.mailbox().size()) / parts,
                 1,
                 isShort ? Math.clamp(memory.allowance() / Footprint.ENTRY / parts, 1, MOST_MESSAGES) : MOST_MESSAGES);
-        long bytes = Math.max(1, (isShort ? memory.allowance() : Limits.QUEUE_BYTES - agent.mailbox.bytes()) / parts);
+        long bytes = Math.max(
+                1,
+                (isShort
+                                ? memory.allowance()
+                                : Limits.QUEUE_BYTES - agent.mailbox().bytes())
+                        / parts);
         for (Asker asker : List.copyOf(waiting.keySet())) {
             if (hasRoom(agent, asker.sender())) {
                 waiting.remove(asker);
@@ -72,14 +77,14 @@ public final class RoomRequests {
 
     /** Calls wait for a quarter of the mailbox, so that each is worth its trip and none is overtaken by other mail. */
     private static boolean mostlyFree(Resident agent) {
-        return agent.mailbox.closed()
-                || (agent.mailbox.size() < Limits.MAILBOX_MESSAGES / 4 * 3
-                        && agent.mailbox.bytes() < Limits.QUEUE_BYTES / 4 * 3);
+        return agent.mailbox().closed()
+                || (agent.mailbox().size() < Limits.MAILBOX_MESSAGES / 4 * 3
+                        && agent.mailbox().bytes() < Limits.QUEUE_BYTES / 4 * 3);
     }
 
     /** An agent whose mail is backed up toward the sender may handle nothing more until that sender moves. */
     private static boolean hasRoom(Resident agent, String sender) {
-        return agent.mailbox.closed() || ((mostlyFree(agent) || agent.waitsFor(sender)) && !agent.fullFor(sender));
+        return agent.mailbox().closed() || ((mostlyFree(agent) || agent.waitsFor(sender)) && !agent.fullFor(sender));
     }
 
     /** Sends the requests after an agent that has left. */

@@ -69,7 +69,7 @@ public final class Sweeper {
 
     /** An agent that never stays for a round would otherwise never be swept. One with many lanes cannot wait long. */
     public void landed(Resident agent) {
-        boolean crowded = agent.lanes.size() > QUESTIONS_PER_TICK && questions.size() < QUESTIONS_PER_TICK;
+        boolean crowded = agent.lanes().size() > QUESTIONS_PER_TICK && questions.size() < QUESTIONS_PER_TICK;
         if (crowded || agent.incarnation % 16 == 0) {
             visit(agent);
         }
@@ -79,11 +79,12 @@ public final class Sweeper {
         if (agent.session == null) {
             return;
         }
-        if (agent.ended && agent.lanes.size() == 0) {
+        if (agent.ended && agent.lanes().size() == 0) {
             onSweptClean.accept(agent);
         }
-        agent.lanes.forEachIdle(
-                agent.ended ? Long.MAX_VALUE : idleBefore(context),
-                sender -> questions.add(new Question(agent, sender)));
+        agent.lanes()
+                .forEachIdle(
+                        agent.ended ? Long.MAX_VALUE : idleBefore(context),
+                        sender -> questions.add(new Question(agent, sender)));
     }
 }

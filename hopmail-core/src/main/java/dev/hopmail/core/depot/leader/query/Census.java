@@ -40,7 +40,7 @@ public final class Census {
         HostSession session = agent.session == null ? null : AgentSession.of(agent).host;
         if (agent.health.isPaused()) {
             return AgentInfo.Phase.PAUSED;
-        } else if (agent.mailbox.closed()) {
+        } else if (agent.mailbox().closed()) {
             return AgentInfo.Phase.RETIRING;
         } else if (agent.session == null) {
             // It has left during a listing.
@@ -56,7 +56,7 @@ public final class Census {
     static AgentInfo describe(Resident agent, int depot, boolean inFull) {
         List<DepotStatus.Alert> alerts = new ArrayList<>();
         addAlerts(agent, alerts);
-        List<AgentInfo.Waiting> waiting = agent.mailbox.entries().stream()
+        List<AgentInfo.Waiting> waiting = agent.mailbox().entries().stream()
                 .limit(inFull ? SHOWN : 0)
                 .map(entry -> entry instanceof Entry.Letter letter
                         ? new AgentInfo.Waiting(
@@ -82,12 +82,12 @@ public final class Census {
                 phase(agent),
                 alerts.isEmpty() ? "" : alerts.getFirst().detail(),
                 agent.turns,
-                agent.mailbox.size(),
-                agent.outbox.size(),
-                agent.lanes.size() + agent.outside.size(),
-                agent.memory.timerCount(),
+                agent.mailbox().size(),
+                agent.outbox().size(),
+                agent.lanes().size() + agent.outside.size(),
+                agent.memory().timerCount(),
                 agent.effects.size(),
-                agent.memory.bytes(),
+                agent.memory().bytes(),
                 inFull ? agent.trail() : List.of(),
                 waiting,
                 effects);
@@ -160,13 +160,13 @@ public final class Census {
         }
         MemoryAlerts.addForAgent(agent, alerts);
         EffectAlerts.add(agent, alerts);
-        for (ReceiverQueue queue : agent.outbox.queues()) {
+        for (ReceiverQueue queue : agent.outbox().queues()) {
             if (Transmission.awaitsUnknownName(queue)) {
                 alerts.add(new DepotStatus.Alert(
                         "unknown-receiver",
                         agent.name,
                         "its mail waits for " + queue.receiver() + ", which does not exist"));
-            } else if (queue.backlogged() && agent.mailbox.halfFull()) {
+            } else if (queue.backlogged() && agent.mailbox().halfFull()) {
                 alerts.add(new DepotStatus.Alert(
                         "jammed",
                         agent.name,
@@ -179,7 +179,7 @@ public final class Census {
                         "backlog", agent.name, queue.size() + " of its messages wait for " + queue.receiver()));
             }
         }
-        if (agent.mailbox.full()) {
+        if (agent.mailbox().full()) {
             alerts.add(new DepotStatus.Alert("backlog", agent.name, "its mailbox is full"));
         }
     }

@@ -23,12 +23,12 @@ final class Diagnoses {
 
     static Diagnosis of(Resident agent) {
         Failure failure = Skips.current(agent);
-        List<Diagnosis.PendingTimer> timers = agent.memory.image().timers().stream()
+        List<Diagnosis.PendingTimer> timers = agent.memory().image().timers().stream()
                 .sorted(Comparator.comparingLong(Action.SetTimer::dueMicros))
                 .limit(SHOWN)
                 .map(timer -> new Diagnosis.PendingTimer(timer.name(), timer.dueMicros()))
                 .toList();
-        List<Diagnosis.Receiver> receivers = agent.outbox.queues().stream()
+        List<Diagnosis.Receiver> receivers = agent.outbox().queues().stream()
                 .sorted(Comparator.comparingInt(ReceiverQueue::size).reversed().thenComparing(ReceiverQueue::receiver))
                 .limit(SHOWN)
                 .map(queue -> new Diagnosis.Receiver(

@@ -87,7 +87,7 @@ public final class Inquiries {
             if (lane != null
                     && lane.epoch() == post.epoch()
                     && post.number() > lane.last()
-                    && !agent.mailbox.closed()) {
+                    && !agent.mailbox().closed()) {
                 context.count(Counter.MESSAGES_REFUSED);
                 return agent.fullFor("@" + post.sender())
                         ? ClientRules.full(agent)
@@ -128,7 +128,7 @@ public final class Inquiries {
         return lane != null
                         && lane.epoch() == offer.epoch()
                         && offer.number() > lane.last() + 1
-                        && !agent.mailbox.closed()
+                        && !agent.mailbox().closed()
                 ? ClientRules.outOfOrder(lane)
                 : new AgentAnswer.Wanted();
     }
@@ -145,8 +145,10 @@ public final class Inquiries {
 
     /** Answers a query now if it can be, and otherwise when it can. */
     public void await(Resident agent, Envelope envelope) {
-        Waiter waiter =
-                new Waiter(envelope, (Body.Query) envelope.body(), agent.mailbox.taken() + agent.mailbox.size());
+        Waiter waiter = new Waiter(
+                envelope,
+                (Body.Query) envelope.body(),
+                agent.mailbox().taken() + agent.mailbox().size());
         if (!settle(agent, waiter)) {
             List<Waiter> waiters = AgentSession.of(agent).waiters;
             // A repeat keeps the first call's place, or a read would never catch up with a busy mailbox.
@@ -197,7 +199,9 @@ public final class Inquiries {
             return ClientRules.retired(agent);
         }
         Location location = Census.location(agent, context.group());
-        if (view == AgentRequest.View.SETTLED_STATE && agent.mailbox.size() > 0 && agent.mailbox.taken() < taken) {
+        if (view == AgentRequest.View.SETTLED_STATE
+                && agent.mailbox().size() > 0
+                && agent.mailbox().taken() < taken) {
             return agent.health.isPaused() ? paused(agent) : null;
         }
         return switch (view) {

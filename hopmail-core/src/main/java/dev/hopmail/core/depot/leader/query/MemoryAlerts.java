@@ -33,12 +33,12 @@ final class MemoryAlerts {
 
     private static String mostly(Resident agent) {
         long half = agent.footprint() / 2;
-        if (agent.mailbox.footprint() > half) {
+        if (agent.mailbox().footprint() > half) {
             return ", mostly its mailbox";
-        } else if (agent.outbox.footprint() > half) {
+        } else if (agent.outbox().footprint() > half) {
             return ", mostly its outbox";
         }
-        return agent.memory.footprint() > half ? ", mostly its state" : "";
+        return agent.memory().footprint() > half ? ", mostly its state" : "";
     }
 
     void addForDepot(GroupContext<?> context, DepotState state, List<DepotStatus.Alert> alerts) {

@@ -54,9 +54,9 @@ public final class StateCopies {
     }
 
     Answer read(Resident agent, Location location) {
-        long bytes = agent.memory.bytes();
+        long bytes = agent.memory().bytes();
         if (bytes < LARGE_BYTES) {
-            return new AgentAnswer.State(new AgentState(location, agent.memory.values()));
+            return new AgentAnswer.State(new AgentState(location, agent.memory().values()));
         }
         long room = context.headroom().left();
         if (bytes > room) {
@@ -87,7 +87,7 @@ public final class StateCopies {
 
     private static Copy copy(Resident agent) {
         Copy copy = new Copy(agent);
-        agent.memory.values().forEach((key, value) -> {
+        agent.memory().values().forEach((key, value) -> {
             for (int from = 0; from == 0 || from < value.length; from += PART_BYTES) {
                 if (copy.bytes >= 2L * PART_BYTES * copy.pages.size()) {
                     copy.pages.add(new ArrayList<>());
