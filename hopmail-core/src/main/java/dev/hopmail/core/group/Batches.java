@@ -3,6 +3,7 @@ package dev.hopmail.core.group;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.store.Footprint;
@@ -23,7 +24,7 @@ final class Batches<R> {
     private static final long OVERLOAD_BYTES = 48 << 20;
 
     // The leader applies the records that it made, and spares itself decoding them.
-    private record Batch<R>(byte[] entry, long micros, List<R> records, List<Runnable> afterwards) {}
+    private record Batch<R>(Slice entry, long micros, List<R> records, List<Runnable> afterwards) {}
 
     private final GroupContext<R> context;
     private final Service<R> service;
@@ -50,7 +51,7 @@ final class Batches<R> {
 
     void add(R record, boolean awaited) {
         if (open.size() >= FULL_BYTES) {
-            close();
+            close(Slice.of(open.toBytes()));
         }
         begin();
         layout.write(open, record, micros);
@@ -73,8 +74,8 @@ final class Batches<R> {
         }
     }
 
-    private void close() {
-        full.add(new Batch<>(open.toBytes(), micros, records, afterwards));
+    private void close(Slice entry) {
+        full.add(new Batch<>(entry, micros, records, afterwards));
         pendingBytes += open.size();
         open = open.size() > 2 * FULL_BYTES ? new Out(4096) : open;
         open.clear();
@@ -95,7 +96,8 @@ final class Batches<R> {
             // Half a pace, so that a paced burst never finds itself just too early.
             long wait = cutAt + context.tuning().batchMicros() * 500L - now;
             if (wait <= 0) {
-                close();
+                // The log takes its copy below, before anything else is added.
+                close(new Slice(open.array(), 0, open.size()));
                 cutAt = now;
             } else if (!wakeScheduled) {
                 wakeScheduled = true;
@@ -106,16 +108,16 @@ final class Batches<R> {
             Batch<R> batch = full.remove();
             uncommitted.add(batch);
             proposedEntries++;
-            proposedBytes += batch.entry().length;
+            proposedBytes += batch.entry().length();
             log.propose(batch.entry());
         }
     }
 
-    void apply(byte[] entry) {
+    void apply(Slice entry) {
         Batch<R> own = uncommitted.poll();
         if (own != null) {
-            Invariant.check(own.entry().length == entry.length, "a leader applies what it proposed");
-            pendingBytes -= entry.length;
+            Invariant.check(own.entry().length() == entry.length(), "a leader applies what it proposed");
+            pendingBytes -= entry.length();
             pendingRecords -= own.records().size();
             service.useRulesOf(Codec.FORMAT);
             for (int from = 0; from < own.records().size(); from += DECODED_RECORDS) {
@@ -123,11 +125,11 @@ final class Batches<R> {
                         own.records().subList(from, Math.min(own.records().size(), from + DECODED_RECORDS)),
                         own.micros());
             }
-            service.applied(entry.length);
+            service.applied(entry.length());
             own.afterwards().forEach(Runnable::run);
             return;
         }
-        In in = new In(entry);
+        In in = entry.in();
         service.useRulesOf(in.readFormat());
         long stamp = in.readLong();
         List<R> some = new ArrayList<>(DECODED_RECORDS);
@@ -138,7 +140,7 @@ final class Batches<R> {
             applyAll(some, stamp);
             some.clear();
         }
-        service.applied(entry.length);
+        service.applied(entry.length());
     }
 
     private void applyAll(List<R> committed, long stamp) {

@@ -9,6 +9,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.LogStatus;
@@ -431,7 +432,7 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     private final class Machine implements StateMachine {
         @Override
-        public void apply(byte[] entry) {
+        public void apply(Slice entry) {
             batches.apply(entry);
         }
 

@@ -27,7 +27,9 @@ final class EntryCache {
         return Objects.requireNonNull(ring[slot(index, ring)]);
     }
 
-    void add(LogEntry entry) {
+    /** Gives its own copy. */
+    LogEntry add(LogEntry borrowed) {
+        LogEntry entry = borrowed.with(borrowed.data().copy());
         if (end - first == ring.length) {
             @Nullable LogEntry[] larger = new LogEntry[ring.length * 2];
             for (long index = first; index < end; index++) {
@@ -37,6 +39,7 @@ final class EntryCache {
         }
         ring[slot(end++, ring)] = entry;
         bytes += entry.bytes();
+        return entry;
     }
 
     void dropFirst() {

@@ -173,18 +173,19 @@ final class LocalLog {
         append(new LogEntry(ballot.term(), true, ROLLS.encode(next)));
     }
 
-    void append(LogEntry entry) {
+    /** Copies its data. */
+    void append(LogEntry borrowed) {
+        LogEntry entry = cache.add(borrowed);
         long previousTerm = lastTerm;
         note(entry);
         storage.append(last, previousTerm, entry);
-        cache.add(entry);
         appendedBytes += entry.bytes();
         unflushed = true;
     }
 
     private void note(LogEntry entry) {
         if (entry.roll()) {
-            roll = ROLLS.decode(entry.data());
+            roll = ROLLS.decode(entry.data().toBytes());
             rolls.put(last + 1, roll);
         }
         last++;

@@ -149,8 +149,9 @@ public final class MemoryStorage implements Storage {
     }
 
     @Override
-    public void append(long index, long previousTerm, LogEntry entry) {
+    public void append(long index, long previousTerm, LogEntry borrowed) {
         if (env != null) {
+            LogEntry entry = borrowed.with(borrowed.data().copy());
             bytesSinceSnapshot += entry.bytes();
             unsynced.add(() -> {
                 entries.tailMap(index).clear();

@@ -1,5 +1,6 @@
 package dev.hopmail.core.log;
 
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Invariant;
 import java.util.List;
@@ -95,7 +96,7 @@ public final class Raft implements ReplicatedLog {
     }
 
     @Override
-    public void propose(byte[] entry) {
+    public void propose(Slice entry) {
         Invariant.check(replica().role() instanceof Leader, "only a leader proposes");
         replica().log.append(new LogEntry(term(), false, entry));
     }

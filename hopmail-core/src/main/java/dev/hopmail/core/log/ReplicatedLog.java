@@ -1,5 +1,6 @@
 package dev.hopmail.core.log;
 
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.node.Env;
 import java.util.List;
 import java.util.Set;
@@ -35,10 +36,10 @@ public interface ReplicatedLog {
     void flush();
 
     /**
-     * Appends an entry, only while the state machine has been told that it leads. Entries proposed in one leadership
+     * Appends a copy of an entry, only while the state machine has been told that it leads. Entries proposed in one leadership
      * are applied in order, with no gap and no other leader's entry between them.
      */
-    void propose(byte[] entry);
+    void propose(Slice entry);
 
     /** Runs the action once a quorum has confirmed, after this call, that this member leads. Dropped if it does not. */
     void confirm(Runnable action);

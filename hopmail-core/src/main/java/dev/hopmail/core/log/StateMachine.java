@@ -1,11 +1,12 @@
 package dev.hopmail.core.log;
 
+import dev.hopmail.core.codec.Slice;
 import java.util.Iterator;
 
 /** What a replicated log drives. Every call is on the member's thread. */
 public interface StateMachine {
-    /** Applies a committed entry. The array must not be changed. */
-    void apply(byte[] entry);
+    /** Applies a committed entry. Its bytes must not be changed. */
+    void apply(Slice entry);
 
     /**
      * The state as it is now, in chunks. The log pulls them at its own pace while it goes on applying entries, and may

@@ -1,5 +1,6 @@
 package dev.hopmail.core.log;
 
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Link;
 import java.nio.ByteBuffer;
@@ -117,9 +118,9 @@ final class TestMember implements StateMachine {
         act(its -> {
             if (leading) {
                 proposed.add(value);
-                its.propose(ByteBuffer.allocate(8 + group.random.nextInt(64))
+                its.propose(Slice.of(ByteBuffer.allocate(8 + group.random.nextInt(64))
                         .putLong(value)
-                        .array());
+                        .array()));
             }
         });
         return value;
@@ -136,8 +137,8 @@ final class TestMember implements StateMachine {
     }
 
     @Override
-    public void apply(byte[] entry) {
-        long value = ByteBuffer.wrap(entry).getLong();
+    public void apply(Slice entry) {
+        long value = ByteBuffer.wrap(entry.toBytes()).getLong();
         if (values.size() == group.history.size()) {
             check(log.elected(), "a leader applies an entry first");
             group.history.add(value);

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.disk;
 
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.log.Ballot;
 import dev.hopmail.core.log.LogEntry;
 import java.nio.ByteBuffer;
@@ -17,7 +18,7 @@ import java.util.zip.CRC32C;
  * The length is the whole record's. The checksum is the CRC-32C of all that follows it, XOR the segment's salt, so that
  * what a recycled file held before is never taken for a record.
  */
-record WalRecord(Kind kind, int group, long index, long term, long other, byte[] data) {
+record WalRecord(Kind kind, int group, long index, long term, long other, Slice data) {
     /** The ordinals are part of the format. */
     enum Kind {
         /** Starts a segment. {@code other} is where the previous one ends; the data lists the groups that exist. */
@@ -34,11 +35,10 @@ record WalRecord(Kind kind, int group, long index, long term, long other, byte[]
 
     static final int HEADER_BYTES = 37;
     private static final int CHECKSUM_BYTES = 4;
-    private static final byte[] NO_DATA = {};
     private static final Kind[] KINDS = Kind.values();
 
     static WalRecord of(int group, Ballot ballot) {
-        return new WalRecord(Kind.BALLOT, group, 0, ballot.term(), ballot.votedForBoot(), NO_DATA);
+        return new WalRecord(Kind.BALLOT, group, 0, ballot.term(), ballot.votedForBoot(), Slice.EMPTY);
     }
 
     static WalRecord of(int group, long index, long previousTerm, LogEntry entry) {
@@ -47,18 +47,18 @@ record WalRecord(Kind kind, int group, long index, long term, long other, byte[]
     }
 
     static WalRecord drop(int group) {
-        return new WalRecord(Kind.DROP, group, 0, 0, 0, NO_DATA);
+        return new WalRecord(Kind.DROP, group, 0, 0, 0, Slice.EMPTY);
     }
 
     static WalRecord opening(long previousEnd, Set<Integer> groups) {
         ByteBuffer data = ByteBuffer.allocate(groups.size() * Integer.BYTES);
         groups.forEach(data::putInt);
-        return new WalRecord(Kind.OPENING, 0, 0, 0, previousEnd, data.array());
+        return new WalRecord(Kind.OPENING, 0, 0, 0, previousEnd, Slice.of(data.array()));
     }
 
     Set<Integer> groups() {
         Set<Integer> groups = new HashSet<>();
-        for (ByteBuffer in = ByteBuffer.wrap(data); in.remaining() >= Integer.BYTES; ) {
+        for (ByteBuffer in = ByteBuffer.wrap(data.toBytes()); in.remaining() >= Integer.BYTES; ) {
             groups.add(in.getInt());
         }
         return groups;
@@ -73,13 +73,13 @@ record WalRecord(Kind kind, int group, long index, long term, long other, byte[]
     }
 
     int bytes() {
-        return HEADER_BYTES + data.length;
+        return HEADER_BYTES + data.length();
     }
 
     void write(ByteBuffer out, int salt) {
         int start = out.position();
         out.putInt(0).putInt(bytes()).put((byte) kind.ordinal()).putInt(group);
-        out.putLong(index).putLong(term).putLong(other).put(data);
+        out.putLong(index).putLong(term).putLong(other).put(data.array(), data.from(), data.length());
         out.putInt(start, checksum(out, start + CHECKSUM_BYTES, bytes() - CHECKSUM_BYTES) ^ salt);
     }
 
@@ -97,9 +97,9 @@ record WalRecord(Kind kind, int group, long index, long term, long other, byte[]
             throw new DamageException("a record is of unknown kind " + ordinal);
         }
         Kind kind = KINDS[ordinal];
-        byte[] data = outline && kind == Kind.ENTRY ? NO_DATA : new byte[length - HEADER_BYTES];
+        Slice data = outline && kind == Kind.ENTRY ? Slice.EMPTY : Slice.of(new byte[length - HEADER_BYTES]);
         WalRecord record = new WalRecord(kind, in.getInt(), in.getLong(), in.getLong(), in.getLong(), data);
-        in.get(data).position(start + length);
+        in.get(data.array()).position(start + length);
         return record;
     }
 

@@ -88,7 +88,7 @@ class FileStorageTest {
             TestLog log = new TestLog(files, 1);
             assertThat(log.last).isEqualTo(11);
             List<LogEntry> read = log.thread.await(found -> log.storage.read(11, 1, found));
-            assertThat(Arrays.equals(read.getFirst().data(), large)).isTrue();
+            assertThat(Arrays.equals(read.getFirst().data().toBytes(), large)).isTrue();
         }
     }
 

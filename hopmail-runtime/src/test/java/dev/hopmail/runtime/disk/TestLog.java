@@ -122,7 +122,7 @@ final class TestLog {
             thread.runUntil(() -> entries.size() > before || !isCurrent(found));
         }
         for (int i = 0; i < entries.size(); i++) {
-            assertThat(entries.get(i).data())
+            assertThat(entries.get(i).data().toBytes())
                     .isEqualTo(content(base + 1 + i, found.entries().get(i).term()));
         }
     }

@@ -3,6 +3,7 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.MembershipEntry;
@@ -140,7 +141,7 @@ class RestartRuleTest {
 
     private static final class Stateless implements StateMachine {
         @Override
-        public void apply(byte[] entry) {}
+        public void apply(Slice entry) {}
 
         @Override
         public Iterator<byte[]> snapshot(int stepBytes) {
