@@ -16,23 +16,22 @@ import java.util.List;
  *
  * <pre>entry = format version (1 byte), the leader's clock (varint), records</pre>
  */
-final class Batches<R> {
+final class Batches<R> implements OpenEntry {
     private static final int FULL_BYTES = 1 << 20;
     private static final int DECODED_RECORDS = 64;
 
     private static final int MAX_UNCOMMITTED = 128;
     private static final long OVERLOAD_BYTES = 48 << 20;
 
-    // The leader applies the records that it made, and spares itself decoding them.
-    private record Batch<R>(Slice entry, long micros, List<R> records, List<Runnable> afterwards) {}
+    private record Batch(Slice entry, int records, List<Runnable> afterwards) {}
 
     private final GroupContext<R> context;
     private final Service<R> service;
     private final RecordLayout<R> layout;
-    private final ArrayDeque<Batch<R>> full = new ArrayDeque<>();
-    private final ArrayDeque<Batch<R>> uncommitted = new ArrayDeque<>();
+    private final ArrayDeque<Batch> full = new ArrayDeque<>();
+    private final ArrayDeque<Batch> uncommitted = new ArrayDeque<>();
     private Out open = new Out(4096);
-    private List<R> records = new ArrayList<>();
+    private int records;
     private List<Runnable> afterwards = new ArrayList<>();
     private long micros;
     private boolean urgent;
@@ -50,14 +49,29 @@ final class Batches<R> {
     }
 
     void add(R record, boolean awaited) {
+        OpenEntry entry = addInPlace(awaited);
+        layout.write(entry.out(), record, entry.micros());
+    }
+
+    OpenEntry addInPlace(boolean awaited) {
         if (open.size() >= FULL_BYTES) {
             close(Slice.of(open.toBytes()));
         }
         begin();
-        layout.write(open, record, micros);
-        records.add(record);
+        records++;
         pendingRecords++;
         urgent |= awaited;
+        return this;
+    }
+
+    @Override
+    public Out out() {
+        return open;
+    }
+
+    @Override
+    public long micros() {
+        return micros;
     }
 
     void afterCommit(Runnable action) {
@@ -75,11 +89,11 @@ final class Batches<R> {
     }
 
     private void close(Slice entry) {
-        full.add(new Batch<>(entry, micros, records, afterwards));
+        full.add(new Batch(entry, records, afterwards));
         pendingBytes += open.size();
         open = open.size() > 2 * FULL_BYTES ? new Out(4096) : open;
         open.clear();
-        records = new ArrayList<>(records.size() + 8);
+        records = 0;
         afterwards = new ArrayList<>();
         urgent = false;
     }
@@ -105,7 +119,7 @@ final class Batches<R> {
             }
         }
         while (!full.isEmpty()) {
-            Batch<R> batch = full.remove();
+            Batch batch = full.remove();
             uncommitted.add(batch);
             proposedEntries++;
             proposedBytes += batch.entry().length();
@@ -114,20 +128,11 @@ final class Batches<R> {
     }
 
     void apply(Slice entry) {
-        Batch<R> own = uncommitted.poll();
+        Batch own = uncommitted.poll();
         if (own != null) {
             Invariant.check(own.entry().length() == entry.length(), "a leader applies what it proposed");
             pendingBytes -= entry.length();
-            pendingRecords -= own.records().size();
-            service.useRulesOf(Codec.FORMAT);
-            for (int from = 0; from < own.records().size(); from += DECODED_RECORDS) {
-                applyAll(
-                        own.records().subList(from, Math.min(own.records().size(), from + DECODED_RECORDS)),
-                        own.micros());
-            }
-            service.applied(entry.length());
-            own.afterwards().forEach(Runnable::run);
-            return;
+            pendingRecords -= own.records();
         }
         In in = entry.in();
         service.useRulesOf(in.readFormat());
@@ -141,6 +146,9 @@ final class Batches<R> {
             some.clear();
         }
         service.applied(entry.length());
+        if (own != null) {
+            own.afterwards().forEach(Runnable::run);
+        }
     }
 
     private void applyAll(List<R> committed, long stamp) {
@@ -152,7 +160,7 @@ final class Batches<R> {
 
     void abandon() {
         open.clear();
-        records.clear();
+        records = 0;
         afterwards.clear();
         full.clear();
         uncommitted.clear();
@@ -169,7 +177,7 @@ final class Batches<R> {
         return pendingBytes > OVERLOAD_BYTES;
     }
 
-    /** What is proposed is held as records and encoded, and a small record may add far more than its size. */
+    /** What is proposed is held in the log and on its links, and a small record may add far more than its size. */
     long pendingFootprint() {
         return 2 * (pendingBytes + open.size()) + pendingRecords * Footprint.QUEUE;
     }

@@ -37,6 +37,9 @@ public interface GroupContext<R> {
     /** As {@link #propose}, for a record that nobody waits for: it rides on a later batch. */
     void proposeLazily(R record);
 
+    /** As either of those, for one record that the caller writes at once. */
+    OpenEntry proposeInPlace(boolean awaited);
+
     /** Runs the action once all that was proposed so far has been applied. Dropped if leadership ends first. */
     void afterCommit(Runnable action);
 

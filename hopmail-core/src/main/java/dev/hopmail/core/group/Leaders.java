@@ -3,12 +3,11 @@ package dev.hopmail.core.group;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.node.Frame;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Who leads the other groups. Each leader announces itself to the others' leaders, and to all of a group's members
@@ -44,7 +43,7 @@ final class Leaders {
 
     private final GroupContext<?> context;
     private final Peers peers;
-    private final Map<Integer, Leader> leaders = new LinkedHashMap<>();
+    private final Int2ObjectHashMap<Leader> leaders = new Int2ObjectHashMap<>(8, 0.5f, false);
     private List<String> ownHostsDown = List.of();
     private Grant ownGrant = Grant.NONE;
     private long ledSince;
@@ -65,7 +64,7 @@ final class Leaders {
                     && (group.kind() == ClusterMap.Kind.DEPOT || (group.kind() == ClusterMap.Kind.HOME && !home))) {
                 leaders.computeIfAbsent(
                         group.id(),
-                        id -> new Leader(
+                        (int id) -> new Leader(
                                 peers.peer(group.members().getFirst(), id),
                                 context.env().nanos()));
             }

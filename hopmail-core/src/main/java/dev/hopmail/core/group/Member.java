@@ -359,6 +359,12 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     @Override
+    public OpenEntry proposeInPlace(boolean awaited) {
+        Invariant.check(leading, "only a leader proposes");
+        return batches.addInPlace(awaited);
+    }
+
+    @Override
     public void afterCommit(Runnable action) {
         batches.afterCommit(action);
     }

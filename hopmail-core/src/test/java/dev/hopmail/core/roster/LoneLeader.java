@@ -11,6 +11,7 @@ import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.Headroom;
+import dev.hopmail.core.group.OpenEntry;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -281,4 +282,9 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
 
     @Override
     public void count(Counter counter) {}
+
+    @Override
+    public OpenEntry proposeInPlace(boolean awaited) {
+        throw new UnsupportedOperationException("the roster proposes only records");
+    }
 }
