@@ -2,8 +2,7 @@ package dev.hopmail.core.host;
 
 import dev.hopmail.core.node.Env;
 import java.util.Arrays;
-import java.util.function.Consumer;
-import java.util.function.LongFunction;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Wakes each guest when its next timer falls due: a binary heap of times and attachments, in flat arrays. */
@@ -15,17 +14,20 @@ final class Alarms {
 
     private static final long WAITING_MICROS = 2_000;
 
+    // A wake that is due so soon may be the one that has just come.
+    private static final long IMMINENT_NANOS = 10_000;
+
     private final Env env;
-    private final LongFunction<@Nullable Guest> guests;
+    private final Long2ObjectHashMap<Guest> guests;
     private long[] times = new long[64];
     private long[] attachments = new long[64];
     private int size;
-    private boolean waking;
     private long wakeNanos;
 
-    Alarms(Env env, LongFunction<@Nullable Guest> guests) {
+    Alarms(Env env, Long2ObjectHashMap<Guest> guests) {
         this.env = env;
         this.guests = guests;
+        wakeNanos = env.nanos();
     }
 
     void set(Guest guest, long micros) {
@@ -52,7 +54,7 @@ final class Alarms {
     }
 
     private @Nullable Guest current(int index) {
-        Guest guest = guests.apply(attachments[index]);
+        Guest guest = guests.get(attachments[index]);
         return guest != null && guest.alarmMicros == times[index] ? guest : null;
     }
 
@@ -84,15 +86,18 @@ final class Alarms {
         attachments[to] = attachments[from];
     }
 
-    void ring(long micros, Consumer<Guest> due) {
+    /** The next guest whose alarm has come, if any. */
+    @Nullable
+    Guest ring(long micros) {
         while (size > 0 && times[0] <= micros) {
             Guest guest = current(0);
             pop();
             if (guest != null) {
                 guest.alarmMicros = Long.MAX_VALUE;
-                due.accept(guest);
+                return guest;
             }
         }
+        return null;
     }
 
     /** Makes sure that the host flushes again in time for the next alarm, or soon if timers are {@code waiting}. */
@@ -101,11 +106,11 @@ final class Alarms {
             return;
         }
         long delay = Math.clamp(waiting ? WAITING_MICROS : times[0] - micros, GRAIN_MICROS, LONGEST_MICROS) * 1000;
-        long at = env.nanos() + delay;
-        if (!waking || wakeNanos - at > GRAIN_MICROS * 1000) {
-            waking = true;
-            wakeNanos = at;
-            env.schedule(delay, () -> waking &= wakeNanos != at);
+        long now = env.nanos();
+        long left = wakeNanos - now;
+        if (left < IMMINENT_NANOS || left - delay > GRAIN_MICROS * 1000) {
+            wakeNanos = now + delay;
+            env.schedule(delay, () -> {});
         }
     }
 }

@@ -2,9 +2,6 @@ package dev.hopmail.core.host;
 
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Arrival;
-import dev.hopmail.core.mail.Entry;
-import dev.hopmail.core.store.Slab;
-import dev.hopmail.core.store.SlabQueue;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.Memory;
@@ -47,7 +44,10 @@ final class Guest {
     long bundle;
 
     // Changed by the host's own thread.
-    final SlabQueue<Entry> inbox;
+    /** Mail that could not run as it came. Null if there is none, as is usual. */
+    @Nullable
+    Steps inbox;
+
     /** Receivers past the soft cap. Replaced and never changed, since a job may be reading it. */
     volatile Map<String, DepotFrame.Backlog> backlogs = Map.of();
     /** Evicted or failed: nothing that it runs will count. */
@@ -65,8 +65,7 @@ final class Guest {
     TimerState timer = TimerState.ARMED;
     long alarmMicros = Long.MAX_VALUE;
 
-    Guest(long attachment, WorkingCopy copy, Slab inboxes) {
-        this.inbox = new SlabQueue<>(inboxes);
+    Guest(long attachment, WorkingCopy copy) {
         this.attachment = attachment;
         name = copy.name();
         type = copy.type();
@@ -80,6 +79,39 @@ final class Guest {
         retiring = copy.retiring();
         careful = copy.careful();
         findNextTimer();
+    }
+
+    /** Whether it waits for nothing and has nothing but timers to do, so that a message may run as it comes. */
+    boolean atRest() {
+        return !busy
+                && !queued
+                && inbox == null
+                && arrival == null
+                && instance != null
+                && !careful
+                && !TurnWindow.isHeavy(lastWeight);
+    }
+
+    void file(Step mail) {
+        if (inbox == null) {
+            inbox = new Steps();
+        }
+        inbox.add(mail);
+    }
+
+    /** Puts the mail among steps that did not run back in front of its inbox. */
+    void putBack(Steps left) {
+        Steps later = inbox;
+        inbox = null;
+        while (!left.isEmpty()) {
+            Step step = left.remove();
+            if (step.entry != null) {
+                file(step);
+            }
+        }
+        while (later != null && !later.isEmpty()) {
+            file(later.remove());
+        }
     }
 
     void findNextTimer() {

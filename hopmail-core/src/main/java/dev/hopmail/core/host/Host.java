@@ -12,7 +12,6 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.parcel.Pieces;
-import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.WorkingCopy;
@@ -24,7 +23,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +42,9 @@ public final class Host implements Node {
     private final Long2ObjectHashMap<Guest> guests = new Long2ObjectHashMap<>();
     private final Map<Long, List<byte[]>> loading = new HashMap<>();
     private final TurnWindow window = new TurnWindow();
-    private final Slab inboxes = new Slab();
     private @Nullable Link uplink;
     private long term;
+    private boolean heardUplink;
 
     private volatile boolean inSession;
     private volatile int agents;
@@ -64,12 +62,12 @@ public final class Host implements Node {
             List<String> seeds,
             Code code,
             Map<String, Connector> connectors,
-            Executor handlers,
+            Handlers handlers,
             Tuning tuning) {
         this.env = env;
         this.fleet = new FleetView(env, seeds);
-        this.scheduler =
-                new Scheduler(new Workshop(env, name, code, connectors, fleet), handlers, new Front(), window, tuning);
+        this.scheduler = new Scheduler(
+                new Workshop(env, name, code, connectors, fleet), handlers, guests, new Front(), window, tuning);
         this.depotLinks = new DepotLinks(env, seeds, code, this::lost, this::codeReady);
         this.performer = new Performer(env, name, connectors, this::send);
     }
@@ -108,6 +106,10 @@ public final class Host implements Node {
         env.schedule(
                 env.random().nextLong(HostFrame.Beat.INTERVAL_NANOS),
                 () -> env.every(HostFrame.Beat.INTERVAL_NANOS, () -> {
+                    if (heardUplink && uplink != null) {
+                        depotLinks.alive(uplink);
+                    }
+                    heardUplink = false;
                     depotLinks.beat();
                     scheduler.checkHandlers();
                 }));
@@ -115,6 +117,11 @@ public final class Host implements Node {
 
     @Override
     public void receive(Link link, Frame frame) {
+        if (frame instanceof DepotFrame.Deliver(long attachment, Entry entry) && link.equals(uplink)) {
+            heardUplink = true;
+            scheduler.deliver(attachment, entry);
+            return;
+        }
         depotLinks.heard(link, frame);
         if (frame instanceof DepotFrame.Welcome welcome && welcome.term() >= term) {
             offer(link, welcome.term());
@@ -132,12 +139,13 @@ public final class Host implements Node {
         inSession = false;
         window.reset();
         loading.clear();
+        scheduler.forgetMail();
         Map<Long, Long> turns = new TreeMap<>();
         for (Guest guest : List.copyOf(guests.values())) {
             if (guest.busy) {
                 drop(guest);
             } else {
-                guest.inbox.clear();
+                guest.inbox = null;
                 guest.backlogs = Map.of();
                 guest.timersHeld = false;
                 turns.put(guest.attachment, guest.turns);
@@ -148,13 +156,6 @@ public final class Host implements Node {
 
     private void obey(DepotFrame frame) {
         switch (frame) {
-            case DepotFrame.Deliver(long attachment, Entry entry) -> {
-                Guest guest = guests.get(attachment);
-                if (guest != null) {
-                    guest.inbox.add(entry);
-                    scheduler.wake(guest);
-                }
-            }
             case DepotFrame.Pulse pulse -> {
                 if (pulse.term() == term) {
                     window.granted(pulse);
@@ -185,7 +186,7 @@ public final class Host implements Node {
             }
             case DepotFrame.Go go -> scheduler.go(go);
             case DepotFrame.Perform order -> performer.perform(order);
-            case DepotFrame.Welcome _, DepotFrame.Redistricted _ -> {}
+            case DepotFrame.Deliver _, DepotFrame.Welcome _, DepotFrame.Redistricted _ -> {}
         }
     }
 
@@ -207,7 +208,7 @@ public final class Host implements Node {
         if (load.last()) {
             loading.remove(load.attachment());
             Guest guest =
-                    new Guest(load.attachment(), Codec.of(WorkingCopy.class).decode(Pieces.join(pieces)), inboxes);
+                    new Guest(load.attachment(), Codec.of(WorkingCopy.class).decode(Pieces.join(pieces)));
             Invariant.check(guests.put(guest.attachment, guest) == null, "an attachment is loaded at most once");
             scheduler.wake(guest);
         }
@@ -220,7 +221,7 @@ public final class Host implements Node {
 
     private void drop(Guest guest) {
         guest.dropped = true;
-        guest.inbox.clear();
+        guest.inbox = null;
         guests.remove(guest.attachment);
         scheduler.dropped(guest);
     }
@@ -253,7 +254,9 @@ public final class Host implements Node {
 
     @Override
     public void flush() {
-        agents = guests.size();
+        if (agents != guests.size()) {
+            agents = guests.size();
+        }
         if (inSession) {
             scheduler.dispatch(depotLinks.codePending());
         }
@@ -278,11 +281,6 @@ public final class Host implements Node {
         @Override
         public void drop(Guest guest) {
             Host.this.drop(guest);
-        }
-
-        @Override
-        public @Nullable Guest guest(long attachment) {
-            return guests.get(attachment);
         }
     }
 }

@@ -3,19 +3,23 @@ package dev.hopmail.core.host;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.OutboxFullException;
+import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Some of one agent's turns, run in order on whichever thread runs handlers. The host hears each result as a task. */
-final class Job implements Runnable {
+/**
+ * Some of one agent's turns, in order. While handlers are quick they run on the host's thread, which hears each result at
+ * once. From any other thread, it hears each as a task.
+ */
+final class Job implements Handlers.Task {
     private static final int ERROR_CHARS = 500;
     /** After this much it gives way, so that it cannot overrun its host's window by more than a turn. */
     private static final int MOST_WEIGHT = 256 << 10;
@@ -31,17 +35,18 @@ final class Job implements Runnable {
         /** The frame is valid only during the call. */
         void turned(Guest guest, HostFrame.Turned turn);
 
-        /** The job is over. {@code left} did not run, because an outbox is full or the job has done its share. */
-        void finished(Job job, List<Step> left, boolean outboxFull);
+        /** The job is over. Its remaining steps did not run, because an outbox is full or it has done its share. */
+        void finished(Job job, boolean outboxFull);
 
-        /** The job is over, and the first of {@code left} needs those lists. If not {@code intact}, it spoiled the copy. */
-        void awaitsHosts(Job job, List<Step> left, Collection<HostFilter> filters, boolean intact);
+        /** The job is over, and its next step needs those lists. If not {@code intact}, that step spoiled the copy. */
+        void awaitsHosts(Job job, Collection<HostFilter> filters, boolean intact);
 
         void failed(Job job, Input input, String error);
     }
 
     final Guest guest;
-    final List<Step> steps;
+    /** Those that have yet to succeed. */
+    final Steps steps;
     /** As they were when it was planned. */
     final Map<String, DepotFrame.Backlog> backlogs;
     /** Its place among the {@link RunningJobs}. */
@@ -49,12 +54,19 @@ final class Job implements Runnable {
 
     private final Workshop workshop;
     private final Listener listener;
-    private volatile @Nullable Step running;
+    private Actions.@Nullable Draft draft;
+    private @Nullable LiveTurn unsent;
+    /** Tells the host why it ended early. */
+    private @Nullable Runnable mishap;
+
+    private long weight;
+    // Guarded by this job, except on the host's thread, which is the only one to look.
+    private @Nullable Step running;
     private @Nullable Thread thread;
     private @Nullable Step lastSeen;
     private long seenAt;
 
-    Job(Guest guest, List<Step> steps, Workshop workshop, Listener listener) {
+    Job(Guest guest, Steps steps, Workshop workshop, Listener listener) {
         this.guest = guest;
         this.steps = steps;
         this.backlogs = guest.backlogs;
@@ -62,47 +74,114 @@ final class Job implements Runnable {
         this.listener = listener;
     }
 
-    @Override
-    public void run() {
-        thread = Thread.currentThread();
-        LiveTurn unsent = null;
-        long weight = 0;
-        for (int i = 0; i < steps.size() && !guest.dropped; i++) {
-            Step step = steps.get(i);
-            if (step instanceof Step.Fire fire
-                    && !fire.timer().equals(guest.memory.timer(fire.timer().name()))) {
-                continue;
+    /** On the host's thread, and only where {@link Handlers#tryHere} may be called. */
+    void start(Handlers handlers) {
+        while (hasTurn()) {
+            begin(workshop.drafts().takeHere());
+            if (!handlers.tryHere(this)) {
+                running = null;
+                workshop.drafts().giveBackHere();
+                startApart(handlers);
+                return;
             }
+            running = null;
             if (unsent != null) {
-                weight += unsent.frame().weight();
-                if (weight > MOST_WEIGHT) {
-                    finish(unsent, steps.subList(i, steps.size()), false);
-                    return;
-                }
-                // Now, so that it does not wait behind a handler that blocks.
-                LiveTurn done = unsent;
+                listener.turned(guest, unsent.frame());
+                workshop.drafts().giveBackHere();
+                unsent = null;
+            }
+        }
+        end();
+    }
+
+    void startApart(Handlers handlers) {
+        handlers.execute(this::carryOn);
+    }
+
+    @Override
+    public void carryOn() {
+        while (hasTurn()) {
+            // Now, so that it does not wait behind a handler that blocks.
+            LiveTurn done = unsent;
+            if (done != null) {
                 workshop.env().execute(() -> hand(done));
                 unsent = null;
             }
-            running = step;
-            LiveTurn turn = new LiveTurn(guest, step, workshop);
-            try {
-                turn.run(instance());
-                unsent = turn;
-            } catch (Throwable thrown) {
-                if (!turn.awaitedHosts().isEmpty()) {
-                    awaitHosts(turn, steps.subList(i, steps.size()));
-                } else if (thrown instanceof OutboxFullException && turn.rollBack()) {
-                    finish(null, steps.subList(i, steps.size()), true);
-                } else {
-                    fail(step, thrown);
-                }
-                return;
-            } finally {
-                workshop.code().leave();
+            Actions.Draft next = workshop.drafts().take();
+            synchronized (this) {
+                begin(next);
             }
+            run();
         }
-        finish(unsent, List.of(), false);
+        // Synchronized with interrupt, which must not reach whatever this thread does next.
+        synchronized (this) {
+            running = null;
+        }
+        workshop.env().execute(() -> {
+            if (unsent != null) {
+                hand(unsent);
+            }
+            end();
+        });
+    }
+
+    private boolean hasTurn() {
+        return !steps.isEmpty() && mishap == null && weight <= MOST_WEIGHT && !guest.dropped;
+    }
+
+    private void begin(Actions.Draft next) {
+        draft = next;
+        running = steps.first();
+        thread = Thread.currentThread();
+    }
+
+    /** Runs its next turn. */
+    @Override
+    public void run() {
+        Step step = steps.first();
+        LiveTurn turn = new LiveTurn(guest, step, workshop, Objects.requireNonNull(draft));
+        try {
+            turn.run(instance());
+        } catch (Throwable thrown) {
+            mishap = mishap(turn, step, thrown);
+            return;
+        } finally {
+            workshop.code().leave();
+        }
+        unsent = turn;
+        weight += HostFrame.Turned.OVERHEAD + turn.actions.weight();
+        steps.remove();
+        Action.SetTimer timer = steps.isEmpty() ? null : steps.first().timer;
+        if (timer != null && !timer.equals(guest.memory.timer(timer.name()))) {
+            steps.remove();
+        }
+    }
+
+    private Runnable mishap(LiveTurn turn, Step step, Throwable thrown) {
+        Collection<HostFilter> filters = turn.awaitedHosts();
+        if (!filters.isEmpty()) {
+            boolean intact = turn.untouched() || turn.rollBack();
+            return () -> listener.awaitsHosts(this, filters, intact);
+        }
+        if (thrown instanceof OutboxFullException && turn.rollBack()) {
+            return () -> listener.finished(this, true);
+        }
+        // An exception's methods are the agent's code too, so they may throw or hang.
+        String error = report(step, thrown);
+        return () -> listener.failed(this, step.input(), error);
+    }
+
+    private void hand(LiveTurn turn) {
+        listener.turned(guest, turn.frame());
+        workshop.drafts().giveBack(turn.actions);
+    }
+
+    private void end() {
+        if (mishap == null) {
+            listener.finished(this, false);
+        } else {
+            mishap.run();
+        }
     }
 
     /** An idle agent's instance would keep a replaced bundle in memory. Its next turn makes a new one. */
@@ -123,38 +202,8 @@ final class Job implements Runnable {
         return guest.instance;
     }
 
-    private void hand(LiveTurn turn) {
-        listener.turned(guest, turn.frame());
-        turn.release();
-    }
-
-    private void finish(@Nullable LiveTurn last, List<Step> left, boolean outboxFull) {
-        stop();
-        workshop.env().execute(() -> {
-            if (last != null) {
-                hand(last);
-            }
-            listener.finished(this, left, outboxFull);
-        });
-    }
-
-    private void awaitHosts(LiveTurn turn, List<Step> left) {
-        Collection<HostFilter> filters = turn.awaitedHosts();
-        boolean intact = turn.untouched() || turn.rollBack();
-        stop();
-        workshop.env().execute(() -> listener.awaitsHosts(this, left, filters, intact));
-    }
-
-    private void fail(Step step, Throwable thrown) {
-        // An exception's methods are the agent's code too, so they may throw or hang.
-        String error = report(step, thrown);
-        stop();
-        workshop.env().execute(() -> listener.failed(this, step.input(), error));
-    }
-
-    // Synchronized with interrupt, which must not reach whatever this thread does next.
-    private synchronized void stop() {
-        running = null;
+    private synchronized @Nullable Step running() {
+        return running;
     }
 
     /** Interrupts the handler, if one is running. */
@@ -181,7 +230,7 @@ final class Job implements Runnable {
     @Nullable
     @SuppressWarnings("ReferenceEquality") // The very same step, not an equal one.
     Step hung(long now, long limitNanos) {
-        Step step = running;
+        Step step = running();
         if (step != lastSeen) {
             lastSeen = step;
             seenAt = now;
@@ -191,7 +240,7 @@ final class Job implements Runnable {
         }
         // By then the agent has had its other two attempts, so one restart frees all three threads.
         workshop.env().schedule(limitNanos * 9 / 4, () -> {
-            if (running != null) {
+            if (running() != null) {
                 workshop.code().runaway(guest.name);
             }
         });

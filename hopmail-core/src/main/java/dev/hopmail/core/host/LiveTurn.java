@@ -1,7 +1,6 @@
 package dev.hopmail.core.host;
 
 import dev.hopmail.api.Agent;
-import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.Effect;
@@ -24,7 +23,6 @@ import dev.hopmail.core.uplink.Memory;
 import dev.hopmail.core.uplink.TurnLimits;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -50,7 +48,7 @@ final class LiveTurn implements Turn {
     private final Map<String, DepotFrame.Backlog> backlogs;
     private final Step step;
     // Borrowed until the turn is sent.
-    private final Actions.Draft actions;
+    final Actions.Draft actions;
     // Kept only while an outbox could turn out to be full, so that waiting for room needs no reload.
     private final @Nullable Undo undo;
     private @Nullable Map<String, Integer> sent;
@@ -63,12 +61,14 @@ final class LiveTurn implements Turn {
     private int effects;
     private boolean retire;
     private boolean timersChanged;
-    private boolean over;
+    // Null once it is over. No other may act, or one that a handler left running could write into a later turn's
+    // buffer.
+    private @Nullable Thread thread = Thread.currentThread();
 
-    LiveTurn(Guest guest, Step step, Workshop workshop) {
+    LiveTurn(Guest guest, Step step, Workshop workshop, Actions.Draft actions) {
         this.guest = guest;
         this.step = step;
-        this.actions = workshop.drafts().take();
+        this.actions = actions;
         this.workshop = workshop;
         this.memory = guest.memory;
         this.micros = workshop.env().micros();
@@ -78,20 +78,25 @@ final class LiveTurn implements Turn {
 
     void run(Agent agent) {
         try {
-            switch (step) {
-                case Step.Arrive(Arrival arrival) -> {
-                    agent.onArrival(this, arrival);
-                    checkAnswered();
-                    guest.arrival = null;
-                }
-                case Step.Fire(Action.SetTimer timer) -> {
-                    change(new Action.CancelTimer(timer.name()));
-                    agent.onTimer(this, new Timer(timer.name(), instant(timer.dueMicros()), timer.payload()));
-                }
-                case Step.Handle(Entry entry) -> handle(agent, entry);
+            if (step.entry instanceof Entry.Letter mail) {
+                letter = mail;
+                Duration age =
+                        Duration.ofNanos(Math.clamp(micros - mail.sentMicros(), 0, Long.MAX_VALUE / 1000) * 1000);
+                agent.onMessage(this, new Message(mail.sender(), mail.payload(), age, mail.traceparent()));
+            } else if (step.entry instanceof Entry.Notice notice) {
+                handle(agent, notice);
+            } else if (step.timer != null) {
+                Action.SetTimer timer = step.timer;
+                changeTimer(timer.name());
+                memory.cancel(timer.name());
+                agent.onTimer(this, new Timer(timer.name(), instant(timer.dueMicros()), timer.payload()));
+            } else {
+                agent.onArrival(this, Objects.requireNonNull(guest.arrival));
+                checkAnswered();
+                guest.arrival = null;
             }
         } finally {
-            end();
+            thread = null;
         }
         checkAnswered();
         if (retire) {
@@ -110,28 +115,13 @@ final class LiveTurn implements Turn {
         number = ++guest.turns;
     }
 
-    // Synchronized with each record, so that a thread that its handler left running cannot write into a later turn's
-    // buffer.
-    private synchronized void end() {
-        over = true;
-    }
-
-    /** After it has run. Valid until {@link #release}. */
+    /** After it has run. Valid until its actions are cleared. */
     HostFrame.Turned frame() {
         return new HostFrame.Turned(guest.attachment, number, step.input(), actions);
     }
 
-    void release() {
-        workshop.drafts().giveBack(actions);
-    }
-
-    private void handle(Agent agent, Entry entry) {
+    private void handle(Agent agent, Entry.Notice entry) {
         switch (entry) {
-            case Entry.Letter mail -> {
-                letter = mail;
-                Duration age = Duration.of(Math.max(0, micros - mail.sentMicros()), ChronoUnit.MICROS);
-                agent.onMessage(this, new Message(mail.sender(), mail.payload(), age, mail.traceparent()));
-            }
             case Entry.HopFailed notice -> agent.onHopFailed(this, notice.failure());
             case Entry.Returned notice -> agent.onUndeliverable(this, notice.undeliverable());
             case Entry.ReadEnded notice -> {
@@ -176,33 +166,46 @@ final class LiveTurn implements Turn {
         return true;
     }
 
-    private synchronized void record(Action action) {
-        if (over) {
-            throw new IllegalStateException("this turn is over; use a turn only inside the handler that was given it");
+    @SuppressWarnings("ReferenceEquality") // The very same thread.
+    private void checkLive() {
+        if (thread != Thread.currentThread()) {
+            throw new IllegalStateException(
+                    thread == null
+                            ? "this turn is over; use a turn only inside the handler that was given it"
+                            : "use a turn only on the thread that runs its handler");
         }
-        long total = bytes + TurnLimits.measure(action);
+    }
+
+    /** Counts an action of that measure, which is about to be written. */
+    private void admit(long measure) {
+        checkLive();
+        long total = bytes + measure;
         TurnLimits.checkTotal(total);
-        actions.add(action);
         bytes = (int) total;
     }
 
-    private void change(Action action) {
-        if (undo != null) {
-            undo.before(action);
-        }
-        timersChanged |= action instanceof Action.SetTimer || action instanceof Action.CancelTimer;
-        changed = true;
-        memory.apply(action);
+    private void record(Action action) {
+        admit(TurnLimits.measure(action));
+        actions.add(action);
     }
 
-    private void write(Action action, long growth) {
-        TurnLimits.checkState(memory, growth);
-        record(action);
-        change(action);
+    private void changeValue(String key) {
+        if (undo != null) {
+            undo.beforeValue(key);
+        }
+        changed = true;
+    }
+
+    private void changeTimer(String name) {
+        if (undo != null) {
+            undo.beforeTimer(name);
+        }
+        changed = true;
+        timersChanged = true;
     }
 
     private static Instant instant(long micros) {
-        return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+        return Instant.ofEpochSecond(micros / 1_000_000, micros % 1_000_000 * 1000);
     }
 
     private static long micros(Instant instant) {
@@ -238,16 +241,23 @@ final class LiveTurn implements Turn {
 
     @Override
     public <T> void set(StateKey<T> key, T value) {
-        byte[] old = memory.value(key.name());
         String name = key.name();
-        byte[] encoded = key.encode(value);
-        write(new Action.Put(name, encoded), Memory.size(name, encoded) - Memory.size(name, old));
+        // Raw bytes need no copy here, since the draft and the memory each take their own.
+        byte[] encoded = key.type() == byte[].class && value instanceof byte[] raw ? raw : key.encode(value);
+        TurnLimits.checkState(memory, Memory.size(name, encoded) - Memory.size(name, memory.value(name)));
+        admit(TurnLimits.measureWrite(name, encoded));
+        actions.put(name, encoded);
+        changeValue(name);
+        memory.put(name, encoded, 0, encoded.length);
     }
 
     @Override
     public void remove(StateKey<?> key) {
         if (memory.value(key.name()) != null) {
-            write(new Action.Remove(key.name()), 0);
+            Action removal = new Action.Remove(key.name());
+            record(removal);
+            changeValue(key.name());
+            memory.apply(removal);
         }
     }
 
@@ -264,7 +274,14 @@ final class LiveTurn implements Turn {
     @Override
     public void patch(StateKey<byte[]> key, int offset, byte[] patch) {
         range(key, offset, patch.length);
-        write(new Action.Patch(key.name(), offset, patch), 0);
+        String name = key.name();
+        admit(TurnLimits.measureWrite(name, patch));
+        actions.patch(name, offset, patch);
+        if (undo != null) {
+            undo.beforePatch(name, offset, patch.length);
+        }
+        changed = true;
+        memory.patch(name, offset, patch, 0, patch.length);
     }
 
     private byte[] range(StateKey<byte[]> key, int offset, int length) {
@@ -289,7 +306,7 @@ final class LiveTurn implements Turn {
     private void post(String receiver, Object message, @Nullable Spawn spawn) {
         // Raw bytes need no copy, since they are encoded before this returns.
         Payload payload = message instanceof byte[] raw ? new Payload("", raw) : Payload.of(message);
-        DepotFrame.Backlog backlog = backlogs.get(receiver);
+        DepotFrame.Backlog backlog = undo == null ? null : backlogs.get(receiver);
         if (backlog != null || actions.count() >= TurnLimits.UNCOUNTED_ACTIONS) {
             sent = sent == null ? new HashMap<>() : sent;
             int count = sent.merge(receiver, 1, Integer::sum);
@@ -299,7 +316,13 @@ final class LiveTurn implements Turn {
                 throw new OutboxFullException(receiver);
             }
         }
-        record(new Action.Send(receiver, payload, letter == null ? null : letter.traceparent(), spawn));
+        String traceparent = letter == null ? null : letter.traceparent();
+        if (spawn == null) {
+            admit(TurnLimits.measureSend(receiver, payload, traceparent));
+            actions.send(receiver, payload, traceparent);
+        } else {
+            record(new Action.Send(receiver, payload, traceparent, spawn));
+        }
     }
 
     /** A copy if the caller could still change it, since the working copy keeps it. */
@@ -332,20 +355,28 @@ final class LiveTurn implements Turn {
         TurnLimits.require(old != null || memory.timerCount() < Limits.TIMERS, "an agent's timers", Limits.TIMERS);
         Payload payload = Payload.EMPTY.equals(value) ? Payload.EMPTY : kept(value);
         long size = Memory.size(name, payload.bytes());
-        write(
-                new Action.SetTimer(name, micros(due), payload),
+        TurnLimits.checkState(
+                memory,
                 size - (old == null ? 0 : Memory.size(name, old.payload().bytes())));
+        long dueMicros = micros(due);
+        admit(TurnLimits.measureTimer(name, payload));
+        actions.setTimer(name, dueMicros, payload);
+        changeTimer(name);
+        memory.setTimer(name, dueMicros, payload);
     }
 
     @Override
     public void cancelTimer(String name) {
         if (memory.timer(name) != null) {
-            write(new Action.CancelTimer(name), 0);
+            record(new Action.CancelTimer(name));
+            changeTimer(name);
+            memory.cancel(name);
         }
     }
 
     @Override
     public void hop(String host) {
+        checkLive();
         hop = Limits.checkText("a host's", host);
     }
 
@@ -411,11 +442,13 @@ final class LiveTurn implements Turn {
 
     @Override
     public void retire() {
+        checkLive();
         retire = true;
     }
 
     @Override
     public void note(byte[] note) {
-        record(new Action.Note(note));
+        admit(TurnLimits.measureNote(note));
+        actions.note(note);
     }
 }

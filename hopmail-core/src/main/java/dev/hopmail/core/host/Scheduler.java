@@ -1,25 +1,25 @@
 package dev.hopmail.core.host;
 
 import dev.hopmail.api.HostFilter;
+import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** Decides which guests run which turns next. Turns do not wait for each other's commits, as nothing escapes before one. */
 final class Scheduler implements Job.Listener {
     private static final int JOB_STEPS = 64;
     private static final int TIMERS_AT_ONCE = 128;
+    // Then the host writes and reads its links, so that its depot works on these turns while it runs the next.
+    private static final int QUEUED_TURNS_AT_ONCE = 256;
     private static final int RERUNS_PER_CHECK = 8;
 
     /** The scheduler's view of its host. */
@@ -29,13 +29,11 @@ final class Scheduler implements Job.Listener {
         boolean uplinkBusy();
 
         void drop(Guest guest);
-
-        @Nullable
-        Guest guest(long attachment);
     }
 
     private final Workshop workshop;
-    private final Executor handlers;
+    private final Handlers handlers;
+    private final Long2ObjectHashMap<Guest> guests;
     private final Desk host;
     private final TurnWindow window;
     private final long handlerNanos;
@@ -48,20 +46,42 @@ final class Scheduler implements Job.Listener {
     private final Set<Guest> awaitingCode = new LinkedHashSet<>();
     // Guests whose handler found an outbox full. It runs again when the depot reports a change.
     private final SequencedSet<Guest> awaitingRoom = new LinkedHashSet<>();
-    private final List<Step> planned = new ArrayList<>();
+    private final ReadAhead readAhead = new ReadAhead();
     private final RunningJobs jobs = new RunningJobs();
     // Suspected killers take turns, so that a host's death points at one of them. The first has been announced.
     private final ArrayDeque<Job> careful = new ArrayDeque<>();
+    // What this burst has brought. Most of it runs at once, and never enters an inbox.
+    private Steps mail = new Steps();
+    // Whether the last dispatch left guests waiting, whom new mail must not pass.
+    private boolean behind;
+    // As of the last dispatch.
+    private long micros;
     // A moving average. A late agent's timer may send much more than a punctual one's.
     private long timerWeight = 4 * HostFrame.Turned.OVERHEAD;
 
-    Scheduler(Workshop workshop, Executor handlers, Desk host, TurnWindow window, Tuning tuning) {
+    Scheduler(
+            Workshop workshop,
+            Handlers handlers,
+            Long2ObjectHashMap<Guest> guests,
+            Desk host,
+            TurnWindow window,
+            Tuning tuning) {
         this.window = window;
         this.workshop = workshop;
         this.handlers = handlers;
+        this.guests = guests;
         this.host = host;
         this.handlerNanos = tuning.handlerMillis() * 1_000_000L;
-        this.alarms = new Alarms(workshop.env(), host::guest);
+        this.alarms = new Alarms(workshop.env(), guests);
+    }
+
+    void deliver(long attachment, Entry entry) {
+        mail.add(Step.handle(attachment, entry));
+    }
+
+    /** A new session's mail starts again from each mailbox's head. */
+    void forgetMail() {
+        mail = new Steps();
     }
 
     /** The guest may have something to do. */
@@ -86,43 +106,93 @@ final class Scheduler implements Job.Listener {
 
     /** Starts a job for each guest that has work. {@code codePending} holds back those that have not run here yet. */
     void dispatch(boolean codePending) {
-        long micros = workshop.env().micros();
-        alarms.ring(micros, this::timerDue);
-        long timerRoom = due.isEmpty() ? 0 : timersToAdmit();
+        micros = workshop.env().micros();
+        for (Guest guest = alarms.ring(micros); guest != null; guest = alarms.ring(micros)) {
+            timerDue(guest);
+        }
+        if (!due.isEmpty() && window.open()) {
+            admitTimers();
+        }
+        if (!mail.isEmpty()) {
+            serveMail();
+        }
+        serveQueues(codePending);
+        alarms.scheduleWake(micros, !due.isEmpty());
+    }
+
+    private void admitTimers() {
+        Guest[] admitted = new Guest[Math.clamp(timersToAdmit(), 0, due.size())];
+        for (int i = 0; i < admitted.length; i++) {
+            admitted[i] = due.remove();
+        }
+        if (admitted.length >= ReadAhead.FEWEST) {
+            readAhead.timers(admitted);
+        }
+        for (Guest guest : admitted) {
+            window.timerAdmitted();
+            guest.timer = Guest.TimerState.ADMITTED;
+            wake(guest);
+        }
+    }
+
+    private void serveMail() {
+        if (mail.size() >= ReadAhead.FEWEST) {
+            readAhead.mail(mail, guests);
+        }
+        while (!mail.isEmpty()) {
+            Step step = mail.remove();
+            Guest guest = guests.get(step.attachment);
+            if (guest != null && !behind && guest.atRest() && window.open()) {
+                Steps steps = new Steps();
+                steps.add(step);
+                start(guest, steps);
+            } else if (guest != null) {
+                guest.file(step);
+                wake(guest);
+            }
+        }
+        // Storing into an old one costs a memory fence for each message.
+        forgetMail();
+    }
+
+    private void serveQueues(boolean codePending) {
         long heavyRoom = window.roomForHeavyTurns();
+        int turns = 0;
         while (window.open()) {
-            if (timerRoom > 0 && !due.isEmpty()) {
-                timerRoom--;
-                admitTimer(due.remove());
+            if (turns >= QUEUED_TURNS_AT_ONCE) {
+                workshop.env().schedule(0, () -> {});
+                break;
             } else if (heavyRoom > 0 && !heavy.isEmpty()) {
                 Guest guest = heavy.remove();
-                serve(guest, micros, codePending);
-                heavyRoom -= guest.busy ? guest.lastWeight : 0;
+                long weight = guest.lastWeight;
+                int planned = serve(guest, codePending);
+                heavyRoom -= planned > 0 ? weight : 0;
+                turns += planned;
             } else if (!runnable.isEmpty()) {
-                serve(runnable.remove(), micros, codePending);
+                turns += serve(runnable.remove(), codePending);
             } else {
                 break;
             }
         }
-        alarms.scheduleWake(micros, !due.isEmpty());
+        behind = !runnable.isEmpty();
     }
 
-    private void admitTimer(Guest guest) {
-        window.timerAdmitted();
-        guest.timer = Guest.TimerState.ADMITTED;
-        wake(guest);
-    }
-
-    private void serve(Guest guest, long micros, boolean codePending) {
+    /** Gives the number of turns that it planned. */
+    private int serve(Guest guest, boolean codePending) {
         guest.queued = false;
         if (guest.dropped) {
-            return;
+            return 0;
         }
         if (codePending && guest.instance == null) {
             awaitingCode.add(guest);
-        } else {
-            start(guest, plan(guest, micros));
+            return 0;
         }
+        Steps steps = plan(guest);
+        int planned = steps.size();
+        if (planned > 0) {
+            start(guest, steps);
+        }
+        return planned;
     }
 
     private long timersToAdmit() {
@@ -131,17 +201,19 @@ final class Scheduler implements Job.Listener {
         return Math.min(TIMERS_AT_ONCE, room - Math.min(jobs.size(), room * 3 / 4));
     }
 
-    private List<Step> plan(Guest guest, long micros) {
-        List<Step> steps = planned;
-        steps.clear();
+    private Steps plan(Guest guest) {
+        Steps steps = new Steps();
         int limit = guest.careful ? 1 : JOB_STEPS;
         if (guest.arrival != null) {
-            steps.add(new Step.Arrive(guest.arrival));
+            steps.add(Step.arrive(guest.attachment));
         }
         // Mail goes before the timer. Turns behind a hop are fenced, so an agent that is always due to hop would handle
         // none.
-        while (steps.size() < limit && !guest.inbox.isEmpty()) {
-            steps.add(new Step.Handle(guest.inbox.remove()));
+        while (steps.size() < limit && guest.inbox != null) {
+            steps.add(guest.inbox.remove());
+            if (guest.inbox.isEmpty()) {
+                guest.inbox = null;
+            }
         }
         if (guest.dueMicros > micros) {
             alarms.set(guest, guest.dueMicros);
@@ -152,27 +224,20 @@ final class Scheduler implements Job.Listener {
             timerDue(guest);
         } else if (guest.backlogs.isEmpty() && !guest.timersHeld && (!guest.careful || steps.isEmpty())) {
             guest.timer = Guest.TimerState.ARMED;
-            steps.add(new Step.Fire(Objects.requireNonNull(guest.memory.nextTimer())));
+            steps.add(Step.fire(guest.attachment, Objects.requireNonNull(guest.memory.nextTimer())));
         }
-        return steps.size() == 1 ? List.of(steps.getFirst()) : List.copyOf(steps);
+        return steps;
     }
 
-    private void start(Guest guest, List<Step> steps) {
-        if (steps.isEmpty()) {
-            return;
-        }
+    private void start(Guest guest, Steps steps) {
         guest.busy = true;
         Job job = new Job(guest, steps, workshop, this);
         if (!guest.careful) {
-            run(job);
+            jobs.add(job);
+            job.start(handlers);
         } else if (careful.add(job) && careful.size() == 1) {
             announce();
         }
-    }
-
-    private void run(Job job) {
-        jobs.add(job);
-        handlers.execute(job);
     }
 
     private void announce() {
@@ -182,7 +247,7 @@ final class Scheduler implements Job.Listener {
         Job job = careful.peek();
         if (job != null) {
             host.send(new HostFrame.Starting(
-                    job.guest.attachment, job.steps.getFirst().input()));
+                    job.guest.attachment, job.steps.first().input()));
         }
     }
 
@@ -190,7 +255,8 @@ final class Scheduler implements Job.Listener {
         Job job = careful.peek();
         if (job != null && job.guest.attachment == go.attachment() && !jobs.contains(job)) {
             job.guest.careful = go.careful();
-            run(job);
+            jobs.add(job);
+            job.startApart(handlers);
         }
     }
 
@@ -216,24 +282,26 @@ final class Scheduler implements Job.Listener {
     }
 
     @Override
-    public void finished(Job job, List<Step> left, boolean outboxFull) {
+    public void finished(Job job, boolean outboxFull) {
         Guest guest = job.guest;
         end(job);
-        for (int i = left.size() - 1; i >= 0; i--) {
-            if (left.get(i) instanceof Step.Handle handle && !guest.dropped) {
-                guest.inbox.addFirst(handle.entry());
-            }
+        if (!job.steps.isEmpty() && !guest.dropped) {
+            guest.putBack(job.steps);
         }
         guest.busy = outboxFull && !guest.dropped && job.backlogs.equals(guest.backlogs) && awaitingRoom.add(guest);
-        wake(guest);
+        if (guest.atRest() && guest.dueMicros > micros && guest.timer != Guest.TimerState.ADMITTED) {
+            alarms.set(guest, guest.dueMicros);
+        } else {
+            wake(guest);
+        }
     }
 
     @Override
-    public void awaitsHosts(Job job, List<Step> left, Collection<HostFilter> filters, boolean intact) {
+    public void awaitsHosts(Job job, Collection<HostFilter> filters, boolean intact) {
         end(job);
         workshop.fleet().fetch(filters, () -> {
             if (intact) {
-                finished(job, left, false);
+                finished(job, false);
             } else if (!job.guest.dropped) {
                 // Keeping the means to undo every turn would cost those that never ask.
                 host.send(new HostFrame.Reload(job.guest.attachment));

@@ -1,32 +1,38 @@
 package dev.hopmail.core.host;
 
-import dev.hopmail.api.Arrival;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Input;
+import org.jspecify.annotations.Nullable;
 
-/** One turn to run. */
-sealed interface Step {
-    Input input();
+/** One turn to run: on an entry of the mailbox, on a timer, or else on the arrival. It is in one {@link Steps} at a time. */
+final class Step {
+    final long attachment;
+    final @Nullable Entry entry;
+    final Action.@Nullable SetTimer timer;
 
-    record Arrive(Arrival arrival) implements Step {
-        @Override
-        public Input input() {
-            return Input.ARRIVAL;
-        }
+    @Nullable
+    Step next;
+
+    private Step(long attachment, @Nullable Entry entry, Action.@Nullable SetTimer timer) {
+        this.attachment = attachment;
+        this.entry = entry;
+        this.timer = timer;
     }
 
-    record Fire(Action.SetTimer timer) implements Step {
-        @Override
-        public Input input() {
-            return Input.timer(timer.name());
-        }
+    static Step arrive(long attachment) {
+        return new Step(attachment, null, null);
     }
 
-    record Handle(Entry entry) implements Step {
-        @Override
-        public Input input() {
-            return Input.of(entry);
-        }
+    static Step handle(long attachment, Entry entry) {
+        return new Step(attachment, entry, null);
+    }
+
+    static Step fire(long attachment, Action.SetTimer timer) {
+        return new Step(attachment, null, timer);
+    }
+
+    Input input() {
+        return entry != null ? Input.of(entry) : timer != null ? Input.timer(timer.name()) : Input.ARRIVAL;
     }
 }

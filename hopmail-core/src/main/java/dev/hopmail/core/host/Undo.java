@@ -16,37 +16,24 @@ final class Undo {
         this.memory = memory;
     }
 
-    /** Called just before the change is applied. */
-    void before(Action change) {
-        inverses.add(inverse(change));
+    // Each is called just before the change.
+
+    void beforeValue(String key) {
+        byte[] old = memory.value(key);
+        inverses.add(old == null ? new Action.Remove(key) : new Action.Put(key, old.clone()));
+    }
+
+    void beforePatch(String key, int offset, int length) {
+        byte[] old = Objects.requireNonNull(memory.value(key));
+        inverses.add(new Action.Patch(key, offset, Arrays.copyOfRange(old, offset, offset + length)));
+    }
+
+    void beforeTimer(String name) {
+        Action.SetTimer old = memory.timer(name);
+        inverses.add(old == null ? new Action.CancelTimer(name) : old);
     }
 
     void rollBack() {
         inverses.reversed().forEach(memory::apply);
-    }
-
-    private Action inverse(Action action) {
-        return switch (action) {
-            case Action.Patch(String key, int offset, byte[] bytes) ->
-                new Action.Patch(
-                        key,
-                        offset,
-                        Arrays.copyOfRange(Objects.requireNonNull(memory.value(key)), offset, offset + bytes.length));
-            case Action.Put put -> restoreValue(put.key());
-            case Action.Remove remove -> restoreValue(remove.key());
-            case Action.SetTimer timer -> restoreTimer(timer.name());
-            case Action.CancelTimer cancel -> restoreTimer(cancel.name());
-            default -> throw new IllegalStateException("changes no memory: " + action);
-        };
-    }
-
-    private Action restoreValue(String key) {
-        byte[] old = memory.value(key);
-        return old == null ? new Action.Remove(key) : new Action.Put(key, old.clone());
-    }
-
-    private Action restoreTimer(String name) {
-        Action.SetTimer old = memory.timer(name);
-        return old == null ? new Action.CancelTimer(name) : old;
     }
 }

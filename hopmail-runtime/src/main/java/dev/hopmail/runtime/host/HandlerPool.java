@@ -1,11 +1,11 @@
 package dev.hopmail.runtime.host;
 
+import dev.hopmail.core.host.Handlers;
 import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.NodeLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * one worker runs them, and when a job sleeps, or has run for a millisecond, and others are waiting, more workers take
  * them. So a handler that blocks or spins delays other agents only if it is the first in a long while, and then briefly.
  */
-public final class HandlerPool implements Executor, AutoCloseable {
+public final class HandlerPool implements Handlers, AutoCloseable {
     private static final long STUCK_NANOS = 1_000_000;
+    /** A handler that takes less gains nothing from another core, since handing it over costs as much. */
+    private static final long DEAR_NANOS = 50_000;
+
     private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(20);
     private static final int MAX_WORKERS = 20_000;
     private static final long NO_JOB = Long.MIN_VALUE;
@@ -28,6 +31,10 @@ public final class HandlerPool implements Executor, AutoCloseable {
     // Touched on the loop's thread only.
     private final ArrayDeque<Runnable> staged = new ArrayDeque<>();
     private boolean inJob;
+    // When this burst's first handler began, and its latest ended.
+    private long firstStart = NO_JOB;
+    private long lastEnd;
+    private int dearInARow;
     private boolean watching;
     private long loopBundle;
 
@@ -55,17 +62,51 @@ public final class HandlerPool implements Executor, AutoCloseable {
         }
     }
 
-    private void release() {
+    @Override
+    public boolean tryHere(Task task) {
+        noticeHandover();
+        if (firstStart == NO_JOB) {
+            firstStart = System.nanoTime();
+            lastEnd = firstStart;
+        }
+        // One dear run may only have met a collection or lost its core.
+        boolean worthAWorker = dearInARow > 1 && lastEnd - firstStart >= STUCK_NANOS;
+        if (worthAWorker || !reputation.good(lastEnd) || loopBundle != bundle.getAsLong()) {
+            return false;
+        }
+        inJob = true;
+        boolean relieved = true;
+        try {
+            loop.risk(task);
+            relieved = false;
+        } finally {
+            if (relieved) {
+                task.carryOn();
+            }
+        }
+        inJob = false;
+        var _ = Thread.interrupted();
+        long end = System.nanoTime();
+        reputation.ran(lastEnd, end);
+        dearInARow = end - lastEnd > DEAR_NANOS ? dearInARow + 1 : 0;
+        lastEnd = end;
+        return true;
+    }
+
+    private void noticeHandover() {
         if (inJob) {
             // The thread that had the loop is still in that job.
             reputation.blocked(System.nanoTime());
             inJob = false;
+            firstStart = NO_JOB;
         }
+    }
+
+    private void release() {
+        noticeHandover();
+        firstStart = NO_JOB;
         if (loopBundle != bundle.getAsLong()) {
             renewThreads();
-        }
-        if (!staged.isEmpty()) {
-            runHere();
         }
         if (!staged.isEmpty()) {
             synchronized (this) {
@@ -85,20 +126,6 @@ public final class HandlerPool implements Executor, AutoCloseable {
                 idle.forEach(worker -> LockSupport.unpark(worker.thread));
             }
             loop.renewThread();
-        }
-    }
-
-    private void runHere() {
-        long start = System.nanoTime();
-        long now = start;
-        while (!staged.isEmpty() && now - start < STUCK_NANOS && reputation.good(now)) {
-            inJob = true;
-            loop.risk(staged.remove());
-            inJob = false;
-            var _ = Thread.interrupted();
-            long end = System.nanoTime();
-            reputation.ran(now, end);
-            now = end;
         }
     }
 

@@ -2,7 +2,11 @@ package dev.hopmail.runtime.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.core.host.Handlers;
+import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Node;
 import dev.hopmail.runtime.net.Networks;
 import dev.hopmail.runtime.net.NodeLoop;
 import dev.hopmail.runtime.net.Probe;
@@ -85,6 +89,51 @@ final class HandlerPoolTest {
         assertThat(CompletableFuture.supplyAsync(() -> spinning.getAndSet(false), pool)
                         .join())
                 .isTrue();
+    }
+
+    @Test
+    void aTaskThatBlocksItsHostsThreadCarriesOnWhileTheHostRunsOthersApart() {
+        NodeLoop own = networks.open(Identity.Role.HOST, "host-1").loop("host");
+        Semaphore gate = new Semaphore(0);
+        CompletableFuture<Thread> began = new CompletableFuture<>();
+        CompletableFuture<Thread> carriedOn = new CompletableFuture<>();
+        CompletableFuture<Boolean> nextRanHere = new CompletableFuture<>();
+        Handlers.Task blocker = new Handlers.Task() {
+            @Override
+            public void run() {
+                if (began.complete(Thread.currentThread())) {
+                    gate.acquireUninterruptibly();
+                }
+            }
+
+            @Override
+            public void carryOn() {
+                carriedOn.complete(Thread.currentThread());
+            }
+        };
+        try (HandlerPool handlers = new HandlerPool(own, () -> 0)) {
+            own.start(new Node() {
+                @Override
+                public void flush() {
+                    if (!nextRanHere.isDone()) {
+                        nextRanHere.complete(handlers.tryHere(blocker));
+                    }
+                }
+
+                @Override
+                public void start() {}
+
+                @Override
+                public void receive(Link link, Frame frame) {}
+
+                @Override
+                public void closed(Link link) {}
+            });
+            assertThat(nextRanHere.join()).isFalse();
+            assertThat(carriedOn).isNotDone();
+            gate.release();
+            assertThat(carriedOn.join()).isSameAs(began.join());
+        }
     }
 
     @Test

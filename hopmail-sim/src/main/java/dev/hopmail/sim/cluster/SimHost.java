@@ -4,6 +4,7 @@ import dev.hopmail.api.Agent;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.host.Code;
+import dev.hopmail.core.host.Handlers;
 import dev.hopmail.core.host.Host;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -53,17 +54,35 @@ public final class SimHost {
                 cluster.seeds(),
                 new Types(),
                 software.connectors().apply(process),
-                task -> handle(process, task),
+                new Threads(process),
                 cluster.shape().tuning());
         node.run(host);
         HostProfile profile = software.profiles().get(machine.name());
         described = profile == null ? null : host.describe(profile);
     }
 
-    private void handle(SimProcess process, Runnable task) {
-        World world = cluster.world();
-        process.background(
-                world.dice().between(1, 50 * World.MICRO), blockingAllowed ? () -> Fiber.run(world, task) : task);
+    private final class Threads implements Handlers {
+        private final World world = cluster.world();
+        private final SimProcess process;
+
+        Threads(SimProcess process) {
+            this.process = process;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            process.background(
+                    world.dice().between(1, 50 * World.MICRO), blockingAllowed ? () -> Fiber.run(world, task) : task);
+        }
+
+        @Override
+        public boolean tryHere(Task task) {
+            boolean here = !blockingAllowed && world.dice().chance(0.75);
+            if (here) {
+                task.run();
+            }
+            return here;
+        }
     }
 
     private final class Types implements Code {

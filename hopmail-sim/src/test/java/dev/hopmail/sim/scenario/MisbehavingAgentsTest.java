@@ -1,11 +1,13 @@
 package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.OutboxFullException;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
+import dev.hopmail.api.Turn;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
@@ -16,6 +18,7 @@ import dev.hopmail.sim.world.World;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +95,27 @@ class MisbehavingAgentsTest {
             assertThat(entry.action()).isEqualToIgnoringCase("skip");
             assertThat(entry.subject()).isEqualTo("bad");
         });
+    }
+
+    @Test
+    void aTurnThatIsKeptOrLentToAnotherThreadRefusesToAct() {
+        List<Turn> kept = new ArrayList<>();
+        List<Throwable> onOtherThread = new ArrayList<>();
+        rig.on("keep", (turn, _) -> {
+            kept.add(turn);
+            CompletableFuture.runAsync(() -> turn.send("good", "lent"), Thread.ofPlatform()::start)
+                    .handle((_, thrown) -> onOtherThread.add(thrown))
+                    .join();
+        });
+        rig.await(rig.sender.ask("bad", "keep"));
+        assertThat(onOtherThread.getFirst()).hasMessageContaining("only on the thread that runs its handler");
+
+        Turn over = kept.getFirst();
+        List<Runnable> calls = List.of(
+                () -> over.send("good", "late"), () -> over.note(new byte[1]), () -> over.hop("host-3"), over::retire);
+        calls.forEach(call -> assertThatThrownBy(call::run).hasMessageContaining("this turn is over"));
+        rig.await(rig.sender.ask("good", "only"));
+        assertThat(rig.diary("good")).containsExactly("only");
     }
 
     @Test
