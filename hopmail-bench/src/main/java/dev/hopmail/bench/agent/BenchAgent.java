@@ -9,7 +9,6 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
 import dev.hopmail.core.codec.Codec;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Plays one agent of a workload. Each handler is one {@link Move}. */
@@ -26,39 +25,45 @@ public final class BenchAgent implements Agent {
         this.surroundings = surroundings;
     }
 
-    private void play(Turn turn, Consumer<Move> action) {
-        Move move = new Move(surroundings.get(), turn);
-        action.accept(move);
-        move.finish();
+    private Move move(Turn turn) {
+        return new Move(surroundings.get(), turn);
     }
 
     @Override
     public void onMessage(Turn turn, Message message) {
         Payload payload = message.payload();
+        Move move = move(turn);
         if (payload.kind().isEmpty()) {
-            play(turn, move -> move.apply(payload));
+            move.apply(payload.bytes());
         } else {
-            play(turn, move -> move.obey(Codec.of(Cue.class).decode(payload.bytes())));
+            move.obey(Codec.of(Cue.class).decode(payload.bytes()));
         }
+        move.finish();
     }
 
     @Override
     public void onArrival(Turn turn, Arrival arrival) {
-        play(turn, move -> move.arrive(arrival.cause()));
+        Move move = move(turn);
+        move.arrive(arrival.cause());
+        move.finish();
     }
 
     @Override
     public void onTimer(Turn turn, Timer timer) {
-        play(turn, move -> move.ring(timer));
+        Move move = move(turn);
+        move.ring(timer);
+        move.finish();
     }
 
     @Override
     public void onHopFailed(Turn turn, HopFailure failure) {
-        play(turn, Move::hopFailed);
+        Move move = move(turn);
+        move.hopFailed();
+        move.finish();
     }
 
     @Override
     public void onOutcome(Turn turn, Outcome outcome) {
-        play(turn, _ -> {});
+        move(turn).finish();
     }
 }

@@ -1,7 +1,7 @@
 package dev.hopmail.bench.agent;
 
 import dev.hopmail.api.Payload;
-import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * One message of the load, as its header describes it.
@@ -12,30 +12,35 @@ import java.nio.ByteBuffer;
  * @param luck seeds the payload and all that the receiving turn draws
  */
 public record BenchLetter(int stream, int sender, int seq, long due, long luck) {
-    private static final int HEADER_BYTES = 28;
+    static final int HEADER_BYTES = 28;
 
-    /** The payload depends on the receiver too, so that the wrong one would find it damaged. */
     public Payload seal(int receiver, int payloadBytes) {
-        byte[] bytes = new byte[HEADER_BYTES + payloadBytes];
-        ByteBuffer.wrap(bytes)
-                .putInt(stream)
-                .putInt(sender)
-                .putInt(seq)
-                .putLong(due)
-                .putLong(luck);
-        return new Payload(
-                "",
-                new KeyedRandom(KeyedRandom.fold(luck, (long) receiver << 32 | payloadBytes))
-                        .fill(bytes, HEADER_BYTES));
+        return new Payload("", seal(receiver, new byte[HEADER_BYTES + payloadBytes]));
     }
 
-    static BenchLetter open(Payload payload) {
-        ByteBuffer in = ByteBuffer.wrap(payload.bytes());
-        return new BenchLetter(in.getInt(), in.getInt(), in.getInt(), in.getLong(), in.getLong());
+    /** Fills the whole array. */
+    byte[] seal(int receiver, byte[] bytes) {
+        BigEndian.INT.set(bytes, 0, stream);
+        BigEndian.INT.set(bytes, 4, sender);
+        BigEndian.INT.set(bytes, 8, seq);
+        BigEndian.LONG.set(bytes, 12, due);
+        BigEndian.LONG.set(bytes, 20, luck);
+        // The payload depends on the receiver too, so that the wrong one would find it damaged.
+        return new KeyedRandom(KeyedRandom.fold(luck, (long) receiver << 32 | (bytes.length - HEADER_BYTES)))
+                .fill(bytes, HEADER_BYTES);
     }
 
-    boolean intact(int receiver, Payload payload) {
-        return seal(receiver, payload.bytes().length - HEADER_BYTES).equals(payload);
+    static BenchLetter open(byte[] bytes) {
+        return new BenchLetter(
+                (int) BigEndian.INT.get(bytes, 0),
+                (int) BigEndian.INT.get(bytes, 4),
+                (int) BigEndian.INT.get(bytes, 8),
+                (long) BigEndian.LONG.get(bytes, 12),
+                (long) BigEndian.LONG.get(bytes, 20));
+    }
+
+    boolean intact(int receiver, byte[] bytes, Scratch scratch) {
+        return Arrays.equals(seal(receiver, scratch.bytes(bytes.length)), bytes);
     }
 
     /** Names a message for good. Ids sort by sender, then in send order. */

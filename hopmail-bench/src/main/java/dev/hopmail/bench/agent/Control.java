@@ -2,7 +2,6 @@ package dev.hopmail.bench.agent;
 
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Turn;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** An agent's bookkeeping: one small value, with the fields that change together side by side. */
@@ -23,36 +22,35 @@ public final class Control {
     boolean hopping;
 
     public Control(byte[] stored) {
-        ByteBuffer in = ByteBuffer.wrap(stored);
-        hash = in.getLong();
-        applied = in.getInt();
-        sent = in.getInt();
-        nextSend = in.getLong();
-        nextHop = in.getLong();
-        hopping = in.get() != 0;
+        hash = (long) BigEndian.LONG.get(stored, 0);
+        applied = (int) BigEndian.INT.get(stored, 8);
+        sent = (int) BigEndian.INT.get(stored, 12);
+        nextSend = (long) BigEndian.LONG.get(stored, 16);
+        nextHop = (long) BigEndian.LONG.get(stored, 24);
+        hopping = stored[32] != 0;
     }
 
-    byte[] encode() {
-        return ByteBuffer.allocate(BYTES)
-                .putLong(hash)
-                .putInt(applied)
-                .putInt(sent)
-                .putLong(nextSend)
-                .putLong(nextHop)
-                .put((byte) (hopping ? 1 : 0))
-                .array();
+    byte[] encode(Scratch scratch) {
+        byte[] bytes = scratch.bytes(BYTES);
+        BigEndian.LONG.set(bytes, 0, hash);
+        BigEndian.INT.set(bytes, 8, applied);
+        BigEndian.INT.set(bytes, 12, sent);
+        BigEndian.LONG.set(bytes, 16, nextSend);
+        BigEndian.LONG.set(bytes, 24, nextHop);
+        bytes[32] = (byte) (hopping ? 1 : 0);
+        return bytes;
     }
 
     /** Writes only the part that differs from {@code before}. */
-    void save(Turn turn, byte[] before) {
-        byte[] after = encode();
+    void save(Turn turn, byte[] before, Scratch scratch) {
+        byte[] after = encode(scratch);
         int first = Arrays.mismatch(before, after);
         if (first >= 0) {
             int end = BYTES;
             while (before[end - 1] == after[end - 1]) {
                 end--;
             }
-            turn.patch(KEY, first, Arrays.copyOfRange(after, first, end));
+            turn.patch(KEY, first, scratch.copy(after, first, end - first));
         }
     }
 }

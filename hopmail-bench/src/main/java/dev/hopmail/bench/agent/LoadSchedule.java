@@ -25,6 +25,8 @@ public final class LoadSchedule {
     /** For each group, the timer-driven messages a second of one agent with all its streams active. */
     private final double[] agentRate;
 
+    private final String[] prefixes;
+    private final boolean wrongClocks;
     private final Map<Integer, double[]> zipfSums = new ConcurrentHashMap<>();
 
     public LoadSchedule(Workload workload) {
@@ -37,6 +39,9 @@ public final class LoadSchedule {
         where = workload.groups().stream()
                 .map(group -> workload.hostsOf(group.where()))
                 .toArray(Range[]::new);
+        prefixes = new String[where.length];
+        Arrays.setAll(prefixes, Naming::prefix);
+        wrongClocks = workload.events().stream().anyMatch(event -> event.action() == WorkloadEvent.Action.CLOCK);
         agentRate = new double[where.length];
         for (Traffic stream : workload.traffic()) {
             if (stream.from() != Traffic.EXTERNAL) {
@@ -54,7 +59,12 @@ public final class LoadSchedule {
     }
 
     public String name(int agent) {
-        return Naming.agent(workload.groupOf(agent), agent);
+        return name(agent, new StringBuilder());
+    }
+
+    String name(int agent, StringBuilder room) {
+        room.setLength(0);
+        return room.append(prefixes[workload.groupOf(agent)]).append(agent).toString();
     }
 
     public AgentGroup group(int agent) {
@@ -188,8 +198,11 @@ public final class LoadSchedule {
 
     /** A message with its payload, whose size follows from its luck. */
     public Payload seal(BenchLetter letter, int receiver) {
-        return letter.seal(receiver, (int)
-                workload.traffic().get(letter.stream()).payload().at(new KeyedRandom(~letter.luck()).share()));
+        return letter.seal(receiver, payloadBytes(letter));
+    }
+
+    int payloadBytes(BenchLetter letter) {
+        return (int) workload.traffic().get(letter.stream()).payload().at(new KeyedRandom(~letter.luck()).share());
     }
 
     long firstHop(int agent) {
@@ -212,7 +225,7 @@ public final class LoadSchedule {
     }
 
     boolean hasWrongClocks() {
-        return workload.events().stream().anyMatch(event -> event.action() == WorkloadEvent.Action.CLOCK);
+        return wrongClocks;
     }
 
     Range where(int agent) {

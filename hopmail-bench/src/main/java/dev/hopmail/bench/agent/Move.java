@@ -2,7 +2,6 @@ package dev.hopmail.bench.agent;
 
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Effect;
-import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
@@ -42,7 +41,8 @@ final class Move {
     private final Turn turn;
     private final int self;
     private final long skew;
-    private final Note note = new Note();
+    private final Scratch scratch = Scratch.ofThisThread();
+    private final Note note = new Note(scratch);
     private final boolean newborn;
     private final byte[] stored;
     private final Control control;
@@ -52,11 +52,11 @@ final class Move {
         this.turn = turn;
         script = world.script();
         self = Naming.number(turn.self());
-        long ahead = Noticeboard.micros(turn.now()) - world.zero() - world.now();
+        long ahead = script.hasWrongClocks() ? Noticeboard.micros(turn.now()) - world.zero() - world.now() : 0;
         skew = Math.abs(ahead) > SKEW_MICROS ? ahead : 0;
         Optional<byte[]> found = turn.get(Control.KEY);
         newborn = found.isEmpty();
-        stored = found.orElseGet(() -> new byte[Control.BYTES]);
+        stored = newborn ? new byte[Control.BYTES] : found.get();
         control = new Control(stored);
         if (newborn) {
             control.nextSend = script.firstSend(self);
@@ -67,9 +67,9 @@ final class Move {
 
     void finish() {
         if (newborn) {
-            turn.set(Control.KEY, control.encode());
+            turn.set(Control.KEY, control.encode(scratch));
         } else {
-            control.save(turn, stored);
+            control.save(turn, stored, scratch);
         }
         turn.note(note.toBytes());
     }
@@ -90,13 +90,15 @@ final class Move {
         }
     }
 
-    void apply(Payload payload) {
+    void apply(byte[] payload) {
         BenchLetter letter = BenchLetter.open(payload);
         AgentGroup group = script.group(self);
         long id = BenchLetter.id(letter.sender(), letter.seq());
         control.hash = KeyedRandom.fold(control.hash, id);
         control.applied++;
-        Pages.patch(turn, Pages.Smudge.of(control.hash, script.stateBytes(self), group.dirty()));
+        int stateBytes = script.stateBytes(self);
+        Pages.patch(
+                turn, Pages.Smudge.of(control.hash, stateBytes, scratch.bytes(Math.min(group.dirty(), stateBytes))));
 
         KeyedRandom dice = new KeyedRandom(letter.luck());
         block(group.work().at(dice.share()));
@@ -107,7 +109,7 @@ final class Move {
                     "breaker",
                     ByteBuffer.allocate(Long.BYTES).putLong(id).array()));
         }
-        note.applied(letter, breaker, letter.intact(self, payload));
+        note.applied(letter, breaker, letter.intact(self, payload, scratch));
         if (letter.stream() < script.workload().traffic().size()) {
             answer(letter, dice);
         }
@@ -140,10 +142,11 @@ final class Move {
     /** Returns the message's size. */
     private int send(LoadSchedule.Send send, long due) {
         BenchLetter letter = new BenchLetter(send.stream(), self, ++control.sent, due, send.luck());
-        Payload payload = script.seal(letter, send.receiver());
-        turn.send(script.name(send.receiver()), payload);
+        byte[] payload =
+                letter.seal(send.receiver(), scratch.bytes(BenchLetter.HEADER_BYTES + script.payloadBytes(letter)));
+        turn.send(script.name(send.receiver(), scratch.name), payload);
         note.sent(letter, send.receiver());
-        return payload.bytes().length;
+        return payload.length;
     }
 
     void obey(Cue cue) {

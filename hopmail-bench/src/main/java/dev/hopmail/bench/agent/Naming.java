@@ -9,10 +9,6 @@ public final class Naming {
         return (char) ('a' + group % 26) + (group < 26 ? "" : Integer.toString(group / 26)) + "-";
     }
 
-    public static String agent(int group, int agent) {
-        return prefix(group) + agent;
-    }
-
     public static String host(int host) {
         return "host-" + host;
     }

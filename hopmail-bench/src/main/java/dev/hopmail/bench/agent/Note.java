@@ -39,7 +39,14 @@ public final class Note {
         default void done() {}
     }
 
-    private final Out out = new Out(48);
+    private final Scratch scratch;
+    private final Out out;
+
+    Note(Scratch scratch) {
+        this.scratch = scratch;
+        out = scratch.note;
+        out.clear();
+    }
 
     void applied(BenchLetter letter, boolean breaker, boolean intact) {
         message(APPLIED, letter, letter.sender());
@@ -88,7 +95,7 @@ public final class Note {
 
     byte[] toBytes() {
         // The trace leaves out turns without a note, and the checker wants to see every turn.
-        return out.size() == 0 ? new byte[] {NOTHING} : out.toBytes();
+        return out.size() == 0 ? new byte[] {NOTHING} : scratch.copy(out.array(), 0, out.size());
     }
 
     /** Reads entries up to the end of the input. */

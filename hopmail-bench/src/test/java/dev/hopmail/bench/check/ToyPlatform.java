@@ -180,7 +180,7 @@ final class ToyPlatform implements Surroundings {
 
         @Override
         public void note(byte[] bytes) {
-            note = bytes;
+            note = bytes.clone();
         }
 
         @Override
