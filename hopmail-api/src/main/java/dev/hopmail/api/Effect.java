@@ -1,5 +1,6 @@
 package dev.hopmail.api;
 
+import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -7,9 +8,9 @@ import org.jspecify.annotations.Nullable;
  * A command for something outside Hopmail. An agent's effects on one device are performed one at a time, in order.
  *
  * @param connector the name of a {@link Connector} that the hosts are configured with
- * @param deadline no attempt starts after it
+ * @param deadline no attempt starts after it. If null, see {@link #PATIENCE}
  * @param host where a local connector performs it, or null for the host that the agent last chose: the one that it was
- *     created on, hopped to or was moved to by name
+ *     created on, hopped to or was moved to by name. After a failed hop it has chosen none, and the effect is refused
  */
 public record Effect(
         String connector,
@@ -17,6 +18,9 @@ public record Effect(
         Payload command,
         @Nullable Instant deadline,
         @Nullable String host) {
+    /** The time within which a command without a deadline must start, unless its device is known to store ids. */
+    public static final Duration PATIENCE = Duration.ofMinutes(1);
+
     public Effect(String connector, String device, Payload command, @Nullable Instant deadline) {
         this(connector, device, command, deadline, null);
     }

@@ -1,5 +1,7 @@
 package dev.hopmail.api;
 
+import java.util.stream.Collectors;
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,13 +23,8 @@ class PayloadTest {
     record Tap(String name, int position) {}
 
     @Test
-    void readsAMissingFieldAsItsDefault() {
-        assertThat(read("{\"name\":\"t1\"}")).isEqualTo(new Tap("t1", 0));
-    }
-
-    @Test
     void refusesToReadWhatItCouldNotWriteBack() {
-        assertThatThrownBy(() -> read("{\"name\":\"t1\",\"limit\":9}")).hasMessageContaining("limit");
+        assertThatThrownBy(() -> read("{\"name\":\"t1\",\"position\":1,\"limit\":9}")).hasMessageContaining("limit");
         assertThatThrownBy(() -> read("{\"position\":1.7}")).hasMessageContaining("1.7");
     }
 
@@ -111,7 +108,13 @@ class PayloadTest {
     }
 
     private static Job job(String field, String json) {
-        return new Payload("Job", ("{\"" + field + "\":" + json + "}").getBytes(UTF_8)).as(Job.class);
+        Map<String, String> fields = new HashMap<>(Map.of(
+                "closed", "true", "amps", "1", "joules", "1", "unit", "1", "hertz", "1", "watts", "1", "phase", "\"a\""));
+        fields.put(field, json);
+        String object = fields.entrySet().stream()
+                .map(each -> '"' + each.getKey() + "\":" + each.getValue())
+                .collect(Collectors.joining(",", "{", "}"));
+        return new Payload("Job", object.getBytes(UTF_8)).as(Job.class);
     }
 
     private static Tap read(String json) {

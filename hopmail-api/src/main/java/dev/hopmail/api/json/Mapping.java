@@ -1,5 +1,6 @@
 package dev.hopmail.api.json;
 
+import tools.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.annotation.JacksonAnnotation;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -42,7 +43,19 @@ final class Mapping extends JacksonAnnotationIntrospector {
     private static final long serialVersionUID = 1;
     private static final String SUBCLASS = "@type";
 
-    private Mapping() {}
+    private final boolean forMessages;
+
+    private Mapping(boolean forMessages) {
+        this.forMessages = forMessages;
+    }
+
+    /** State may lack a field that newer code has added, but a message that lacks one has not said what it means. */
+    static JsonMapper forMessages(JsonMapper usual) {
+        return usual.rebuild()
+                .annotationIntrospector(new Mapping(true))
+                .addModule(new SimpleModule("messages").setDeserializerModifier(new RequiredFields()))
+                .build();
+    }
 
     static JsonMapper newMapper() {
         JsonFactory json = JsonFactory.builder()
@@ -55,7 +68,7 @@ final class Mapping extends JacksonAnnotationIntrospector {
         return JsonMapper.builder(json)
                 // The default one is shared, and its cache would keep old bundles' classes.
                 .typeFactory(TypeFactory.createDefaultInstance())
-                .annotationIntrospector(new Mapping())
+                .annotationIntrospector(new Mapping(false))
                 .addHandler(new SpareFields())
                 .addModule(new SimpleModule()
                         .addAbstractTypeMapping(Set.class, LinkedHashSet.class)
@@ -123,6 +136,11 @@ final class Mapping extends JacksonAnnotationIntrospector {
                         .map(NamedType::new)
                         .toList()
                 : super.findSubtypes(config, annotated);
+    }
+
+    @Override
+    public @Nullable Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
+        return forMessages && RequiredFields.isRequired(member) ? Boolean.TRUE : super.hasRequiredMarker(config, member);
     }
 
     @Override

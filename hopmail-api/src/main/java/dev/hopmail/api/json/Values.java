@@ -27,6 +27,8 @@ public final class Values {
 
     private final JsonMapper mapper = Mapping.newMapper();
     private final Map<Type, Codec> codecs = new ConcurrentHashMap<>();
+    private final JsonMapper messageMapper = Mapping.forMessages(mapper);
+    private final Map<Type, ObjectReader> messageReaders = new ConcurrentHashMap<>();
 
     private Values() {}
 
@@ -111,9 +113,24 @@ public final class Values {
         return path.toString();
     }
 
+    private ObjectReader messageReader(Type type) {
+        ObjectReader reader = messageReaders.get(type);
+        if (reader == null) {
+            reader = messageMapper.readerFor(messageMapper.constructType(type));
+            messageReaders.put(type, reader);
+        }
+        return reader;
+    }
+
+    /** Reads a value of an agent's state. */
     public static Object read(byte[] json, Type type) {
+        return read(json, type, false);
+    }
+
+    private static Object read(byte[] json, Type type, boolean message) {
         try {
-            return current().codec(type).reader().readValue(json);
+            Values values = current();
+            return (message ? values.messageReader(type) : values.codec(type).reader()).readValue(json);
         } catch (JacksonException e) {
             // The message becomes a pause's reason, and its place in the input says only that it is redacted.
             Matcher bracket = BRACKET_PLACE.matcher(e.getOriginalMessage());
@@ -131,14 +148,15 @@ public final class Values {
                     + asked.getSimpleName() + "; test it with is()");
         }
         if (named == null || named == asked || !Mapping.namesSubclass(asked) || startsArray(json, named)) {
-            return read(json, type);
+            return read(json, type, true);
         }
         JsonMapper mapper = current().mapper;
         return read(
                 json,
                 type == asked
                         ? named
-                        : mapper.getTypeFactory().constructSpecializedType(mapper.constructType(type), named));
+                        : mapper.getTypeFactory().constructSpecializedType(mapper.constructType(type), named),
+                true);
     }
 
     /** An enum that was written as its sealed type is wrapped with its class's name. */

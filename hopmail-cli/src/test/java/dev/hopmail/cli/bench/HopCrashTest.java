@@ -124,7 +124,7 @@ class HopCrashTest {
                 .asString(StandardCharsets.UTF_8)
                 .isEqualTo(mail.sent.toString());
         List<AgentInfo> copies = topology.depots().stream()
-                .map(depot -> client.call(depot, new ServerRequest.ListAgents("", 10, agent, "", "", null))
+                .map(depot -> client.call(depot, new ServerRequest.ListResidents(new ServerRequest.ListAgents("", 10, agent, "", "", null), 0))
                         .join())
                 .flatMap(answer -> ((ServerAnswer.Agents) answer).agents().stream())
                 .toList();

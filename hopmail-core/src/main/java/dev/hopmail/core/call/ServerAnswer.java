@@ -44,7 +44,11 @@ public sealed interface ServerAnswer extends Answer {
             implements ServerAnswer {}
 
     @Tag(6)
-    record Agents(List<AgentInfo> agents) implements ServerAnswer {}
+    record Agents(List<AgentInfo> agents, List<String> departed) implements ServerAnswer {}
+
+    /** {@code departures} counts all the parcels that the group has ever sent. */
+    @Tag(16)
+    record Parcels(List<String> agents, long departures) implements ServerAnswer {}
 
     @Tag(7)
     record Audit(List<AuditEntry> entries) implements ServerAnswer {}

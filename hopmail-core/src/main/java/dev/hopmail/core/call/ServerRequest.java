@@ -33,10 +33,26 @@ public sealed interface ServerRequest extends Request {
         }
     }
 
-    /** Of a depot's leader: its first agents in name order after {@code after}. Empty filters match anything. */
+    /** Asks for the first agents in name order after {@code after}. Empty filters match anything. */
+    record ListAgents(String after, int limit, String prefix, String type, String host, AgentInfo.@Nullable Phase phase) {
+        public boolean covers(String name) {
+            return name.compareTo(after) > 0 && name.startsWith(prefix);
+        }
+
+        public boolean matches(String itsType, String itsHost, AgentInfo.Phase itsPhase) {
+            return (type.isEmpty() || type.equals(itsType))
+                    && (host.isEmpty() || host.equals(itsHost))
+                    && (phase == null || phase == itsPhase);
+        }
+    }
+
+    /** Of a depot's leader: its part of a listing, and who has left since it counted that many {@code departures}. */
     @Tag(5)
-    record ListAgents(String after, int limit, String prefix, String type, String host, AgentInfo.@Nullable Phase phase)
-            implements ServerRequest {}
+    record ListResidents(ListAgents query, long departures) implements ServerRequest {}
+
+    /** Of the leader of a depot or a home: the agents in the parcels that it is sending. */
+    @Tag(16)
+    record ListParcels() implements ServerRequest {}
 
     /** Of the leader of a depot or the roster: operators' latest actions. */
     @Tag(6)

@@ -153,21 +153,9 @@ public final class ClientNode implements Node, Client {
         return submit(() -> RollCall.take(env, calls, map));
     }
 
-    /** One page of agents from all depots, in name order. An agent that is between depots at that moment is missed. */
+    /** One page of agents from all depots, in name order. */
     public CompletableFuture<List<AgentInfo>> agents(ServerRequest.ListAgents query) {
-        return topology()
-                .thenCompose(topology -> gather(topology.depots().stream()
-                        .map(depot -> call(depot, query).thenApply(answer -> ((ServerAnswer.Agents) answer).agents()))))
-                .thenApply(all -> {
-                    TreeMap<String, AgentInfo> latest = new TreeMap<>();
-                    all.forEach(info -> latest.merge(
-                            info.name(),
-                            info,
-                            (a, b) -> a.location().incarnation() >= b.location().incarnation() ? a : b));
-                    return latest.values().stream()
-                            .limit(Math.max(1, query.limit()))
-                            .toList();
-                });
+        return topology().thenCompose(new Listing(this, query)::take);
     }
 
     /** Operators' latest actions, oldest first. */

@@ -71,7 +71,7 @@ final class Births {
             return;
         } else {
             Newborn newborn =
-                    new Newborn(wish.name(), wish.type(), host.name(), wish.creator(), wish.first(), wish.letter());
+                    new Newborn(wish.name(), wish.type(), host.name(), wish.creator(), wish.first(), wish.letters());
             context.propose(new HomeRecord.Create(newborn, host.depot(), token));
         }
         context.afterCommit(() -> create(wish, token, created, refused));

@@ -1,5 +1,7 @@
 package dev.hopmail.core.home;
 
+import dev.hopmail.core.call.ServerRequest;
+import java.util.ArrayList;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
@@ -41,6 +43,7 @@ final class HomeLeader {
     private final GroupContext<HomeRecord> context;
     private final Map<String, HomeItem.Name> names;
     private final Set<HomeItem.Denied> denied;
+    private final Outbound outbound;
     private final LongSupplier floor;
     private final Desk desk;
     private final Shipper shipper;
@@ -62,6 +65,7 @@ final class HomeLeader {
         this.context = context;
         this.names = names;
         this.denied = denied;
+        this.outbound = outbound;
         this.floor = floor;
         this.desk = new Desk(context);
         this.forwarding = new Forwarding(context, _ -> {});
@@ -80,13 +84,16 @@ final class HomeLeader {
             case AgentRequest.Create create -> {
                 Ticket ticket = desk.ticket(link, id, caller);
                 Newborn wish = new Newborn(
-                        create.agent(), create.type(), create.host(), "@" + caller.name(), create.first(), null);
+                        create.agent(), create.type(), create.host(), "@" + caller.name(), create.first(), List.of());
                 births.create(
                         wish,
                         create.token(),
                         name -> desk.answer(ticket, new ServerAnswer.Done(), name.place()),
                         refusal -> desk.answer(ticket, refusal, Place.UNKNOWN));
             }
+            case ServerRequest.ListParcels _ ->
+                context.confirm(() -> link.send(
+                        CallFrame.Return.of(id, new ServerAnswer.Parcels(outbound.agents(), outbound.departures()))));
             default ->
                 link.send(CallFrame.Return.of(
                         id, new ServerAnswer.Refused(Problem.INVALID, "a home takes no such request")));
@@ -162,9 +169,7 @@ final class HomeLeader {
     }
 
     private void spawn(Envelope envelope, Body.Mail mail, Spawn spawn) {
-        // In the parcel, the letter is ahead of anyone else's. It must still not pass its own sender's earlier mail.
-        Entry.Letter first = mail.prev() == Lanes.NONE ? mail.letter() : null;
-        Newborn wish = new Newborn(envelope.to(), spawn.type(), spawn.host(), mail.sender(), null, first);
+        Newborn wish = new Newborn(envelope.to(), spawn.type(), spawn.host(), mail.sender(), null, firstLetters(mail, spawn));
         births.create(
                 wish,
                 mail.letter().seq(),
@@ -177,6 +182,24 @@ final class HomeLeader {
                             case NAME_TAKEN -> Body.Verdict.NAME_TAKEN;
                             default -> Body.Verdict.BAD_SPAWN;
                         }));
+    }
+
+    /**
+     * In the parcel, the creation's message is ahead of anyone else's. The lane will count all of its sender's older
+     * letters as saved, so it goes there only with them. Their numbers stay in order, and their contents move up.
+     */
+    private static List<Entry.Letter> firstLetters(Body.Mail mail, Spawn spawn) {
+        if (mail.prev() != Lanes.NONE && spawn.waiting().isEmpty()) {
+            return List.of();
+        }
+        List<Entry.Letter> letters = new ArrayList<>();
+        Entry.Letter next = mail.letter();
+        for (Entry.Letter older : spawn.waiting()) {
+            letters.add(new Entry.Letter(older.sender(), older.seq(), next.sentMicros(), next.content()));
+            next = older;
+        }
+        letters.add(new Entry.Letter(next.sender(), mail.letter().seq(), next.sentMicros(), next.content()));
+        return letters;
     }
 
     private void forward(Envelope envelope, HomeItem.Name name) {

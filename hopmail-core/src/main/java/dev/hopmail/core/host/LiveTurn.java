@@ -422,7 +422,9 @@ final class LiveTurn implements Turn {
         }
         TurnLimits.checkEffects(guest.unfinishedEffects + effects + 1);
         Payload command = Payload.of(effect.command());
-        Instant deadline = effect.deadline();
+        // Without ids, a deadline is all that stops a command from a host that wakes late, or from a restored copy.
+        boolean storesIds = connector != null && connector.storesIds();
+        Instant deadline = effect.deadline() == null && !storesIds ? now().plus(Effect.PATIENCE) : effect.deadline();
         String device = effect.device();
         // The time too, for a host that outlives a restore of its depot's data.
         long nonce = (workshop.salt() + micros * 0x9E3779B97F4A7C15L) | 1;
@@ -431,11 +433,13 @@ final class LiveTurn implements Turn {
                 device,
                 command,
                 deadline == null ? 0 : micros(deadline),
-                !read && connector != null && !elsewhere && !connector.storesIds(),
+                !read && !elsewhere && !storesIds,
                 bound,
                 nonce,
                 read,
-                letter == null ? null : letter.traceparent());
+                letter == null ? null : letter.traceparent(),
+                effect.host() == null && !bound.isEmpty(),
+                micros);
         record(act);
         return act.id(guest.name, guest.effects + ++effects);
     }

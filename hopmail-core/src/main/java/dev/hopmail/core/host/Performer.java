@@ -1,5 +1,7 @@
 package dev.hopmail.core.host;
 
+import org.jspecify.annotations.Nullable;
+import dev.hopmail.api.Effect;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.AttemptException.Reach;
 import dev.hopmail.api.Connector;
@@ -88,7 +90,7 @@ final class Performer {
                 effect.device(),
                 effect.command(),
                 host,
-                effect.deadline(),
+                deadline(effect, connector),
                 effect.traceparent());
         if (connector == null) {
             finish(attempt, command, Ending.notSent(host + " has no connector named " + effect.connector()));
@@ -115,6 +117,13 @@ final class Performer {
                     .whenComplete((ending, thrown) -> env.execute(
                             () -> finish(attempt, command, thrown == null ? ending : failure(command, thrown))));
         }
+    }
+
+    /** The host that recorded it may have had a connector of that name which stores ids, and so have set none. */
+    private static @Nullable Instant deadline(Action.Act effect, @Nullable Connector connector) {
+        return effect.deadline() == null && connector != null && !connector.storesIds() && !effect.predatesBinding()
+                ? Instant.EPOCH.plus(effect.recordedMicros(), ChronoUnit.MICROS).plus(Effect.PATIENCE)
+                : effect.deadline();
     }
 
     private static Ending ofCommand(Connector.Result answer) {

@@ -14,7 +14,7 @@ public final class ReceiverQueue {
     }
 
     static final int BACKLOG_MESSAGES = 1_000;
-    static final int BACKLOG_BYTES = 4 << 20;
+    public static final int BACKLOG_BYTES = 4 << 20;
 
     private final String receiver;
     private final List<Outbox.Outgoing> queue = new ArrayList<>(1);

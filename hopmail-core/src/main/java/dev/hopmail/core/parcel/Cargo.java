@@ -2,6 +2,9 @@ package dev.hopmail.core.parcel;
 
 /** What a parcel holds. It must encode to the same bytes on every member. */
 public interface Cargo {
+    /** The agent's. */
+    String name();
+
     /** Roughly its encoded size. */
     long weight();
 

@@ -1,12 +1,13 @@
 package dev.hopmail.core.parcel;
 
+import java.util.List;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Entry;
 import org.jspecify.annotations.Nullable;
 
-/** An agent that its home has just named, with its first message: {@code first} from a client, or an agent's {@code letter}. */
+/** An agent that its home has just named, with its first message: {@code first} from a client, or the first of an agent's {@code letters}. */
 @Tag(1)
 public record Newborn(
         String name,
@@ -14,7 +15,7 @@ public record Newborn(
         String host,
         String creator,
         @Nullable Payload first,
-        @Since(3) Entry.@Nullable Letter letter,
+        @Since(3) List<Entry.Letter> letters,
         @Since(3) long floor)
         implements Cargo {
     public Newborn(
@@ -23,17 +24,17 @@ public record Newborn(
             String host,
             String creator,
             @Nullable Payload first,
-            Entry.@Nullable Letter letter) {
-        this(name, type, host, creator, first, letter, 0);
+            List<Entry.Letter> letters) {
+        this(name, type, host, creator, first, letters, 0);
     }
 
     /** Its lanes start with that floor, so that mail recalled before it existed can never be saved. */
     public Newborn withFloor(long raised) {
-        return new Newborn(name, type, host, creator, first, letter, raised);
+        return new Newborn(name, type, host, creator, first, letters, raised);
     }
 
     @Override
     public long weight() {
-        return 256L + (first == null ? 0 : first.bytes().length) + (letter == null ? 0 : letter.bytes());
+        return 256L + (first == null ? 0 : first.bytes().length) + letters.stream().mapToLong(Entry.Letter::bytes).sum();
     }
 }

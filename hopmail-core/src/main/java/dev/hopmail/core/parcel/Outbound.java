@@ -1,5 +1,6 @@
 package dev.hopmail.core.parcel;
 
+import java.util.List;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -10,9 +11,11 @@ public final class Outbound {
     private final Map<Integer, Long> issued = new TreeMap<>();
     private final Map<Parcel.Id, Parcel> parcels = new LinkedHashMap<>();
     private long footprint;
+    private long departures;
 
     public Parcel put(int target, Cargo cargo) {
         Parcel parcel = new Parcel(new Parcel.Id(target, issued.merge(target, 1L, Long::sum)), cargo);
+        departures++;
         restore(parcel);
         return parcel;
     }
@@ -31,6 +34,16 @@ public final class Outbound {
         return parcels.values();
     }
 
+    /** The names of the agents in its parcels. */
+    public List<String> agents() {
+        return parcels.values().stream().map(parcel -> parcel.cargo().name()).toList();
+    }
+
+    /** How many parcels it has ever been given. */
+    public long departures() {
+        return departures;
+    }
+
     /** The last number used on each channel, for a snapshot. */
     public Map<Integer, Long> issued() {
         return new TreeMap<>(issued);
@@ -38,6 +51,7 @@ public final class Outbound {
 
     public void restore(Map<Integer, Long> numbers) {
         issued.putAll(numbers);
+        departures = issued.values().stream().mapToLong(Long::longValue).sum();
     }
 
     public void restore(Parcel parcel) {

@@ -70,6 +70,7 @@ public sealed interface Action {
      * @param atMostOnce the device stores no ids, so the effect is never retried
      * @param host the only one that may perform it, or empty if its connector is shared
      * @param nonce sets its id apart from those of another cluster, or of another run of restored data. Never 0
+     * @param hostImplied its agent named no host, and {@code host} is the one that it last chose
      */
     @Tag(9)
     record Act(
@@ -81,8 +82,15 @@ public sealed interface Action {
             @Since(3) String host,
             @Since(3) long nonce,
             @Since(3) boolean read,
-            @Since(3) @Nullable String traceparent)
+            @Since(3) @Nullable String traceparent,
+            @Since(3) boolean hostImplied,
+            @Since(3) long recordedMicros)
             implements Action {
+        public Act boundTo(String other) {
+            return new Act(
+                    connector, device, command, deadlineMicros, atMostOnce, other, nonce, read, traceparent, false, recordedMicros);
+        }
+
         /** Whether an older format stored it, with no host and no nonce. */
         public boolean predatesBinding() {
             return nonce == 0;

@@ -34,7 +34,7 @@ public final class TurnLimits {
             case Action.Patch patch -> measureWrite(patch.key(), patch.bytes());
             case Action.Send(String receiver, Payload payload, String traceparent, Spawn spawn) ->
                 measureSend(receiver, payload, traceparent)
-                        + (spawn == null ? 0 : name("a type's", spawn.type()) + name("a host's", spawn.host()));
+                        + (spawn == null ? 0 : measureSpawn(spawn));
             case Action.Put put -> measureWrite(put.key(), put.value());
             case Action.SetTimer timer -> measureTimer(timer.name(), timer.payload());
             case Action.CancelTimer cancel -> measureTimer(cancel.name(), Payload.EMPTY);
@@ -42,7 +42,7 @@ public final class TurnLimits {
             case Action.Reply reply -> ACTION_BYTES + payload(reply.payload());
             case Action.Hop hop -> ACTION_BYTES + name("a host's", hop.host());
             case Action.Act act ->
-                ACTION_BYTES
+                2L * ACTION_BYTES
                         + name("a connector's", act.connector())
                         + name("a device's", act.device())
                         + (act.host().isEmpty() ? 0 : name("a host's", act.host()))
@@ -72,6 +72,12 @@ public final class TurnLimits {
             Limits.checkName("an agent's", receiver);
         }
         return size + traceparent(traceparent);
+    }
+
+    private static long measureSpawn(Spawn spawn) {
+        // They name their sender, so a host could forge another agent's mail.
+        require(spawn.waiting().isEmpty(), "the letters that a host adds to a creation", 0);
+        return name("a type's", spawn.type()) + name("a host's", spawn.host());
     }
 
     private static long traceparent(@Nullable String header) {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.parcel;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.codec.Codec;
@@ -13,7 +14,7 @@ class InboundTest {
         inbound.add(7, new ParcelFrame.Piece(1, 0, 2, new byte[] {1, 2, 3}, null, 0));
         assertThat(inbound.have(id)).isZero();
 
-        Cargo cargo = new Newborn("relay-7", "Patrol", "host-0", "@admin", null, null);
+        Cargo cargo = new Newborn("relay-7", "Patrol", "host-0", "@admin", null, List.of());
         Pieces pieces = new Pieces(Cargo.class, cargo, 0, 8);
         Cargo landed = null;
         for (int i = 0; i < pieces.count(); i++) {

@@ -9,7 +9,21 @@ final class Moves {
     private int unasked;
     private boolean onChosenHost;
 
+    /** The host that it has asked for and has not been seen to reach, before and after its latest turn. */
+    private String soughtBefore = "";
+
+    private String sought = "";
+
     void turned(Step step) {
+        if (step.deeds().contains(new Step.Arrived(sought, step.incarnation(), Arrival.Cause.HOPPED))) {
+            sought = "";
+        }
+        soughtBefore = sought;
+        for (Step.Deed deed : step.deeds()) {
+            if (deed instanceof Step.AskedToHop(String target)) {
+                sought = target;
+            }
+        }
         if (step.incarnation() == incarnation) {
             return;
         }
@@ -34,6 +48,6 @@ final class Moves {
 
     /** Whether it is surely on the host that an effect is bound to, which names that host or, if empty, none. */
     boolean isAt(String named) {
-        return onChosenHost && (named.isEmpty() || named.equals(host));
+        return onChosenHost && (named.isEmpty() ? soughtBefore.isEmpty() : named.equals(host));
     }
 }

@@ -75,4 +75,48 @@ class CreationTest {
         rig.until(() -> rig.inspect("parent").outbox() == 0);
         assertThat(rig.awaitDiary("child", 2)).containsExactly("first", "eager");
     }
+
+    @Test
+    void aCreationsMessageIsFirstThoughItsCreatorWroteToTheNameBefore() {
+        rig.create("parent", "host-1");
+        rig.on("write", (turn, _) -> turn.send("child", "earlier"));
+        rig.on("create", (turn, _) -> {
+            turn.send("child", "same turn");
+            turn.create("child", Rig.TYPE, "host-3", "first");
+            turn.send("child", "later");
+        });
+        rig.send("parent", "write");
+        rig.runSeconds(2);
+        rig.send("parent", "create");
+        rig.until(() -> rig.inspect("parent").outbox() == 0);
+        assertThat(rig.awaitDiary("child", 4)).containsExactly("first", "earlier", "same turn", "later");
+    }
+
+    @Test
+    void recalledMailDoesNotComeWithALaterCreation() {
+        rig.create("parent", "host-1");
+        rig.on("write", (turn, _) -> turn.send("child", "recalled"));
+        rig.on("create", (turn, _) -> turn.create("child", Rig.TYPE, "host-3", "first"));
+        rig.send("parent", "write");
+        rig.runSeconds(1);
+        Runnable mend = rig.drop(frame -> Rig.carries(frame, Body.Barred.class));
+        rig.await(rig.client.recall("parent", "child", false));
+        rig.send("parent", "create");
+        rig.runSeconds(10);
+        mend.run();
+        rig.until(() -> rig.inspect("parent").outbox() == 0);
+        assertThat(rig.awaitDiary("child", 1)).containsExactly("first");
+        assertThat(rig.diary("parent")).contains("returned recalled");
+    }
+
+    @Test
+    void aCreationBehindMoreMailThanItCanCarryComesBack() {
+        rig.create("parent", "host-1");
+        rig.on("create", (turn, _) -> {
+            Rig.numbered("m", 1_000).forEach(text -> turn.send("child", text));
+            turn.create("child", Rig.TYPE, "host-3", "first");
+        });
+        rig.send("parent", "create");
+        assertThat(rig.awaitDiary("parent", 2)).containsExactly("create", "returned first");
+    }
 }

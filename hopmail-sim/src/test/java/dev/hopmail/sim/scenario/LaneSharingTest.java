@@ -50,4 +50,21 @@ class LaneSharingTest {
                 .anyMatch(entry ->
                         entry.action().equals("close-lanes") && entry.detail().equals("hog"));
     }
+
+    @Test
+    void aRepeatIsNotAppliedAgainAfterAnOperatorHasClosedItsLane() {
+        rig.create("b", "host-1");
+        Lane lane = rig.await(rig.client.openLane("ops/script", "b"));
+        rig.await(rig.client.post(lane, 1, Payload.of("trip"), null));
+        rig.await(rig.client.closeLanes("b", "ops/script"));
+        rig.move("b", "host-5");
+
+        Lane again = rig.await(rig.client.openLane("ops/script", "b"));
+        Problem repeat = rig.await(rig.client.post(again, 1, Payload.of("trip"), null)).problem();
+        rig.await(rig.client.post(again, 2, Payload.of("next"), null));
+
+        assertThat(again.last()).isEqualTo(1);
+        assertThat(repeat).isEqualTo(Problem.TOO_OLD);
+        assertThat(rig.awaitDiary("b", 2)).containsExactly("trip", "next");
+    }
 }

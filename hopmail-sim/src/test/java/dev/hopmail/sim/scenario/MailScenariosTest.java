@@ -373,8 +373,8 @@ class MailScenariosTest {
 
         rig.until(() -> rig.copies() == 2);
         assertThat(rig.awaitDiary("late", 601))
-                .startsWith(mail.toArray(String[]::new))
-                .endsWith("born");
+                .startsWith("born")
+                .endsWith(mail.toArray(String[]::new));
     }
 
     /** The refusal may be on its way to the sender, who will take it to mean that the message never arrives. */

@@ -239,6 +239,8 @@ public final class Witness implements Agent {
                     Instant deadline = turn.now().plusMillis(task.millis());
                     effect = effect.before(deadline);
                     due = deadline.toEpochMilli();
+                } else if (task.verb() == Errand.Verb.OPERATE_PLAIN) {
+                    due = turn.now().plus(Effect.PATIENCE).toEpochMilli();
                 }
                 effectId = turn.effect(effect);
             }

@@ -72,19 +72,14 @@ final class MailChecks {
         }
     }
 
-    /** What its creator had sent to the name before stays ahead of it, and then only the creator's order is promised. */
     private static void comesFirst(Ledger ledger, Verdict verdict, String errand, String kind) {
         for (Taken creation : ledger.applied(errand)) {
             List<Step> earlier = ledger.history(creation.agent()).stream()
                     .filter(step -> step.cause() == Cause.MAIL
                             && step.number() < creation.step().number())
                     .toList();
-            boolean wroteBefore = ledger.outputs.containsKey(errand)
-                    && earlier.stream()
-                            .anyMatch(
-                                    step -> step.detail().equals(creation.step().detail()));
-            verdict.saw(wroteBefore ? "behind its creator's own mail" : kind);
-            verdict.require(wroteBefore || earlier.isEmpty(), () -> earlier + " came before " + creation);
+            verdict.saw(kind);
+            verdict.require(earlier.isEmpty(), () -> earlier + " came before " + creation);
         }
     }
 
@@ -128,7 +123,12 @@ final class MailChecks {
         record Posted(String kind, String sender, long order) {}
         Map<String, Posted> posted = new HashMap<>();
         ledger.sends.forEach((id, send) -> posted.put(id, new Posted("from outside", send.sender(), send.order())));
-        ledger.outputs.forEach((id, mail) -> posted.put(id, new Posted("from agents", mail.agent(), mail.order())));
+        ledger.outputs.forEach((id, mail) -> {
+            // A creation's message is checked to be ahead of all others.
+            if (mail.act().verb() != Verb.CREATE) {
+                posted.put(id, new Posted("from agents", mail.agent(), mail.order()));
+            }
+        });
         ledger.histories.forEach((agent, steps) -> {
             Map<String, Posted> lastFrom = new HashMap<>();
             for (Step step : steps) {

@@ -15,7 +15,7 @@ import java.util.Set;
  * drain put the agent there. Then it is one of those asked for, since the agent may have passed one without a turn.
  */
 final class Places {
-    /** {@code hosts} is empty if any may be the one, and {@code displaced} says that the agent did not choose its own. */
+    /** {@code hosts} is empty if any may be the one, and {@code displaced} says that the agent did not choose its own, or may have failed to leave it. */
     record Place(Set<String> hosts, boolean displaced) {
         boolean allows(String host) {
             return hosts.isEmpty() || hosts.contains(host);
@@ -36,26 +36,36 @@ final class Places {
         Place place = new Place(Set.of(), true);
         Set<String> asked = new HashSet<>();
         Set<String> wanted = Set.of();
+        // The agent hears of a failed hop only after the turns that ran behind it.
+        int lastFailure = steps.stream()
+                .filter(step -> step.cause() == Step.Cause.HOP_FAILED)
+                .mapToInt(Step::number)
+                .max()
+                .orElse(-1);
+        boolean mayHaveFailed = false;
         for (Step step : steps) {
             if (step.cause() == Step.Cause.ARRIVAL) {
                 if (step.incarnation() == 1 || step.detail().equals(Arrival.Cause.HOPPED.name())) {
                     place = new Place(Set.of(step.host()), false);
                     asked = new HashSet<>(wanted);
+                    mayHaveFailed &= !wanted.contains(step.host());
                 } else if (!place.hosts().isEmpty()) {
                     asked.addAll(place.hosts());
                     asked.addAll(moves);
                     place = new Place(Set.copyOf(asked), true);
                 }
             }
+            Place implied = mayHaveFailed ? new Place(place.hosts(), true) : place;
             for (int i = 0; i < step.acts().size(); i++) {
                 Step.Act act = step.acts().get(i);
                 if (act.verb() == Verb.HOP || act.verb() == Verb.ROAM) {
                     wanted = Set.copyOf(List.of(act.target().split(",")));
                     asked.addAll(wanted);
+                    mayHaveFailed |= step.number() < lastFailure;
                 } else if (!act.effect().isEmpty()) {
                     String named = Witness.namedHost(act.target());
                     boolean here = place.hosts().equals(Set.of(named)) && !place.displaced();
-                    places.put(step.token(agent, i), named.isEmpty() ? place : new Place(Set.of(named), !here));
+                    places.put(step.token(agent, i), named.isEmpty() ? implied : new Place(Set.of(named), !here));
                 }
             }
         }

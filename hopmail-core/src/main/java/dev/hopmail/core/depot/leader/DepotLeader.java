@@ -177,13 +177,16 @@ public final class DepotLeader implements DepotEvents {
                     router.route(envelope);
                 }
             }
-            case ServerRequest.ListAgents query -> {
-                Census.Page page = new Census.Page(query);
+            case ServerRequest.ListResidents list -> {
+                Census.Page page = new Census.Page(list.query());
                 context.confirm(() -> rounds.walk(
+                        () -> page.noteDeparted(state, list.departures()),
                         page::offer,
-                        () -> link.send(
-                                CallFrame.Return.of(id, new ServerAnswer.Agents(page.describeAll(context.group()))))));
+                        () -> link.send(CallFrame.Return.of(id, page.answer(context.group())))));
             }
+            case ServerRequest.ListParcels _ ->
+                context.confirm(() -> link.send(CallFrame.Return.of(
+                        id, new ServerAnswer.Parcels(state.outbound.agents(), state.outbound.departures()))));
             case ServerRequest.ReadPage page -> link.send(CallFrame.Return.of(id, copies.page(page)));
             case ServerRequest.GetAudit _ ->
                 context.confirm(

@@ -42,16 +42,19 @@ public record AgentImage(
         long weight,
         @Since(3) List<Skips.Kept> skipped,
         @Since(3) String chosenHost,
-        @Since(3) boolean staying)
+        @Since(3) boolean staying,
+        @Since(3) @Nullable HopRequest hopRequest,
+        @Since(3) Map<String, Long> closedLanes)
         implements Cargo {
 
     static AgentImage of(Newborn newborn, long micros) {
         Payload first = newborn.first();
-        Entry.Letter letter =
-                first == null ? newborn.letter() : new Entry.Letter(newborn.creator(), 1, micros, first, null);
-        List<Entry> mail = letter == null ? List.of() : List.of(letter);
+        List<Entry.Letter> letters = newborn.letters();
+        List<Entry> mail = first == null
+                ? List.copyOf(letters)
+                : List.of(new Entry.Letter(newborn.creator(), 1, micros, first, null));
         // Its creator keeps the letter until the copy that the home forwards has been recognized.
-        Map<String, Long> lanes = letter == null || first != null ? Map.of() : Map.of(letter.sender(), letter.seq());
+        Map<String, Long> lanes = letters.isEmpty() ? Map.of() : Map.of(newborn.creator(), letters.getLast().seq());
         return new AgentImage(
                 newborn.name(),
                 newborn.type(),
@@ -75,7 +78,9 @@ public record AgentImage(
                 newborn.weight(),
                 List.of(),
                 "",
-                false);
+                false,
+                null,
+                Map.of());
     }
 
     /** Its weight leaves out what follows. */

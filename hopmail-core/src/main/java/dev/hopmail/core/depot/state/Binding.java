@@ -9,6 +9,9 @@ public final class Binding {
     /** No host can have this name, so effects are refused until the agent chooses one. */
     private static final String FORGOTTEN = "(not known)";
 
+    /** Nor this one, which marks an effect that named no host after its agent's hop had failed. */
+    public static final String UNDECIDED = "(undecided)";
+
     private Binding() {}
 
     /** The host that it was created on, hopped to or was moved to by name. Never one that a crash or a drain picked. */

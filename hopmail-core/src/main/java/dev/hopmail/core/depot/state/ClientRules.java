@@ -72,9 +72,7 @@ public final class ClientRules {
                         agent.name + " has its limit of " + Limits.OUTSIDE_LANES
                                 + " outside senders; close unused lanes, which an admin can do with: hopmail lanes");
             }
-            lane = new OutsideLane(new OutsideLane.Image(0, 0, 0, List.of()));
-            agent.outside.put(open.sender(), lane);
-            agent.keptBytes += lane.recount();
+            lane = agent.addLane(open.sender());
         }
         lane.reopen(++agent.epochs, open.token());
         return new AgentAnswer.Opened(lane.epoch(), lane.last());
@@ -245,7 +243,7 @@ public final class ClientRules {
                 if (senders.isEmpty()) {
                     return agent.name + " has no open lane of " + command.argument();
                 }
-                senders.forEach(agent::closeLane);
+                senders.forEach(agent::closeLaneKeepingNumber);
             }
             case RECALL, DISCARD -> {
                 String receiver = command.argument();
@@ -285,6 +283,9 @@ public final class ClientRules {
             // on.
             agent.chosenHost = host;
             rules.reattach(agent);
+        }
+        if (host.equals(agent.host)) {
+            HopRequestRules.ended(rules, agent, false);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.codec.Tag;
@@ -22,9 +23,9 @@ public sealed interface DepotItem {
     @Tag(2)
     record Seated(AgentImage image, long attachment) implements DepotItem {}
 
-    /** Left by a departing host: where the agent went. It outlives the host. */
+    /** Left by a departing host: where the agent went. It outlives the host. {@code departure} counts its depot's parcels. */
     @Tag(3)
-    record Pointer(String agent, Location next, long micros) implements DepotItem {}
+    record Pointer(String agent, Location next, long micros, @Since(3) long departure) implements DepotItem {}
 
     @Tag(4)
     record Shipping(Parcel parcel) implements DepotItem {}

@@ -51,7 +51,7 @@ final class HopRules {
         Parcel parcel = state.outbound.put(depart.depot(), agent.frozenImage());
         state.remove(agent);
         Location next = new Location(agent.host, depart.depot(), agent.incarnation);
-        state.pointers.put(agent.name, new DepotItem.Pointer(agent.name, next, rules.micros));
+        state.pointers.put(agent.name, new DepotItem.Pointer(agent.name, next, rules.micros, state.outbound.departures()));
         rules.events.departed(agent, from, depart, parcel);
     }
 
@@ -82,6 +82,7 @@ final class HopRules {
         }
         if (agent.wantedHost.equals(depart.host())) {
             agent.wantedHost = "";
+            agent.hopRequest = null;
         }
         agent.incarnation++;
         agent.host = depart.host().intern();
@@ -101,6 +102,7 @@ final class HopRules {
         if (agent.wantedHost.equals(failure.failure().host())) {
             agent.wantedHost = "";
             rules.save(agent, new Entry.HopFailed(agent.mailbox().nextNumber(), failure.failure()));
+            HopRequestRules.ended(rules, agent, true);
         }
         rules.events.stayed(agent);
     }

@@ -46,6 +46,9 @@ public final class Resident {
     /** By sender, without the {@code @}. */
     public final Map<String, OutsideLane> outside = new LinkedHashMap<>();
 
+    /** The last numbers of lanes that an operator has closed. Their senders may not know what was saved. */
+    private Map<String, Long> closedLanes;
+
     public long incarnation;
     public String host;
     /** Names this agent's stay in one host process, or is 0. Never used twice, so it also fences older incarnations. */
@@ -62,6 +65,9 @@ public final class Resident {
     public String wantedHost;
     /** Empty while the trail shows it. Read it through {@link Binding#chosenHost}. */
     String chosenHost;
+    /** From its own request for a hop until it next has a host of its choice. */
+    @Nullable
+    HopRequest hopRequest;
     /** Whether it has asked to be parked, and not moved, when its host crashes or drains. */
     public boolean staying;
     /** Depots passed since the home was last known to have heard of it. */
@@ -109,11 +115,13 @@ public final class Resident {
         wantedHost = image.wantedHost();
         chosenHost = image.chosenHost();
         staying = image.staying();
+        hopRequest = image.hopRequest();
+        closedLanes = image.closedLanes().isEmpty() ? Map.of() : new LinkedHashMap<>(image.closedLanes());
         chain = image.chain();
         trail = Trail.pack(image.trail());
         orders = image.orders();
         skipped = image.skipped().isEmpty() ? List.of() : image.skipped();
-        keptBytes = Skips.bytes(skipped);
+        keptBytes = Skips.bytes(skipped) + (long) Footprint.NAME * closedLanes.size();
         outside.values().forEach(lane -> keptBytes += lane.recount());
         ended = image.ended();
     }
@@ -170,7 +178,9 @@ public final class Resident {
                 weight(),
                 skipped,
                 chosenHost,
-                staying);
+                staying,
+                hopRequest,
+                closedLanes);
     }
 
     public long weight() {
@@ -193,6 +203,29 @@ public final class Resident {
 
     void closeLane(String sender) {
         keptBytes -= Objects.requireNonNull(outside.remove(sender)).counted();
+    }
+
+    /** Closes a lane so that its next opening goes on from its last number, and takes no repeat for a new message. */
+    void closeLaneKeepingNumber(String sender) {
+        long last = Objects.requireNonNull(outside.get(sender)).last();
+        closeLane(sender);
+        if (last > 0) {
+            closedLanes = closedLanes.isEmpty() ? new LinkedHashMap<>() : closedLanes;
+            closedLanes.put(sender, last);
+            keptBytes += Footprint.NAME;
+        }
+    }
+
+    OutsideLane addLane(String sender) {
+        long last = closedLanes.getOrDefault(sender, 0L);
+        if (last > 0) {
+            closedLanes.remove(sender);
+            keptBytes -= Footprint.NAME;
+        }
+        OutsideLane lane = new OutsideLane(new OutsideLane.Image(0, 0, last, List.of()));
+        outside.put(sender, lane);
+        keptBytes += lane.recount();
+        return lane;
     }
 
     /** Its host counts an effect until a turn has heard how it ended, so that its count is never under the depot's. */

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.api.Undeliverable;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.group.GroupContext;
@@ -58,6 +59,9 @@ final class TurnRules {
         if (rules.format >= 3 && breaksLimit(agent, turn)) {
             return;
         }
+        if (agent.hopRequest != null && HopRequestRules.defers(rules, agent, input, actions)) {
+            return;
+        }
         agent.turns++;
         Entry consumed = queued ? agent.consume(input) : null;
         if (!queued) {
@@ -74,6 +78,9 @@ final class TurnRules {
                 case NOTE -> note = context.elected() ? reader.note() : NO_NOTE;
                 case OTHER -> reply = perform(agent, reader.decode(), reply);
             }
+        }
+        if (actions.hops()) {
+            HopRequestRules.asked(rules, agent, input.kind());
         }
         agent.handled(consumed, reply);
         if (consumed instanceof Entry.Letter letter) {
@@ -100,10 +107,15 @@ final class TurnRules {
             case Action.Reply answer -> {
                 return answer.payload();
             }
+            case Action.Send send when rules.format >= 3 && cannotBeFirst(agent, send) -> {
+                Undeliverable refusal = new Undeliverable(
+                        send.receiver(), send.payload(), "too much of its creator's mail waits for that name");
+                rules.save(agent, new Entry.Returned(agent.mailbox().nextNumber(), refusal));
+            }
             case Action.Send send ->
                 send(agent, send.receiver(), new Content(send.payload(), send.traceparent()), send.spawn());
             case Action.Hop hop -> agent.wantedHost = hop.host();
-            case Action.Act act -> agent.effects.record(act);
+            case Action.Act act -> agent.effects.record(HopRequestRules.bind(agent, act));
             case Action.Stay stay -> Binding.stay(agent, stay.staying());
             case Action.Retire _ -> agent.retire();
             case Action.Put _, Action.Patch _, Action.Remove _, Action.SetTimer _, Action.CancelTimer _ ->
@@ -111,6 +123,12 @@ final class TurnRules {
             case Action.Note _ -> throw new IllegalStateException("a note is read in place");
         }
         return reply;
+    }
+
+    /** A creation carries the letters that wait before it, or its message would not be its agent's first. */
+    private static boolean cannotBeFirst(Resident agent, Action.Send send) {
+        ReceiverQueue queue = send.spawn() == null ? null : agent.outbox().queueFor(send.receiver());
+        return queue != null && queue.backlogged();
     }
 
     /** Only here is the state that the turn ran on at hand, since a host runs many turns ahead of their commits. */

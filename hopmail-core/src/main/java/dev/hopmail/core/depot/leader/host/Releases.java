@@ -127,6 +127,9 @@ public final class Releases {
         String bound = "it is bound to " + host;
         if (host.equals(agent.wantedHost)) {
             return;
+        } else if (host.equals(Binding.UNDECIDED)) {
+            abandon(agent, effect, false, "it names no host, and its agent has chosen none since a hop failed");
+            return;
         } else if (!host.equals(Binding.chosenHost(agent))) {
             abandon(agent, effect, false, bound + ", and its agent is on " + agent.host);
             return;

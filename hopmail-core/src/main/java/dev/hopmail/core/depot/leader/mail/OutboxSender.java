@@ -434,8 +434,10 @@ public final class OutboxSender {
         @Override
         public void transmitCreation(Transmission transmission) {
             int index = transmission.creation();
-            if (index >= 0) {
-                Body.Mail mail = transmission.mail(index, router.placeOf(transmission.sender));
+            ReceiverQueue queue = transmission.queue;
+            // Letters that are being recalled must not ride along.
+            if (index >= 0 && transmission.sender.outbox().recallOf(queue, queue.seq(0)) == null) {
+                Body.Mail mail = transmission.creationMail(index, router.placeOf(transmission.sender));
                 router.sendHome(Envelope.of(transmission.queue.receiver(), 0, mail));
             }
         }

@@ -1,5 +1,10 @@
 package dev.hopmail.core.depot.leader.mail;
 
+import dev.hopmail.core.mail.Spawn;
+import dev.hopmail.core.mail.Entry;
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.List;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Outbox;
@@ -152,7 +157,21 @@ public final class Transmission implements ReceiverQueue.Tracker {
         return outgoing.letter().bytes() + (long) LETTER_OVERHEAD;
     }
 
+    /** That creation with the letters before it, which the new agent is to get after its first message. */
+    Body.Mail creationMail(int index, Place origin) {
+        List<Entry.Letter> waiting =
+                IntStream.range(0, index).mapToObj(i -> queue.get(i).letter()).toList();
+        Spawn spawn = Objects.requireNonNull(queue.get(index).spawn());
+        // Only an older release can have left more before a creation than one frame should hold.
+        boolean fits = waiting.stream().mapToLong(Entry.Letter::bytes).sum() < ReceiverQueue.BACKLOG_BYTES;
+        return mail(index, origin, fits ? new Spawn(spawn.type(), spawn.host(), waiting) : spawn);
+    }
+
     Body.Mail mail(int index, Place origin) {
+        return mail(index, origin, queue.get(index).spawn());
+    }
+
+    private Body.Mail mail(int index, Place origin, @Nullable Spawn spawn) {
         Outbox.Outgoing outgoing = queue.get(index);
         return new Body.Mail(
                 outgoing.letter(),
@@ -160,7 +179,7 @@ public final class Transmission implements ReceiverQueue.Tracker {
                 outgoing.letter().seq() == vouchedSeq ? vouchedSweeps : Lanes.UNVOUCHED,
                 round,
                 origin,
-                outgoing.spawn());
+                spawn);
     }
 
     /** The position of the first unacknowledged letter that creates the receiver, or -1. */

@@ -16,7 +16,7 @@ public final class AgentScan {
     /** Callers repeat their calls, so one past this can be dropped. */
     private static final int MOST_WAITING = 64;
 
-    private record Request(Consumer<Resident> visit, Runnable done) {}
+    private record Request(Runnable begun, Consumer<Resident> visit, Runnable done) {}
 
     private final Env env;
     private final DepotState state;
@@ -31,8 +31,13 @@ public final class AgentScan {
 
     /** Visits each agent that was here as the pass began, then runs {@code done}, unless leadership ends first. */
     public void walk(Consumer<Resident> visit, Runnable done) {
+        walk(() -> {}, visit, done);
+    }
+
+    /** The same, and runs {@code begun} at the moment that decides who is visited. */
+    public void walk(Runnable begun, Consumer<Resident> visit, Runnable done) {
         if (waiting.size() < MOST_WAITING) {
-            waiting.add(new Request(visit, done));
+            waiting.add(new Request(begun, visit, done));
         }
         begin();
     }
@@ -47,6 +52,7 @@ public final class AgentScan {
             busy = true;
             List<Request> requests = List.copyOf(waiting);
             waiting.clear();
+            requests.forEach(request -> request.begun().run());
             slice(requests, state.agents().toArray(), 0, env.nanos());
         }
     }

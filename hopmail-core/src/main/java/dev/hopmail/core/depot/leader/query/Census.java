@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.leader.query;
 
+import dev.hopmail.core.depot.state.DepotItem;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.DepotStatus;
@@ -98,19 +100,25 @@ public final class Census {
         private final ServerRequest.ListAgents query;
         private final int limit;
         private final TreeMap<String, Resident> page = new TreeMap<>();
+        private List<String> departed = List.of();
 
         public Page(ServerRequest.ListAgents query) {
             this.query = query;
             this.limit = Math.clamp(query.limit(), 1, MAX_PAGE);
         }
 
+        /** As the pass begins, so that an agent which was here at that count is either visited or named. */
+        public void noteDeparted(DepotState state, long sinceDepartures) {
+            departed = state.pointers.values().stream()
+                    .filter(pointer -> pointer.departure() > sinceDepartures && query.covers(pointer.agent()))
+                    .map(DepotItem.Pointer::agent)
+                    .toList();
+        }
+
         public void offer(Resident agent) {
-            if (agent.name.compareTo(query.after()) > 0
+            if (query.covers(agent.name)
                     && (page.size() < limit || agent.name.compareTo(page.lastKey()) < 0)
-                    && agent.name.startsWith(query.prefix())
-                    && (query.type().isEmpty() || query.type().equals(agent.type))
-                    && (query.host().isEmpty() || query.host().equals(agent.host))
-                    && (query.phase() == null || query.phase() == phase(agent))) {
+                    && query.matches(agent.type, agent.host, phase(agent))) {
                 page.put(agent.name, agent);
                 if (page.size() > limit) {
                     page.pollLastEntry();
@@ -118,10 +126,12 @@ public final class Census {
             }
         }
 
-        public List<AgentInfo> describeAll(int depot) {
-            return page.values().stream()
-                    .map(agent -> describe(agent, depot, false))
-                    .toList();
+        public ServerAnswer.Agents answer(int depot) {
+            return new ServerAnswer.Agents(
+                    page.values().stream()
+                            .map(agent -> describe(agent, depot, false))
+                            .toList(),
+                    departed);
         }
     }
 

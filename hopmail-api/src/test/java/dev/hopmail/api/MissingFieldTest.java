@@ -1,0 +1,95 @@
+package dev.hopmail.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class MissingFieldTest {
+    sealed interface Order {}
+
+    record Operate(String breaker, @JsonAlias("shut") boolean closed) implements Order {}
+
+    static final class Tap implements Order {
+        private int position;
+        private int steps = 16;
+    }
+
+    static final class Mixed {
+        private final int volts;
+        private boolean armed;
+
+        @JsonCreator
+        Mixed(@JsonProperty("volts") int volts) {
+            this.volts = volts;
+        }
+
+        public void setArmed(boolean armed) {
+            this.armed = armed;
+        }
+    }
+
+    record Plan(List<Order> orders) {}
+
+    record Loose(
+            Boolean armed,
+            Optional<Integer> amps,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) int retries) {}
+
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    record Terse(int amps) {}
+
+    private static <T> T read(String json, Class<T> type) {
+        return new Payload("", bytes(json)).as(type);
+    }
+
+    private static byte[] bytes(String json) {
+        return json.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static void assertRefused(String json, Class<?> type, String field) {
+        assertThatThrownBy(() -> read(json, type)).hasMessageContainingAll("Missing", field);
+    }
+
+    @Test
+    void aMessageWithoutAPrimitiveIsRefusedWhereverItIsDeclared() {
+        assertRefused("{'breaker':'b7'}", Operate.class, "closed");
+        assertRefused("{}", Tap.class, "position");
+        assertRefused("{'armed':false}", Mixed.class, "volts");
+        assertRefused("{'volts':0}", Mixed.class, "armed");
+        assertRefused("{'orders':[{'@type':'Operate'}]}", Plan.class, "closed");
+        assertRefused("{'orders':[{'@type':'Tap','position':0},{'@type':'Tap'}]}", Plan.class, "position");
+        assertThatThrownBy(() -> new Payload("Operate", bytes("{}")).as(Order.class)).hasMessageContaining("closed");
+    }
+
+    @Test
+    void aFalseOrAZeroThatIsGivenIsRead() {
+        assertThat(read("{'shut':false}", Operate.class)).isEqualTo(new Operate(null, false));
+        assertThat(read("{'position':0}", Tap.class).position).isZero();
+        assertThat(read("{'armed':false,'volts':0}", Mixed.class))
+                .matches(mixed -> !mixed.armed && mixed.volts == 0);
+    }
+
+    @Test
+    void aClassMaySayThatAFieldIsOptional() {
+        assertThat(read("{}", Loose.class)).isEqualTo(new Loose(null, Optional.empty(), 0));
+        assertThat(read("{'position':3}", Tap.class).steps).isEqualTo(16);
+        assertThat(Payload.of(new Terse(0)).as(Terse.class)).isEqualTo(new Terse(0));
+    }
+
+    @Test
+    void stateThatOlderCodeStoredReadsANewFieldAsItsDefault() {
+        assertThat(StateKey.of("last", Operate.class).decode(bytes("{'breaker':'b7'}")))
+                .isEqualTo(new Operate("b7", false));
+        assertThat(StateKey.of("tap", Tap.class).decode(bytes("{}")).position).isZero();
+    }
+}

@@ -1,0 +1,83 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Actions;
+import dev.hopmail.core.uplink.Input;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Keeps an effect that names no host from acting at the host that its agent has asked to leave. Otherwise "go to B" and
+ * then "open the breaker" would open A's whenever the hop had to wait, or failed.
+ */
+final class HopRequestRules {
+    private HopRequestRules() {}
+
+    /** A turn has asked for a hop. */
+    static void asked(Rules rules, Resident agent, Input.Kind by) {
+        if (rules.format >= 3 && !agent.wantedHost.equals(agent.host)) {
+            boolean failed = agent.hopRequest != null && agent.hopRequest.failed();
+            agent.hopRequest = new HopRequest(agent.wantedHost, by, rules.micros, failed, false);
+        }
+    }
+
+    /** Before a turn behind a request commits. Says whether it must run again after the hop, and if so fences its copy. */
+    static boolean defers(Rules rules, Resident agent, Input input, Actions actions) {
+        HopRequest request = Objects.requireNonNull(agent.hopRequest);
+        List<Action> list = actions.list();
+        if (!list.isEmpty()
+                && list.getLast() instanceof Action.Hop hop
+                && hop.host().equals(agent.host)) {
+            agent.hopRequest = null;
+            return false;
+        }
+        if (agent.wantedHost.isEmpty()
+                || belongsHere(agent, request, input)
+                || list.stream().noneMatch(action -> action instanceof Action.Act act && act.hostImplied())) {
+            return false;
+        }
+        agent.hopRequest = new HopRequest(request.host(), request.askedBy(), request.micros(), request.failed(), true);
+        rules.events.turnFenced();
+        rules.detach(agent);
+        return true;
+    }
+
+    /** Outcomes, and the older work that a hop waits for so that an agent which never rests still does it. */
+    private static boolean belongsHere(Resident agent, HopRequest request, Input input) {
+        boolean otherKind = input.kind() != request.askedBy();
+        return switch (input.kind()) {
+            case ARRIVAL -> true;
+            case TIMER ->
+                otherKind
+                        && Objects.requireNonNull(agent.memory().timer(input.key())).dueMicros() <= request.micros();
+            case ENTRY ->
+                switch (agent.mailbox().oldestFrom(input.key())) {
+                    case null -> false;
+                    case Entry.Letter letter -> otherKind && letter.sentMicros() <= request.micros();
+                    case Entry.Notice _ -> true;
+                };
+        };
+    }
+
+    /** The effect as it is to be recorded. */
+    static Action.Act bind(Resident agent, Action.Act act) {
+        return act.hostImplied() && agent.hopRequest != null && agent.hopRequest.failed()
+                ? act.boundTo(Binding.UNDECIDED)
+                : act;
+    }
+
+    /** The hop will not happen: it has failed, or an operator has chosen the present host. */
+    static void ended(Rules rules, Resident agent, boolean failed) {
+        HopRequest request = agent.hopRequest;
+        if (request != null) {
+            // If it only failed to get back to its chosen host, effects are bound to the host that it means.
+            agent.hopRequest = failed && !request.host().equals(Binding.chosenHost(agent))
+                    ? new HopRequest(request.host(), request.askedBy(), request.micros(), true, false)
+                    : null;
+            if (request.deferred() && agent.attachment == 0) {
+                rules.reattach(agent);
+            }
+        }
+    }
+}
