@@ -68,15 +68,15 @@ class MissingFieldTest {
         assertRefused("{'volts':0}", Mixed.class, "armed");
         assertRefused("{'orders':[{'@type':'Operate'}]}", Plan.class, "closed");
         assertRefused("{'orders':[{'@type':'Tap','position':0},{'@type':'Tap'}]}", Plan.class, "position");
-        assertThatThrownBy(() -> new Payload("Operate", bytes("{}")).as(Order.class)).hasMessageContaining("closed");
+        assertThatThrownBy(() -> new Payload("Operate", bytes("{}")).as(Order.class))
+                .hasMessageContaining("closed");
     }
 
     @Test
     void aFalseOrAZeroThatIsGivenIsRead() {
         assertThat(read("{'shut':false}", Operate.class)).isEqualTo(new Operate(null, false));
         assertThat(read("{'position':0}", Tap.class).position).isZero();
-        assertThat(read("{'armed':false,'volts':0}", Mixed.class))
-                .matches(mixed -> !mixed.armed && mixed.volts == 0);
+        assertThat(read("{'armed':false,'volts':0}", Mixed.class)).matches(mixed -> !mixed.armed && mixed.volts == 0);
     }
 
     @Test

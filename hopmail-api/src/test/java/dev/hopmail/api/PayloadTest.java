@@ -1,7 +1,5 @@
 package dev.hopmail.api;
 
-import java.util.stream.Collectors;
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,9 +9,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,7 +24,8 @@ class PayloadTest {
 
     @Test
     void refusesToReadWhatItCouldNotWriteBack() {
-        assertThatThrownBy(() -> read("{\"name\":\"t1\",\"position\":1,\"limit\":9}")).hasMessageContaining("limit");
+        assertThatThrownBy(() -> read("{\"name\":\"t1\",\"position\":1,\"limit\":9}"))
+                .hasMessageContaining("limit");
         assertThatThrownBy(() -> read("{\"position\":1.7}")).hasMessageContaining("1.7");
     }
 
@@ -109,7 +110,8 @@ class PayloadTest {
 
     private static Job job(String field, String json) {
         Map<String, String> fields = new HashMap<>(Map.of(
-                "closed", "true", "amps", "1", "joules", "1", "unit", "1", "hertz", "1", "watts", "1", "phase", "\"a\""));
+                "closed", "true", "amps", "1", "joules", "1", "unit", "1", "hertz", "1", "watts", "1", "phase",
+                "\"a\""));
         fields.put(field, json);
         String object = fields.entrySet().stream()
                 .map(each -> '"' + each.getKey() + "\":" + each.getValue())

@@ -1,6 +1,5 @@
 package dev.hopmail.api.json;
 
-import tools.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.annotation.JacksonAnnotation;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -31,6 +30,7 @@ import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.deser.DeserializationProblemHandler;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
+import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.introspect.VisibilityChecker;
 import tools.jackson.databind.json.JsonMapper;
@@ -140,7 +140,9 @@ final class Mapping extends JacksonAnnotationIntrospector {
 
     @Override
     public @Nullable Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
-        return forMessages && RequiredFields.isRequired(member) ? Boolean.TRUE : super.hasRequiredMarker(config, member);
+        return forMessages && RequiredFields.isRequired(member)
+                ? Boolean.TRUE
+                : super.hasRequiredMarker(config, member);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.hopmail.api.json;
 
-import tools.jackson.core.JsonToken;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
@@ -55,7 +55,8 @@ final class RequiredFields extends ValueDeserializerModifier {
 
     private static boolean omitsDefault(@Nullable JsonInclude include) {
         return include != null
-                && (include.value() == JsonInclude.Include.NON_DEFAULT || include.value() == JsonInclude.Include.CUSTOM);
+                && (include.value() == JsonInclude.Include.NON_DEFAULT
+                        || include.value() == JsonInclude.Include.CUSTOM);
     }
 
     private static Stream<BeanPropertyDefinition> requiredFields(BeanDescription bean) {
@@ -86,8 +87,7 @@ final class RequiredFields extends ValueDeserializerModifier {
         if (!(reader instanceof BeanDeserializer)) {
             return reader;
         }
-        List<BeanPropertyDefinition> required = requiredFields(bean.get())
-                .toList();
+        List<BeanPropertyDefinition> required = requiredFields(bean.get()).toList();
         required.forEach(field -> field.getAccessor().fixAccess(true));
         return required.isEmpty() ? reader : new CompleteObject(reader, required);
     }

@@ -124,7 +124,10 @@ class HopCrashTest {
                 .asString(StandardCharsets.UTF_8)
                 .isEqualTo(mail.sent.toString());
         List<AgentInfo> copies = topology.depots().stream()
-                .map(depot -> client.call(depot, new ServerRequest.ListResidents(new ServerRequest.ListAgents("", 10, agent, "", "", null), 0))
+                .map(depot -> client.call(
+                                depot,
+                                new ServerRequest.ListResidents(
+                                        new ServerRequest.ListAgents("", 10, agent, "", "", null), 0))
                         .join())
                 .flatMap(answer -> ((ServerAnswer.Agents) answer).agents().stream())
                 .toList();

@@ -34,7 +34,8 @@ public sealed interface ServerRequest extends Request {
     }
 
     /** Asks for the first agents in name order after {@code after}. Empty filters match anything. */
-    record ListAgents(String after, int limit, String prefix, String type, String host, AgentInfo.@Nullable Phase phase) {
+    record ListAgents(
+            String after, int limit, String prefix, String type, String host, AgentInfo.@Nullable Phase phase) {
         public boolean covers(String name) {
             return name.compareTo(after) > 0 && name.startsWith(prefix);
         }

@@ -68,7 +68,9 @@ final class Listing {
 
     private synchronized void keep(AgentInfo info) {
         found.merge(
-                info.name(), info, (a, b) -> a.location().incarnation() >= b.location().incarnation() ? a : b);
+                info.name(),
+                info,
+                (a, b) -> a.location().incarnation() >= b.location().incarnation() ? a : b);
     }
 
     private List<AgentInfo> page() {

@@ -1,7 +1,5 @@
 package dev.hopmail.core.home;
 
-import dev.hopmail.core.call.ServerRequest;
-import java.util.ArrayList;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
@@ -10,6 +8,7 @@ import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
@@ -30,6 +29,7 @@ import dev.hopmail.core.route.Holding;
 import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.route.Ticket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -169,7 +169,8 @@ final class HomeLeader {
     }
 
     private void spawn(Envelope envelope, Body.Mail mail, Spawn spawn) {
-        Newborn wish = new Newborn(envelope.to(), spawn.type(), spawn.host(), mail.sender(), null, firstLetters(mail, spawn));
+        Newborn wish =
+                new Newborn(envelope.to(), spawn.type(), spawn.host(), mail.sender(), null, firstLetters(mail, spawn));
         births.create(
                 wish,
                 mail.letter().seq(),

@@ -1,10 +1,9 @@
 package dev.hopmail.core.host;
 
-import org.jspecify.annotations.Nullable;
-import dev.hopmail.api.Effect;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.AttemptException.Reach;
 import dev.hopmail.api.Connector;
+import dev.hopmail.api.Effect;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.node.Env;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

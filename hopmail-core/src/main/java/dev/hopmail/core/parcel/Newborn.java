@@ -1,10 +1,10 @@
 package dev.hopmail.core.parcel;
 
-import java.util.List;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Entry;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An agent that its home has just named, with its first message: {@code first} from a client, or the first of an agent's {@code letters}. */
@@ -35,6 +35,8 @@ public record Newborn(
 
     @Override
     public long weight() {
-        return 256L + (first == null ? 0 : first.bytes().length) + letters.stream().mapToLong(Entry.Letter::bytes).sum();
+        return 256L
+                + (first == null ? 0 : first.bytes().length)
+                + letters.stream().mapToLong(Entry.Letter::bytes).sum();
     }
 }

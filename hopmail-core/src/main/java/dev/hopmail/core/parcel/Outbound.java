@@ -1,8 +1,8 @@
 package dev.hopmail.core.parcel;
 
-import java.util.List;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 

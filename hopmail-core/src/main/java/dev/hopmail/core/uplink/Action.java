@@ -88,7 +88,17 @@ public sealed interface Action {
             implements Action {
         public Act boundTo(String other) {
             return new Act(
-                    connector, device, command, deadlineMicros, atMostOnce, other, nonce, read, traceparent, false, recordedMicros);
+                    connector,
+                    device,
+                    command,
+                    deadlineMicros,
+                    atMostOnce,
+                    other,
+                    nonce,
+                    read,
+                    traceparent,
+                    false,
+                    recordedMicros);
         }
 
         /** Whether an older format stored it, with no host and no nonce. */

@@ -33,8 +33,7 @@ public final class TurnLimits {
         return switch (action) {
             case Action.Patch patch -> measureWrite(patch.key(), patch.bytes());
             case Action.Send(String receiver, Payload payload, String traceparent, Spawn spawn) ->
-                measureSend(receiver, payload, traceparent)
-                        + (spawn == null ? 0 : measureSpawn(spawn));
+                measureSend(receiver, payload, traceparent) + (spawn == null ? 0 : measureSpawn(spawn));
             case Action.Put put -> measureWrite(put.key(), put.value());
             case Action.SetTimer timer -> measureTimer(timer.name(), timer.payload());
             case Action.CancelTimer cancel -> measureTimer(cancel.name(), Payload.EMPTY);

@@ -1,9 +1,9 @@
 package dev.hopmail.core.parcel;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.codec.Codec;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class InboundTest {

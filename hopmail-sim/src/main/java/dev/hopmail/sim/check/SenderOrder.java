@@ -1,11 +1,11 @@
 package dev.hopmail.sim.check;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.hopmail.sim.world.World;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Messages from one sender to one agent are applied in send order, and all after the message that created it. */
 final class SenderOrder extends Checker {

@@ -44,7 +44,8 @@ public record Step(String host, long incarnation, long before, long after, List<
 
     /** {@code host} is the one that it names, or empty. */
     @Tag(8)
-    public record Commanded(String effect, DeviceKind kind, String host, String device, long command, boolean setDeadline)
+    public record Commanded(
+            String effect, DeviceKind kind, String host, String device, long command, boolean setDeadline)
             implements Deed {
         boolean mayExpire() {
             return setDeadline || !kind.storesIds;

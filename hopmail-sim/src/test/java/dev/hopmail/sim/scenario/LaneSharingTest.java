@@ -60,7 +60,8 @@ class LaneSharingTest {
         rig.move("b", "host-5");
 
         Lane again = rig.await(rig.client.openLane("ops/script", "b"));
-        Problem repeat = rig.await(rig.client.post(again, 1, Payload.of("trip"), null)).problem();
+        Problem repeat =
+                rig.await(rig.client.post(again, 1, Payload.of("trip"), null)).problem();
         rig.await(rig.client.post(again, 2, Payload.of("next"), null));
 
         assertThat(again.last()).isEqualTo(1);

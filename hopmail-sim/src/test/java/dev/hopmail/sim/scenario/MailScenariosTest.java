@@ -372,9 +372,7 @@ class MailScenariosTest {
         rig.send("s", "create");
 
         rig.until(() -> rig.copies() == 2);
-        assertThat(rig.awaitDiary("late", 601))
-                .startsWith("born")
-                .endsWith(mail.toArray(String[]::new));
+        assertThat(rig.awaitDiary("late", 601)).startsWith("born").endsWith(mail.toArray(String[]::new));
     }
 
     /** The refusal may be on its way to the sender, who will take it to mean that the message never arrives. */

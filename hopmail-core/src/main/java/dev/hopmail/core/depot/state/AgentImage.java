@@ -54,7 +54,9 @@ public record AgentImage(
                 ? List.copyOf(letters)
                 : List.of(new Entry.Letter(newborn.creator(), 1, micros, first, null));
         // Its creator keeps the letter until the copy that the home forwards has been recognized.
-        Map<String, Long> lanes = letters.isEmpty() ? Map.of() : Map.of(newborn.creator(), letters.getLast().seq());
+        Map<String, Long> lanes = letters.isEmpty()
+                ? Map.of()
+                : Map.of(newborn.creator(), letters.getLast().seq());
         return new AgentImage(
                 newborn.name(),
                 newborn.type(),

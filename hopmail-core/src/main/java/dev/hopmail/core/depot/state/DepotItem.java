@@ -1,8 +1,8 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.codec.Since;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.parcel.Inbound;
 import dev.hopmail.core.parcel.Parcel;
@@ -25,7 +25,11 @@ public sealed interface DepotItem {
 
     /** Left by a departing host: where the agent went. It outlives the host. {@code departure} counts its depot's parcels. */
     @Tag(3)
-    record Pointer(String agent, Location next, long micros, @Since(3) long departure) implements DepotItem {}
+    record Pointer(
+            String agent,
+            Location next,
+            long micros,
+            @Since(3) long departure) implements DepotItem {}
 
     @Tag(4)
     record Shipping(Parcel parcel) implements DepotItem {}

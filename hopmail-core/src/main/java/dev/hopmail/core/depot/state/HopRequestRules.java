@@ -50,7 +50,9 @@ final class HopRequestRules {
             case ARRIVAL -> true;
             case TIMER ->
                 otherKind
-                        && Objects.requireNonNull(agent.memory().timer(input.key())).dueMicros() <= request.micros();
+                        && Objects.requireNonNull(agent.memory().timer(input.key()))
+                                        .dueMicros()
+                                <= request.micros();
             case ENTRY ->
                 switch (agent.mailbox().oldestFrom(input.key())) {
                     case null -> false;

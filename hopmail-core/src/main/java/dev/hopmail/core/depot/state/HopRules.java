@@ -51,7 +51,8 @@ final class HopRules {
         Parcel parcel = state.outbound.put(depart.depot(), agent.frozenImage());
         state.remove(agent);
         Location next = new Location(agent.host, depart.depot(), agent.incarnation);
-        state.pointers.put(agent.name, new DepotItem.Pointer(agent.name, next, rules.micros, state.outbound.departures()));
+        state.pointers.put(
+                agent.name, new DepotItem.Pointer(agent.name, next, rules.micros, state.outbound.departures()));
         rules.events.departed(agent, from, depart, parcel);
     }
 

@@ -1,8 +1,8 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.api.Undeliverable;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.api.Undeliverable;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Content;
 import dev.hopmail.core.mail.Entry;
@@ -107,7 +107,8 @@ final class TurnRules {
             case Action.Reply answer -> {
                 return answer.payload();
             }
-            case Action.Send send when rules.format >= 3 && cannotBeFirst(agent, send) -> {
+            case Action.Send send
+            when rules.format >= 3 && cannotBeFirst(agent, send) -> {
                 Undeliverable refusal = new Undeliverable(
                         send.receiver(), send.payload(), "too much of its creator's mail waits for that name");
                 rules.save(agent, new Entry.Returned(agent.mailbox().nextNumber(), refusal));
