@@ -5,11 +5,9 @@ import static dev.hopmail.core.link.Wire.HEADER_BYTES;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.MalformedException;
-import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameBytes;
 import java.util.function.IntPredicate;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +15,12 @@ import org.jspecify.annotations.Nullable;
  * Whatever is wrong with the bytes comes out as a {@link MalformedException}.
  */
 public final class FrameReader {
+    private static final byte[] NO_BYTES = {};
+
     private final ByteQueue records = new ByteQueue();
     private final ByteQueue fragments = new ByteQueue();
+    private final In lent = new In(NO_BYTES);
+    private final In in = new In(NO_BYTES);
     private final FrameBytes undecoded = new FrameBytes();
     private final IntPredicate inPlace;
     private int lastBytes;
@@ -35,14 +37,28 @@ public final class FrameReader {
     }
 
     public void append(byte[] bytes) {
-        records.tail().writeRaw(bytes, 0, bytes.length);
+        append(bytes, 0, bytes.length);
     }
 
-    /** Adds bytes that {@code source} copies into the array that it is given, at the offset that it is given. */
-    public void append(int length, ObjIntConsumer<byte[]> source) {
-        Out out = records.tail();
-        out.resize(out.size() + length);
-        source.accept(out.array(), out.size() - length);
+    public void append(byte[] bytes, int from, int length) {
+        records.tail().writeRaw(bytes, from, length);
+    }
+
+    /** As {@link #append}, but it may read them where they are, until {@link #keepRest}. */
+    public void lend(byte[] bytes, int from, int length) {
+        if (records.size() > 0) {
+            append(bytes, from, length);
+        } else {
+            lent.reset(bytes, from, length);
+        }
+    }
+
+    /** Copies what it has not read of the bytes that were lent. */
+    public void keepRest() {
+        if (lent.hasMore()) {
+            append(lent.array(), lent.position(), lent.remaining());
+            lent.seek(lent.position() + lent.remaining());
+        }
     }
 
     /** What comes before the records: one value behind a length of 32 bits. Null if it is not all here yet. */
@@ -53,18 +69,24 @@ public final class FrameReader {
 
     /** Null if no whole frame is here. One that is too large is refused by its first fragment. */
     public @Nullable Frame next(int mostBytes) {
-        while (records.size() >= HEADER_BYTES) {
-            int header = Wire.header(records.array(), records.start());
+        while (true) {
+            boolean borrowed = lent.hasMore();
+            byte[] bytes = borrowed ? lent.array() : records.array();
+            int from = HEADER_BYTES + (borrowed ? lent.position() : records.start());
+            int available = (borrowed ? lent.remaining() : records.size()) - HEADER_BYTES;
+            int header = available < 0 ? 0 : Wire.header(bytes, from - HEADER_BYTES);
             int length = header & ~Wire.FRAGMENT_FLAG;
-            if (records.size() < HEADER_BYTES + length) {
+            if (available < length) {
                 return null;
+            } else if (borrowed) {
+                lent.seek(from + length);
+            } else {
+                records.skip(HEADER_BYTES + length);
             }
-            int from = records.start() + HEADER_BYTES;
-            records.skip(HEADER_BYTES + length);
             if (header == Wire.FRAGMENT_FLAG) {
                 sawReceipt = true;
             } else if (header != length) {
-                fragments.tail().writeRaw(records.array(), from, length);
+                fragments.tail().writeRaw(bytes, from, length);
                 int whole = takeWithLength(fragments, mostBytes);
                 sawFragment = whole < 0;
                 if (whole >= 0 && fragments.size() > 0) {
@@ -73,10 +95,9 @@ public final class FrameReader {
                     return frame(fragments.array(), fragments.start() - whole, whole);
                 }
             } else if (length > 0) {
-                return frame(records.array(), from, length);
+                return frame(bytes, from, length);
             }
         }
-        return null;
     }
 
     private Frame frame(byte[] bytes, int from, int length) {
@@ -103,8 +124,8 @@ public final class FrameReader {
         return length;
     }
 
-    private static <T> T decode(Codec<T> codec, byte[] bytes, int from, int length) {
-        In in = new In(bytes, from, length);
+    private <T> T decode(Codec<T> codec, byte[] bytes, int from, int length) {
+        in.reset(bytes, from, length);
         T value;
         try {
             value = codec.read(in);
@@ -142,5 +163,8 @@ public final class FrameReader {
     public void trim() {
         records.trim();
         fragments.trim();
+        lent.reset(NO_BYTES, 0, 0);
+        in.reset(NO_BYTES, 0, 0);
+        undecoded.at(NO_BYTES, 0, 0);
     }
 }

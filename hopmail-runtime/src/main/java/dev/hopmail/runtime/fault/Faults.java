@@ -4,11 +4,7 @@ import dev.hopmail.core.node.Observer;
 import dev.hopmail.runtime.net.Conduit;
 import dev.hopmail.runtime.net.LinkHook;
 import dev.hopmail.runtime.net.ProcessHooks;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelDuplexHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelPromise;
+import dev.hopmail.runtime.net.TlsConnection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -80,22 +76,14 @@ public final class Faults extends ProcessHooks implements Impairable {
     }
 
     private final class ImpairedLinks implements LinkHook {
-        /** Counts its bytes. */
         @Override
-        public void opened(Channel channel) {
-            channel.pipeline().addLast(new ChannelDuplexHandler() {
-                @Override
-                public void channelRead(ChannelHandlerContext context, Object message) {
-                    read.add(((ByteBuf) message).readableBytes());
-                    context.fireChannelRead(message);
-                }
+        public void countRead(int bytes) {
+            read.add(bytes);
+        }
 
-                @Override
-                public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-                    written.add(((ByteBuf) message).readableBytes());
-                    var _ = context.write(message, promise);
-                }
-            });
+        @Override
+        public void countWritten(int bytes) {
+            written.add(bytes);
         }
 
         @Override
@@ -106,8 +94,8 @@ public final class Faults extends ProcessHooks implements Impairable {
         }
 
         @Override
-        public Conduit connected(Channel channel, String peer, Conduit.Receiver link) {
-            return new Impairer(Faults.this, channel, peer, link);
+        public Conduit connected(TlsConnection connection, String peer, Conduit.Receiver link) {
+            return new Impairer(Faults.this, connection, peer, link);
         }
     }
 

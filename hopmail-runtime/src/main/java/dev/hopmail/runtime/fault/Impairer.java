@@ -1,12 +1,10 @@
 package dev.hopmail.runtime.fault;
 
 import dev.hopmail.runtime.net.Conduit;
-import io.netty.buffer.ByteBuf;
+import dev.hopmail.runtime.net.TlsConnection;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ChannelPromise;
-import io.netty.util.concurrent.PromiseNotifier;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -20,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Stands between one link and its socket, and makes the stream behave as TCP's does on a bad network: late, stalled or
  * slow, but whole and in order. Runs on the link's thread.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Netty reports a failed write through the pipeline.
+@SuppressWarnings("FutureReturnValueIgnored") // Its timers are never cancelled.
 final class Impairer implements Conduit {
     private static final long MILLI = 1_000_000;
     private static final long MIN_RETRANSMIT_NANOS = 200 * MILLI;
@@ -36,16 +34,17 @@ final class Impairer implements Conduit {
 
     /** Bytes on their way, or with none, the stream's end. */
     private static final class Chunk {
-        final @Nullable ByteBuf bytes;
+        final @Nullable ByteBuffer bytes;
         long due;
 
-        Chunk(@Nullable ByteBuf bytes, long due) {
+        Chunk(@Nullable ByteBuffer bytes, long due) {
             this.bytes = bytes;
             this.due = due;
         }
     }
 
     private final Faults faults;
+    private final TlsConnection connection;
     private final Channel channel;
     private final String peer;
     private final Receiver receiver;
@@ -59,14 +58,15 @@ final class Impairer implements Conduit {
     private @Nullable String endCause;
     private long inFlightBytes;
     private long wakeAt = Long.MAX_VALUE;
-    private @Nullable ChannelPromise unaccepted;
+    private boolean socketFull;
     private boolean heard;
     private boolean paused;
     private boolean capped;
 
-    Impairer(Faults faults, Channel channel, String peer, Receiver receiver) {
+    Impairer(Faults faults, TlsConnection connection, String peer, Receiver receiver) {
         this.faults = faults;
-        this.channel = channel;
+        this.connection = connection;
+        this.channel = connection.channel();
         this.peer = peer;
         this.receiver = receiver;
         inbound = new Throttle(channel.eventLoop(), this::rules, false, bytes -> {
@@ -97,22 +97,30 @@ final class Impairer implements Conduit {
     }
 
     @Override
-    public ChannelFuture write(ByteBuf bytes) {
+    public boolean write(ByteBuffer bytes) {
         if (!outbound.holdsBack()) {
-            return channel.writeAndFlush(bytes);
+            socketFull = !connection.write(bytes);
+            return !socketFull;
         }
-        ChannelPromise accepted = channel.newPromise();
-        unaccepted = accepted;
         outbound.offer(bytes);
-        return accepted;
+        return false;
     }
 
-    private void passOut(ByteBuf bytes) {
-        ChannelFuture written = channel.writeAndFlush(bytes);
-        ChannelPromise accepted = unaccepted;
-        if (accepted != null && outbound.heldBytes() == 0) {
-            unaccepted = null;
-            PromiseNotifier.cascade(false, written, accepted);
+    private void passOut(ByteBuffer bytes) {
+        socketFull = !connection.write(bytes);
+        // Later, since the write that offered these may not have returned yet.
+        channel.eventLoop().execute(this::offerRoom);
+    }
+
+    @Override
+    public void drained() {
+        socketFull = false;
+        offerRoom();
+    }
+
+    private void offerRoom() {
+        if (!socketFull && outbound.heldBytes() == 0) {
+            receiver.writable();
         }
     }
 
@@ -123,19 +131,19 @@ final class Impairer implements Conduit {
     }
 
     @Override
-    public void received(ByteBuf bytes) {
+    public void received(ByteBuffer bytes) {
         boolean first = !heard;
         heard = true;
         if (endCause != null) {
-            bytes.release();
-        } else if (rules().isEmpty() && inFlight.isEmpty()) {
+            return;
+        }
+        if (rules().isEmpty() && inFlight.isEmpty()) {
             inbound.offer(bytes);
         } else if (cut == Impairment.Cut.LOSE) {
-            bytes.release();
             ended("the peer lost power");
         } else {
-            inFlightBytes += bytes.readableBytes();
-            inFlight.add(travel(bytes, first ? SETUP_TRIPS : 1));
+            inFlightBytes += bytes.remaining();
+            inFlight.add(travel(Throttle.copy(bytes), first ? SETUP_TRIPS : 1));
             release();
         }
     }
@@ -149,7 +157,7 @@ final class Impairer implements Conduit {
         }
     }
 
-    private Chunk travel(@Nullable ByteBuf bytes, int trips) {
+    private Chunk travel(@Nullable ByteBuffer bytes, int trips) {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         long delay = 0;
         double kept = 1;
@@ -165,7 +173,7 @@ final class Impairer implements Conduit {
             lostTail.due = Math.min(lostTail.due, chunk.due + repeat);
             lostTail = null;
         }
-        int packets = bytes == null ? 1 : Math.ceilDiv(bytes.readableBytes(), PACKET_BYTES);
+        int packets = bytes == null ? 1 : Math.ceilDiv(bytes.remaining(), PACKET_BYTES);
         if (packets > 1 && random.nextDouble() >= Math.pow(kept, packets - 1)) {
             chunk.due += repeat;
         }
@@ -196,7 +204,7 @@ final class Impairer implements Conduit {
             if (head.bytes == null) {
                 receiver.ended(Objects.requireNonNull(endCause));
             } else {
-                inFlightBytes -= head.bytes.readableBytes();
+                inFlightBytes -= head.bytes.remaining();
                 inbound.offer(head.bytes);
             }
         }
@@ -230,11 +238,7 @@ final class Impairer implements Conduit {
     @Override
     public void close() {
         endCause = "closed";
-        for (Chunk chunk = inFlight.poll(); chunk != null; chunk = inFlight.poll()) {
-            if (chunk.bytes != null) {
-                chunk.bytes.release();
-            }
-        }
+        inFlight.clear();
         inbound.clear();
         outbound.clear();
     }

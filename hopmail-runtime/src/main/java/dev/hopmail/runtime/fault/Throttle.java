@@ -1,7 +1,7 @@
 package dev.hopmail.runtime.fault;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -18,27 +18,31 @@ final class Throttle {
     private final EventLoop loop;
     private final Supplier<List<Faults.Rule>> rules;
     private final boolean outbound;
-    private final Consumer<ByteBuf> next;
-    private final ArrayDeque<ByteBuf> held = new ArrayDeque<>();
+    private final Consumer<ByteBuffer> next;
+    private final ArrayDeque<ByteBuffer> held = new ArrayDeque<>();
     private long pacedUntil = System.nanoTime();
     private long heldBytes;
     private boolean waiting;
 
-    Throttle(EventLoop loop, Supplier<List<Faults.Rule>> rules, boolean outbound, Consumer<ByteBuf> next) {
+    Throttle(EventLoop loop, Supplier<List<Faults.Rule>> rules, boolean outbound, Consumer<ByteBuffer> next) {
         this.loop = loop;
         this.rules = rules;
         this.outbound = outbound;
         this.next = next;
     }
 
-    void offer(ByteBuf bytes) {
+    void offer(ByteBuffer bytes) {
         if (!holdsBack()) {
             next.accept(bytes);
             return;
         }
-        held.add(bytes);
-        heldBytes += bytes.readableBytes();
+        held.add(copy(bytes));
+        heldBytes += bytes.remaining();
         pump();
+    }
+
+    static ByteBuffer copy(ByteBuffer bytes) {
+        return ByteBuffer.allocate(bytes.remaining()).put(bytes.duplicate()).flip();
     }
 
     boolean holdsBack() {
@@ -57,7 +61,7 @@ final class Throttle {
 
     private void pump() {
         while (!waiting && !held.isEmpty()) {
-            int length = Math.min(SLICE_BYTES, held.peek().readableBytes());
+            int length = Math.min(SLICE_BYTES, held.peek().remaining());
             long wait = reserve(length);
             if (wait <= 0) {
                 pass(length);
@@ -99,10 +103,14 @@ final class Throttle {
     }
 
     private void pass(int length) {
-        ByteBuf head = held.peek();
+        ByteBuffer head = held.peek();
         if (head != null) {
             heldBytes -= length;
-            next.accept(length == head.readableBytes() ? held.remove() : head.readRetainedSlice(length));
+            ByteBuffer slice = head.duplicate().limit(head.position() + length);
+            if (!head.position(slice.limit()).hasRemaining()) {
+                held.remove();
+            }
+            next.accept(slice);
         }
     }
 
@@ -111,7 +119,6 @@ final class Throttle {
     }
 
     void clear() {
-        held.forEach(ByteBuf::release);
         held.clear();
         heldBytes = 0;
     }

@@ -1,23 +1,30 @@
 package dev.hopmail.runtime.net;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
+import java.nio.ByteBuffer;
 
-/** What stands between a link and its TLS connection. Outside tests it only passes things on. On the link's thread. */
+/**
+ * What stands between a link and its TLS connection. Outside tests it only passes things on. On the link's thread. A buffer
+ * is valid only during the call that it is given to, and one that is received is on the heap.
+ */
 public interface Conduit {
     /** The link. */
     interface Receiver {
-        void received(ByteBuf bytes);
+        void received(ByteBuffer bytes);
+
+        /** It may write again. */
+        void writable();
 
         void ended(String cause);
     }
 
-    /** The result comes when it can take more. */
-    ChannelFuture write(ByteBuf bytes);
+    /** Takes all of the bytes. False if it can take no more until {@link Receiver#writable}. */
+    boolean write(ByteBuffer bytes);
 
     /** These came from the connection. */
-    void received(ByteBuf bytes);
+    void received(ByteBuffer bytes);
+
+    /** The connection can take more. */
+    void drained();
 
     /** The connection has ended. */
     void ended(String cause);
@@ -29,15 +36,20 @@ public interface Conduit {
     default void close() {}
 
     /** The one that only passes things on. */
-    record Direct(Channel channel, Receiver link) implements Conduit {
+    record Direct(TlsConnection connection, Receiver link) implements Conduit {
         @Override
-        public ChannelFuture write(ByteBuf bytes) {
-            return channel.writeAndFlush(bytes);
+        public boolean write(ByteBuffer bytes) {
+            return connection.write(bytes);
         }
 
         @Override
-        public void received(ByteBuf bytes) {
+        public void received(ByteBuffer bytes) {
             link.received(bytes);
+        }
+
+        @Override
+        public void drained() {
+            link.writable();
         }
 
         @Override
@@ -47,7 +59,7 @@ public interface Conduit {
 
         @Override
         public void pause(boolean wanted) {
-            channel.config().setAutoRead(!wanted);
+            connection.channel().config().setAutoRead(!wanted);
         }
     }
 }

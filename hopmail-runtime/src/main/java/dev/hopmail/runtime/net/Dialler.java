@@ -15,10 +15,10 @@ final class Dialler {
 
     static SocketLink dial(NodeLoop loop, String server, String address, int group) {
         Channel channel = Sockets.open();
-        SocketLink link = SocketLink.dialled(loop, channel, server, address, group);
+        Network network = loop.network();
+        TlsConnection connection = new TlsConnection(channel, network.dialling(), network.hook(), loop.buffers());
+        SocketLink link = SocketLink.dialled(loop, connection, server, address, group);
         channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
-        Sockets.prepare(channel, loop.network().dialling(), loop.network().hook());
-        channel.pipeline().addLast(link.handler());
         loop.execute(() -> {
             if (channel.isOpen()) {
                 loop.io().register(channel);

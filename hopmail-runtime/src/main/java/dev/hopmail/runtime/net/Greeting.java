@@ -1,8 +1,7 @@
 package dev.hopmail.runtime.net;
 
 import dev.hopmail.core.codec.Codec;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 
 /** The first frame in each direction. Every version keeps these two layouts, so that a mismatch can be named. */
 public final class Greeting {
@@ -13,9 +12,12 @@ public final class Greeting {
     private Greeting() {}
 
     /** Behind its length. */
-    static <T> ByteBuf encode(Codec<T> codec, T greeting) {
+    static <T> ByteBuffer encode(Codec<T> codec, T greeting) {
         byte[] bytes = codec.encode(greeting);
-        return Unpooled.buffer().writeInt(bytes.length).writeBytes(bytes);
+        return ByteBuffer.allocate(Integer.BYTES + bytes.length)
+                .putInt(bytes.length)
+                .put(bytes)
+                .flip();
     }
 
     /** From the end that dialled. */

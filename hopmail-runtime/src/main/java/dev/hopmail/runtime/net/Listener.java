@@ -21,6 +21,7 @@ final class Listener {
         InetSocketAddress local = Addresses.resolve(address);
         int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
         threads = new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("handshake", true), Sockets.poller());
+        ThreadLocal<SocketBuffers> buffers = ThreadLocal.withInitial(SocketBuffers::new);
         ChannelFuture bound = new ServerBootstrap()
                 .group(threads)
                 .channel(Sockets.listening())
@@ -29,8 +30,9 @@ final class Listener {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel accepted) {
-                        Sockets.prepare(accepted, tls, network.hook());
-                        accepted.pipeline().addLast(new Reception(network));
+                        SocketBuffers own = buffers.get();
+                        TlsConnection connection = new TlsConnection(accepted, tls, network.hook(), own);
+                        connection.giveTo(new Reception(network, connection), own);
                     }
                 })
                 .bind(local)

@@ -9,6 +9,7 @@ final class LoopThread {
     private static final long LONGEST_WAIT_NANOS = 1_000_000_000;
 
     final SteppedEventLoop io = new SteppedEventLoop(Sockets.poller(), this::idle);
+    final SocketBuffers buffers = new SocketBuffers();
     final LoopHandover handover;
     final CompletableFuture<Void> ended = new CompletableFuture<>();
 

@@ -265,16 +265,16 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     }
 
     /** Takes over an accepted channel, which no loop holds. Called on a handshake thread. */
-    void adopt(Channel channel, Identity peer, int peerGroup) {
+    void adopt(TlsConnection connection, Identity peer, int peerGroup) {
+        Channel channel = connection.channel();
         // The listener comes first, so that no event can reach the channel between its registration and its link.
         ChannelPromise registration = new DefaultChannelPromise(channel, io);
         var _ = registration.addListener(registered -> {
             if (!registered.isSuccess() || !channel.isActive()) {
                 return;
             }
-            SocketLink link = SocketLink.accepted(this, channel, peer, peerGroup);
+            SocketLink link = SocketLink.accepted(this, connection, peer, peerGroup);
             links.add(link);
-            channel.pipeline().replace(Reception.class, "link", link.handler());
             channel.config().setAutoRead(true);
             if (closing || network.isRevoked(peer)) {
                 link.close();
@@ -311,6 +311,10 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
 
     SteppedEventLoop io() {
         return io;
+    }
+
+    SocketBuffers buffers() {
+        return thread.buffers;
     }
 
     int group() {

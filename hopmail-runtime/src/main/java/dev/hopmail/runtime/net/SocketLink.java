@@ -4,20 +4,13 @@ import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.link.StreamLink;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import dev.hopmail.runtime.tls.Credentials;
+import java.nio.ByteBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A link on one TLS connection. Everything here runs on its node's thread. */
-@SuppressWarnings("FutureReturnValueIgnored") // Netty reports a failed write or close through the pipeline.
-final class SocketLink extends StreamLink implements Conduit.Receiver {
+final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnection.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(SocketLink.class);
     private static final int HEARTBEAT_SECONDS = 3;
     // The protocol notices a silent peer far sooner. This only frees what a vanished one leaves behind.
@@ -37,7 +30,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver {
 
     private final NodeLoop loop;
     private final Network network;
-    private final Channel channel;
+    private final TlsConnection connection;
     private final String address;
     private final int peerGroup;
     private final SocketWriter writer;
@@ -51,33 +44,41 @@ final class SocketLink extends StreamLink implements Conduit.Receiver {
     private int secondsSinceRead;
     private int secondsSinceWrite;
 
-    private SocketLink(NodeLoop loop, Channel channel, String address, Identity peer, int peerGroup, Phase phase) {
+    private SocketLink(
+            NodeLoop loop, TlsConnection connection, String address, Identity peer, int peerGroup, Phase phase) {
         super(loop);
         this.loop = loop;
         this.network = loop.network();
-        this.channel = channel;
+        this.connection = connection;
         this.address = address;
         this.peer = peer;
         this.peerGroup = peerGroup;
         this.phase = phase;
-        this.conduit = new Conduit.Direct(channel, this);
+        this.conduit = new Conduit.Direct(connection, this);
         this.dialled = phase == Phase.DIALLING;
-        this.writer = new SocketWriter(queue, this::transmit, this::writable);
+        this.writer = new SocketWriter(queue, loop.buffers(), this::transmit);
+        connection.giveTo(this, loop.buffers());
     }
 
-    static SocketLink dialled(NodeLoop loop, Channel channel, String server, String address, int group) {
+    static SocketLink dialled(NodeLoop loop, TlsConnection connection, String server, String address, int group) {
         return new SocketLink(
-                loop, channel, address, new Identity(Identity.Role.SERVER, server), group, Phase.DIALLING);
+                loop, connection, address, new Identity(Identity.Role.SERVER, server), group, Phase.DIALLING);
     }
 
-    static SocketLink accepted(NodeLoop loop, Channel channel, Identity peer, int peerGroup) {
-        return new SocketLink(loop, channel, String.valueOf(channel.remoteAddress()), peer, peerGroup, Phase.GREETING);
+    static SocketLink accepted(NodeLoop loop, TlsConnection connection, Identity peer, int peerGroup) {
+        return new SocketLink(
+                loop,
+                connection,
+                String.valueOf(connection.channel().remoteAddress()),
+                peer,
+                peerGroup,
+                Phase.GREETING);
     }
 
     /** Starts an accepted link. A heartbeat stands in for its hello, so that a fault can hold the welcome back. */
     void greet() {
-        conduit = network.hook().connected(channel, peer.name(), this);
-        conduit.received(Unpooled.wrappedBuffer(new byte[Short.BYTES]));
+        conduit = network.hook().connected(connection, peer.name(), this);
+        conduit.received(ByteBuffer.allocate(Short.BYTES));
     }
 
     @Override
@@ -118,12 +119,14 @@ final class SocketLink extends StreamLink implements Conduit.Receiver {
         }
     }
 
-    private ChannelFuture transmit(ByteBuf bytes) {
+    private boolean transmit(ByteBuffer bytes) {
         secondsSinceWrite = 0;
         return conduit.write(bytes);
     }
 
-    private void writable() {
+    @Override
+    public void writable() {
+        writer.drained();
         if (paused()) {
             // Its heartbeats lie unread, but it is taking its answers.
             secondsSinceRead = 0;
@@ -154,11 +157,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver {
             phase = Phase.ENDED;
             loop.forget(this);
             conduit.close();
-            if (channel.isRegistered()) {
-                channel.close();
-            } else {
-                channel.unsafe().closeForcibly();
-            }
+            connection.close();
         }
     }
 
@@ -207,37 +206,38 @@ final class SocketLink extends StreamLink implements Conduit.Receiver {
         trim();
     }
 
-    private void handshaken() {
-        Identity proved = Sockets.peerOf(channel);
+    @Override
+    public void handshaken() {
+        Identity proved = Credentials.identityOf(connection.peerCertificate());
         if (proved.role() != Identity.Role.SERVER || !(peer.name().isEmpty() || peer.equals(proved))) {
             refuse("the peer there is " + proved.name());
         } else if (network.isRevoked(proved)) {
             refuse("the identity " + proved.name() + " has been revoked");
         } else {
             peer = proved;
-            conduit = network.hook().connected(channel, peer.name(), this);
+            conduit = network.hook().connected(connection, peer.name(), this);
             Greeting.Hello hello = new Greeting.Hello(Frame.VERSION, network.cluster(), peerGroup, loop.group());
             transmit(Greeting.encode(Greeting.HELLO, hello));
         }
     }
 
     @Override
-    public void received(ByteBuf bytes) {
+    public void received(ByteBuffer bytes) {
         loop.stir();
         secondsSinceRead = 0;
-        if (phase != Phase.ENDED) {
-            Sockets.copy(bytes, reader);
-        }
-        bytes.release();
-        if (phase == Phase.GREETING) {
+        if (phase == Phase.OPEN) {
+            reader.lend(bytes.array(), bytes.position(), bytes.remaining());
+        } else if (phase == Phase.GREETING) {
             phase = Phase.OPEN;
             transmit(Greeting.encode(Greeting.WELCOME, Greeting.Welcome.YES));
         } else if (phase == Phase.DIALLING) {
+            reader.append(bytes.array(), bytes.position(), bytes.remaining());
             readWelcome();
         }
         try {
             if (phase == Phase.OPEN) {
                 readFrames();
+                reader.keepRest();
             }
         } catch (Throwable bug) {
             // Netty would catch it and carry on, with the node half changed.
@@ -266,35 +266,28 @@ final class SocketLink extends StreamLink implements Conduit.Receiver {
         }
     }
 
-    /** The end of its channel's pipeline. */
-    ChannelHandler handler() {
-        return new ChannelInboundHandlerAdapter() {
-            @Override
-            public void userEventTriggered(ChannelHandlerContext context, Object event) {
-                if (phase == Phase.DIALLING && event instanceof SslHandshakeCompletionEvent done && done.isSuccess()) {
-                    handshaken();
-                }
-            }
+    @Override
+    public void decrypted(ByteBuffer bytes) {
+        conduit.received(bytes);
+    }
 
-            @Override
-            public void channelRead(ChannelHandlerContext context, Object message) {
-                conduit.received((ByteBuf) message);
-            }
+    @Override
+    public void drained() {
+        conduit.drained();
+    }
 
-            @Override
-            public void channelInactive(ChannelHandlerContext context) {
-                lost("the peer closed the connection");
-            }
+    @Override
+    public void closedByPeer() {
+        lost("the peer closed the connection");
+    }
 
-            @Override
-            public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-                if (Sockets.isRoutine(failure)) {
-                    lost(Sockets.describe(failure));
-                } else {
-                    refuse(Sockets.describe(failure));
-                }
-            }
-        };
+    @Override
+    public void failed(Throwable failure) {
+        if (Sockets.isRoutine(failure)) {
+            lost(Sockets.describe(failure));
+        } else {
+            refuse(Sockets.describe(failure));
+        }
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.MalformedException;
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.link.FrameQueue;
 import dev.hopmail.core.link.FrameReader;
 import dev.hopmail.core.mail.Content;
@@ -37,7 +38,7 @@ final class FrameFuzzTest {
         for (int seed = 0; seed < 300; seed++) {
             Random random = new Random(seed);
             List<Frame> sent = frames(random);
-            assertThat(parse(stream(sent, random), random).stream().map(FRAMES::encode))
+            assertThat(parse(stream(sent, random), random))
                     .as("seed %d", seed)
                     .containsExactlyElementsOf(sent.stream().map(FRAMES::encode).toList());
         }
@@ -57,7 +58,7 @@ final class FrameFuzzTest {
                             (byte) (random.nextBoolean() ? random.nextInt() : damaged[at] ^ (1 << random.nextInt(8)));
                 }
                 try {
-                    parse(damaged, random).forEach(FRAMES::encode);
+                    parse(damaged, random);
                 } catch (MalformedException expected) {
                     malformed++;
                 } catch (RuntimeException e) {
@@ -95,16 +96,20 @@ final class FrameFuzzTest {
         return stream.toByteArray();
     }
 
-    private static List<Frame> parse(byte[] stream, Random random) {
+    /** Gives each frame encoded again, since it may borrow from the reader. */
+    private static List<byte[]> parse(byte[] stream, Random random) {
         FrameReader reader = new FrameReader();
-        List<Frame> frames = new ArrayList<>();
+        List<byte[]> frames = new ArrayList<>();
         for (int at = 0; at < stream.length; ) {
             int length = Math.min(stream.length - at, 1 + random.nextInt(1 << random.nextInt(14)));
-            reader.append(Arrays.copyOfRange(stream, at, at + length));
+            byte[] lent = Arrays.copyOfRange(stream, at, at + length);
+            reader.lend(lent, 0, length);
             at += length;
             for (Frame frame = reader.next(Frame.MAX_BYTES); frame != null; frame = reader.next(Frame.MAX_BYTES)) {
-                frames.add(frame);
+                frames.add(FRAMES.encode(frame));
             }
+            reader.keepRest();
+            Arrays.fill(lent, (byte) -1);
             if (random.nextBoolean()) {
                 reader.trim();
             }
@@ -140,6 +145,8 @@ final class FrameFuzzTest {
             byte[] bytes = new byte[random.nextInt(20) == 0 ? 5_000 : random.nextInt(8)];
             random.nextBytes(bytes);
             return bytes;
+        } else if (type == Slice.class) {
+            return Slice.of((byte[]) draw(byte[].class, random));
         } else if (type == Actions.class) {
             List<Action> actions = new ArrayList<>();
             for (int left = random.nextInt(3); left > 0; left--) {
