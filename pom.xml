@@ -113,6 +113,10 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <!-- A test cluster gets about eight cores, so a small machine runs one class at a time. -->
+          <forkCount>0.125C</forkCount>
+          <!-- The longest classes are in the first packages. -->
+          <runOrder>alphabetical</runOrder>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

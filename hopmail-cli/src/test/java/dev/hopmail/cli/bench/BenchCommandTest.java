@@ -4,13 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.bench.wire.Futures;
 import dev.hopmail.cli.Main;
-import dev.hopmail.core.cluster.Names;
 import dev.hopmail.runtime.cluster.Ports;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -92,7 +89,7 @@ class BenchCommandTest {
                 """);
         List<String> roles = List.of("server", "server", "server", "host", "host");
         // Each participant needs the ports from its own to a spare server's.
-        int first = freePorts(5 * roles.size());
+        int first = Ports.freeRange(5 * roles.size());
         String machines = write(
                 "machines",
                 IntStream.range(0, roles.size())
@@ -185,23 +182,6 @@ class BenchCommandTest {
                 ]
                 """));
         assertThat(ran.status()).as(ran.output()).isZero();
-    }
-
-    private static int freePorts(int count) throws IOException {
-        while (true) {
-            int first = Names.portOf(Ports.free(1).getFirst());
-            if (IntStream.range(first, first + count).allMatch(BenchCommandTest::isFree)) {
-                return first;
-            }
-        }
-    }
-
-    private static boolean isFree(int port) {
-        try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return true;
-        } catch (IOException taken) {
-            return false;
-        }
     }
 
     @Test

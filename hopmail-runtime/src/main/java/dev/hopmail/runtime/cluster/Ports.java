@@ -2,12 +2,13 @@ package dev.hopmail.runtime.cluster;
 
 import dev.hopmail.core.cluster.Names;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.SocketException;
 import java.security.SecureRandom;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -17,22 +18,41 @@ public final class Ports {
     private static final int FIRST = 10_000;
     private static final int LAST = 16_384;
 
+    /**
+     * The UDP twins of the ports given out, held until this process ends. A server's own port is free until it starts and
+     * while it is down, and another trial cluster could take it.
+     */
+    private static final List<DatagramSocket> RESERVED = new ArrayList<>();
+
     private Ports() {}
 
-    /** Addresses that are free now. */
+    /** Addresses that are free now, and that no other running process has been given. */
     public static List<String> free(int servers) throws IOException {
-        Set<Integer> ports = new LinkedHashSet<>();
+        List<String> addresses = new ArrayList<>();
+        while (addresses.size() < servers) {
+            addresses.add(loopback(freeRange(2)));
+        }
+        return List.copyOf(addresses);
+    }
+
+    /** The first of that many such ports in a row. */
+    public static synchronized int freeRange(int count) throws IOException {
         RandomGenerator random = new SecureRandom();
-        for (int tries = 0; ports.size() < servers; tries++) {
-            if (tries > LAST) {
-                throw new IOException("too few ports are free from " + FIRST + " to " + LAST);
-            }
-            int port = 2 * random.nextInt(FIRST / 2, LAST / 2);
-            if (isFree(port) && isFree(port + 1)) {
-                ports.add(port);
+        for (int tries = 0; tries < LAST; tries++) {
+            int first = 2 * random.nextInt(FIRST / 2, (LAST - count) / 2);
+            if (IntStream.range(first, first + count).allMatch(port -> reserve(port) && isFree(port))) {
+                return first;
             }
         }
-        return ports.stream().map(Ports::loopback).toList();
+        throw new IOException("too few ports are free from " + FIRST + " to " + LAST);
+    }
+
+    private static boolean reserve(int port) {
+        try {
+            return RESERVED.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+        } catch (SocketException taken) {
+            return false;
+        }
     }
 
     /** Addresses from that port upward, free or not. */
