@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -37,17 +38,15 @@ public final class AgentsCommand extends ClientCommand {
     @Option(names = "--after", paramLabel = "NAME", description = "Start after this name.")
     private String after = "";
 
-    @Option(names = "--limit", paramLabel = "N", description = "The most to list. Default: ${DEFAULT-VALUE}")
-    private int limit = 50;
+    @Mixin
+    private final LimitOption limit = new LimitOption();
 
     /** {@code next} is the {@code --after} of the next page, or null on the last. */
     record Page(List<AgentInfo> agents, @Nullable String next) {}
 
     @Override
     protected void prepare() {
-        if (limit < 1) {
-            throw new IllegalArgumentException("--limit must be at least 1");
-        }
+        limit.check();
     }
 
     @Override
@@ -60,10 +59,11 @@ public final class AgentsCommand extends ClientCommand {
     }
 
     private Page fetch(ClientNode client) {
+        int most = limit.value();
         List<AgentInfo> found = new ArrayList<>();
         // One more than the limit tells whether there is a next page.
-        while (found.size() <= limit) {
-            int wanted = (int) Math.min(PAGE, limit + 1L - found.size());
+        while (found.size() <= most) {
+            int wanted = (int) Math.min(PAGE, most + 1L - found.size());
             String from = found.isEmpty() ? after : found.getLast().name();
             List<AgentInfo> batch = client.agents(new ServerRequest.ListAgents(from, wanted, prefix, type, host, phase))
                     .join();
@@ -72,7 +72,7 @@ public final class AgentsCommand extends ClientCommand {
                 return new Page(found, null);
             }
         }
-        return new Page(found.subList(0, limit), found.get(limit - 1).name());
+        return new Page(found.subList(0, most), found.get(most - 1).name());
     }
 
     private void show(Page page) {

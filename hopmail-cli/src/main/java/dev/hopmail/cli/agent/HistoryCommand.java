@@ -4,7 +4,7 @@ import dev.hopmail.cli.Table;
 import dev.hopmail.core.client.ClientNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** A command that lists the latest entries of a history. */
@@ -12,8 +12,8 @@ abstract class HistoryCommand<T> extends ClientCommand {
     @Parameters(arity = "0..1", paramLabel = "SUBJECT", description = "Only those about this agent, host or server.")
     private @Nullable String subject;
 
-    @Option(names = "--limit", paramLabel = "N", description = "The most to list. Default: ${DEFAULT-VALUE}")
-    private int limit = 50;
+    @Mixin
+    private final LimitOption limit = new LimitOption();
 
     /** Oldest first. */
     abstract List<T> fetch(ClientNode client);
@@ -24,9 +24,7 @@ abstract class HistoryCommand<T> extends ClientCommand {
 
     @Override
     protected void prepare() {
-        if (limit < 1) {
-            throw new IllegalArgumentException("--limit must be at least 1");
-        }
+        limit.check();
     }
 
     @Override
@@ -34,7 +32,7 @@ abstract class HistoryCommand<T> extends ClientCommand {
         List<T> all = fetch(client).stream()
                 .filter(entry -> subject == null || subjectOf(entry).equals(subject))
                 .toList();
-        List<T> latest = all.subList(Math.max(0, all.size() - limit), all.size());
+        List<T> latest = all.subList(Math.max(0, all.size() - limit.value()), all.size());
         output.print(latest, () -> table(latest).print(output.out()));
     }
 }

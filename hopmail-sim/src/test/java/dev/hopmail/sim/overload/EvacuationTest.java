@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.sim.world.Capacity;
 import dev.hopmail.sim.world.World;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
 /** Agents leave a dead or draining host as fast as the others can take them, and no faster. */
@@ -39,39 +41,39 @@ class EvacuationTest {
         assertThat(millisToEmpty(fleet, all)).isLessThan(1_000);
     }
 
-    @Test
-    void aSlowClusterSpreadsThemEvenlyAndStillCarriesMail() {
-        Fleet fleet = new Fleet(3);
-        Team all = fleet.team("all", 6_000, fleet.hosts.subList(0, 2));
-        Team others = fleet.team("others", 60, fleet.hosts.subList(1, 6));
-        others.rate(0, 1_000).rate(6, 0);
-        fleet.start(SETUP_NANOS);
-        fleet.runTo(3);
+    @Nested
+    class OnASlowClusterThatCarriesMail {
+        private final Fleet fleet = new Fleet(3);
+        private final Team all = fleet.team("all", 6_000, fleet.hosts.subList(0, 2));
+        private final Team others = fleet.team("others", 60, fleet.hosts.subList(1, 6));
 
-        fleet.cluster.host(FULL).machine().kill();
+        @BeforeEach
+        void start() {
+            others.rate(0, 1_000).rate(6, 0);
+            fleet.start(SETUP_NANOS);
+            fleet.runTo(3);
+        }
 
-        long millis = millisToEmpty(fleet, all);
-        fleet.runTo(7);
-        assertThat(millis).isLessThan(2_000);
-        assertThat(spread(fleet, all).subList(2, 6)).allMatch(agents -> agents > 400 && agents < 900);
-        assertThat(fleet.traffic.p99(others, 3, 6)).isLessThan(200);
-    }
+        @Test
+        void aRescueSpreadsThemEvenlyAndStillCarriesMail() {
+            fleet.cluster.host(FULL).machine().kill();
 
-    @Test
-    void aDrainLeavesRoomForMail() {
-        Fleet fleet = new Fleet(3);
-        Team all = fleet.team("all", 6_000, fleet.hosts.subList(0, 2));
-        Team others = fleet.team("others", 60, fleet.hosts.subList(1, 6));
-        others.rate(0, 1_000).rate(6, 0);
-        fleet.start(SETUP_NANOS);
-        fleet.runTo(3);
+            long millis = millisToEmpty(fleet, all);
+            fleet.runTo(7);
+            assertThat(millis).isLessThan(2_000);
+            assertThat(spread(fleet, all).subList(2, 6)).allMatch(agents -> agents > 400 && agents < 900);
+            assertThat(fleet.traffic.p99(others, 3, 6)).isLessThan(200);
+        }
 
-        fleet.cluster.administrator().drain(List.of(FULL), true);
+        @Test
+        void aDrainLeavesRoomForMail() {
+            fleet.cluster.administrator().drain(List.of(FULL), true);
 
-        long millis = millisToEmpty(fleet, all);
-        fleet.runTo(7);
-        assertThat(millis).isLessThan(3_000);
-        assertThat(fleet.traffic.p99(others, 3, 6)).isLessThan(2 * fleet.traffic.p99(others, 2, 3));
+            long millis = millisToEmpty(fleet, all);
+            fleet.runTo(7);
+            assertThat(millis).isLessThan(3_000);
+            assertThat(fleet.traffic.p99(others, 3, 6)).isLessThan(2 * fleet.traffic.p99(others, 2, 3));
+        }
     }
 
     @Test

@@ -50,7 +50,8 @@ class PowerCutTest {
         long lastReady = fleet.now();
         fleet.world.await(lanes, 20 * World.SECOND);
 
-        assertThat(fleet.now() - lastReady).isLessThan(2 * World.SECOND);
+        // They take 1.6 to 3.7 s if homes do not tell their clients to ask again.
+        assertThat(fleet.now() - lastReady).isLessThan(1_300 * World.MILLI);
     }
 
     private static void failDisks(Fleet fleet, int depot, String fault) {

@@ -27,7 +27,6 @@ public final class Dispatcher implements Agent {
 
     public static final StateKey<Status> STATUS = StateKey.of("status", Status.class);
 
-    private static final StateKey<Feeder> FEEDER = StateKey.of("feeder", Feeder.class);
     private static final StateKey<Integer> JOBS_OPEN = StateKey.of("jobs open", Integer.class);
 
     // The fault lies between the switch at this position and the next.
@@ -37,9 +36,9 @@ public final class Dispatcher implements Agent {
 
     @Override
     public void onMessage(Turn turn, Message message) {
-        if (turn.get(FEEDER).isEmpty()) {
+        if (turn.get(Feeder.KEY).isEmpty()) {
             Feeder feeder = message.as(Feeder.class);
-            turn.set(FEEDER, feeder);
+            turn.set(Feeder.KEY, feeder);
             // The tie is open, so it carried no current.
             List<String> closed = feeder.switches().subList(0, feeder.switches().size() - 1);
             dispatch(turn, new Status(Stage.LOCATING, "reading the fault indicators"), Task.READ, closed);
@@ -66,7 +65,7 @@ public final class Dispatcher implements Agent {
         turn.set(JOBS_OPEN, open);
         if (open == 0) {
             Status status = turn.get(STATUS).orElseThrow();
-            List<String> switches = turn.get(FEEDER).orElseThrow().switches();
+            List<String> switches = turn.get(Feeder.KEY).orElseThrow().switches();
             switch (status.stage()) {
                 case LOCATING -> isolate(turn, switches);
                 case ISOLATING -> restore(turn, switches, status.summary());
@@ -104,7 +103,7 @@ public final class Dispatcher implements Agent {
     }
 
     private static void dispatch(Turn turn, Status status, Task task, List<String> sites) {
-        List<String> crew = turn.get(FEEDER).orElseThrow().crew();
+        List<String> crew = turn.get(Feeder.KEY).orElseThrow().crew();
         for (int i = 0; i < sites.size(); i++) {
             Crew.Job job =
                     new Crew.Job(turn.self(), task, sites.get(i), turn.now().plus(STAGE_LIMIT));

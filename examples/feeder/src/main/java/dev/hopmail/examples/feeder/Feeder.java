@@ -1,5 +1,6 @@
 package dev.hopmail.examples.feeder;
 
+import dev.hopmail.api.StateKey;
 import java.util.List;
 
 /**
@@ -10,6 +11,9 @@ import java.util.List;
 public record Feeder(List<String> switches, List<String> crew) {
     /** Each host's connector to the unit beside it. */
     static final String CONNECTOR = "rtu";
+
+    /** Where an agent keeps the feeder that it serves. */
+    static final StateKey<Feeder> KEY = StateKey.of("feeder", Feeder.class);
 
     /** The input that shows whether that switch saw fault current. */
     static String indicatorOf(String name) {

@@ -16,7 +16,6 @@ import java.util.List;
  * breaker's host, with the {@link Feeder} as its first message.
  */
 public final class Monitor implements Agent {
-    private static final StateKey<Feeder> FEEDER = StateKey.of("feeder", Feeder.class);
     private static final StateKey<Boolean> LOCKED_OUT = StateKey.of("locked out", Boolean.class);
     private static final StateKey<Integer> INCIDENTS = StateKey.of("incidents", Integer.class);
     private static final Duration POLL = Duration.ofSeconds(1);
@@ -24,13 +23,14 @@ public final class Monitor implements Agent {
     @Override
     public void onMessage(Turn turn, Message message) {
         turn.stay();
-        turn.set(FEEDER, message.as(Feeder.class));
+        turn.set(Feeder.KEY, message.as(Feeder.class));
         turn.setTimer("poll", POLL);
     }
 
     @Override
     public void onTimer(Turn turn, Timer timer) {
-        turn.read(DeviceRead.of(Feeder.CONNECTOR, turn.get(FEEDER).orElseThrow().lockout()));
+        turn.read(DeviceRead.of(
+                Feeder.CONNECTOR, turn.get(Feeder.KEY).orElseThrow().lockout()));
     }
 
     @Override
@@ -45,7 +45,7 @@ public final class Monitor implements Agent {
                     turn.self() + "-incident-" + incident,
                     "Dispatcher",
                     rooms.isEmpty() ? turn.host() : rooms.getFirst(),
-                    turn.get(FEEDER).orElseThrow());
+                    turn.get(Feeder.KEY).orElseThrow());
         }
         turn.set(LOCKED_OUT, now);
         turn.setTimer("poll", POLL);
