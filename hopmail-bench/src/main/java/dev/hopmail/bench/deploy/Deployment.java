@@ -90,8 +90,8 @@ public record Deployment(Workload workload, DeploymentChoices choices, List<Benc
             }
             int count = workload.regions().get(region);
             for (int i = 0; i < count; i++) {
-                String machine =
-                        here.get((int) ((long) i * here.size() / count)).name();
+                // In turn. Neighbours on one machine would share its cores just when a crowd needs each one's own.
+                String machine = here.get(i % here.size()).name();
                 hosts.add(new ClusterMap.Host(Naming.host(hosts.size()), region(region), machine, 0, false));
             }
         }

@@ -60,11 +60,16 @@ public final class Peers {
 
     /** False if there is no link and it is too soon to dial again, so that the frame is lost. */
     public boolean send(Peer peer, Frame frame) {
+        return send(peer, frame, 0);
+    }
+
+    /** As {@link Link#send(Frame, long)}. */
+    public boolean send(Peer peer, Frame frame, long waitNanos) {
         Link link = peer.link != null ? peer.link : dial(peer);
         if (link == null) {
             return false;
         }
-        link.send(frame);
+        link.send(frame, waitNanos);
         if (peer.unansweredSince == NEVER) {
             peer.unansweredSince = now;
         }

@@ -16,10 +16,8 @@ final class Circuit extends StreamLink {
     private static final int WINDOW = 256;
     private static final int CREDIT_STEP = 4;
 
-    // Among many servers each link is nearly idle, and acknowledgments would be half of all packets.
-    private static final long PATIENCE_NANOS = 25_000_000;
-    private static final int PATIENT_BYTES = 1 << 10;
-
+    // What found no company here may yet find some among the other circuits to that server.
+    private static final long TRUNK_WAIT_NANOS = 10_000_000;
     private static final byte[] NO_BYTES = {};
 
     final Key key;
@@ -36,8 +34,7 @@ final class Circuit extends StreamLink {
     private long bulkCredited;
     private long ordinaryReported;
     private long bulkReported;
-    private long heldSince;
-    private boolean holding;
+    private boolean due;
     private boolean urgent;
     private boolean ended;
 
@@ -68,32 +65,16 @@ final class Circuit extends StreamLink {
     }
 
     @Override
-    protected void writeSoon(boolean patient) {
-        if (urgent) {
-            return;
-        }
-        if (!patient || queue.bytes() > PATIENT_BYTES) {
-            urgent = true;
+    protected void writeSoon(boolean waited) {
+        urgent |= !waited;
+        if (!due) {
+            due = true;
             circuits.writeSoon(this);
-        } else if (!holding) {
-            holding = true;
-            heldSince = owner.nanos();
-            circuits.reviewLater();
         }
-    }
-
-    /** Says whether it still holds patient frames. */
-    boolean review(long now) {
-        if (holding && now - heldSince >= PATIENCE_NANOS) {
-            write();
-        }
-        return holding;
     }
 
     /** Passes on what it has credit for, and any credit that it owes. */
     void write() {
-        urgent = false;
-        holding = false;
         boolean more = !ended;
         while (more) {
             more = queue.take(sink, ordinaryInFlight() < windowBytes, bulkInFlight() < windowBytes);
@@ -101,6 +82,8 @@ final class Circuit extends StreamLink {
         if (!ended && owesCredit()) {
             consign(Priority.CONTROL, NO_BYTES, 0, 0);
         }
+        due = false;
+        urgent = false;
         backlogFell();
     }
 
@@ -110,7 +93,8 @@ final class Circuit extends StreamLink {
         byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
         circuits.consign(
                 key.server(),
-                new Carriage(ends(), lane, queue.taken(lane) - length, ordinaryReported, bulkReported, copy));
+                new Carriage(ends(), lane, queue.taken(lane) - length, ordinaryReported, bulkReported, copy),
+ urgent ? 0 : TRUNK_WAIT_NANOS);
     }
 
     private TrunkFrame.Ends ends() {
@@ -162,7 +146,7 @@ final class Circuit extends StreamLink {
             queue.confirm(bulkCredited);
             backlogFell();
         }
-        if (owesCredit() || (credited && queue.bytes() > 0 && !holding)) {
+        if (owesCredit() || (credited && queue.bytes() > 0 && !holding())) {
             writeSoon(false);
         }
         reader.append(carriage.bytes());
@@ -189,7 +173,7 @@ final class Circuit extends StreamLink {
         if (!ended) {
             ended = true;
             circuits.forget(this);
-            circuits.consign(key.server(), new TrunkFrame.Hangup(ends()));
+            circuits.consign(key.server(), new TrunkFrame.Hangup(ends()), 0);
         }
     }
 }

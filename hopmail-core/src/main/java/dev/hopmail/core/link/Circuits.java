@@ -12,7 +12,6 @@ import java.util.Map;
  * they need no greeting. On the member's thread.
  */
 public final class Circuits {
-    private static final long REVIEW_NANOS = 10_000_000;
     private static final long TRIM_NANOS = 1_000_000_000;
 
     final int group;
@@ -21,7 +20,6 @@ public final class Circuits {
     private final Map<Circuit.Key, Circuit> open = new LinkedHashMap<>();
     private final List<Circuit> urgent = new ArrayList<>();
     private long halves;
-    private boolean reviewDue;
     private boolean dispatchDue;
 
     public Circuits(LinkOwner owner, Exchange exchange, int group) {
@@ -69,7 +67,7 @@ public final class Circuits {
         } else if (current != null && joins) {
             current.received(carriage);
         } else if (carriage.ends().toHalf() != 0 || carriage.offset() != 0) {
-            consign(key.server(), new TrunkFrame.Hangup(carriage.ends().reversed()));
+            consign(key.server(), new TrunkFrame.Hangup(carriage.ends().reversed()), 0);
         } else {
             if (current != null && !current.unjoined()) {
                 current.fail();
@@ -89,30 +87,13 @@ public final class Circuits {
         open.remove(circuit.key);
     }
 
-    void consign(String server, TrunkFrame.OfCircuit frame) {
-        exchange.consign(server, frame);
+    void consign(String server, TrunkFrame.OfCircuit frame, long waitNanos) {
+        exchange.consign(server, frame, waitNanos);
         dispatchDue = true;
     }
 
     void writeSoon(Circuit circuit) {
         urgent.add(circuit);
-    }
-
-    void reviewLater() {
-        if (!reviewDue) {
-            reviewDue = true;
-            owner.schedule(REVIEW_NANOS, this::review);
-        }
-    }
-
-    private void review() {
-        reviewDue = false;
-        long now = owner.nanos();
-        for (Circuit circuit : open.values()) {
-            if (circuit.review(now)) {
-                reviewLater();
-            }
-        }
     }
 
     public long backlogBytes() {

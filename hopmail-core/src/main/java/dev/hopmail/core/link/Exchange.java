@@ -48,12 +48,12 @@ public final class Exchange {
     }
 
     /** What is for another server waits for a {@link #dispatch}. */
-    void consign(String to, TrunkFrame.OfCircuit frame) {
+    void consign(String to, TrunkFrame.OfCircuit frame, long waitNanos) {
         Trunks open = trunks;
         if (to.equals(server)) {
             hand(to, frame);
         } else if (open != null) {
-            open.consign(to, frame);
+            open.consign(to, frame, waitNanos);
         }
     }
 
@@ -70,7 +70,7 @@ public final class Exchange {
         if (member != null) {
             member.post(from, frame);
         } else if (frame instanceof TrunkFrame.Carriage) {
-            consign(from, new TrunkFrame.Hangup(frame.ends().reversed()));
+            consign(from, new TrunkFrame.Hangup(frame.ends().reversed()), 0);
             dispatch();
         }
     }

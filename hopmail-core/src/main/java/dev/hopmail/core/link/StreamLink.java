@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** A link over anything that carries bytes. A subclass empties {@link #queue} and fills {@link #reader}. */
 public abstract class StreamLink implements Link {
     private static final long RECEIPT_NANOS = 250_000_000;
+    // More than this is worth a packet, and a window may be waiting for it.
+    private static final int MOST_HELD_BYTES = 8 << 10;
+    private static final long NEVER = Long.MIN_VALUE;
 
     private record Waiter(long bytes, Runnable task) {}
 
@@ -20,6 +23,8 @@ public abstract class StreamLink implements Link {
     private final LinkOwner owner;
     private final List<Waiter> waiters = new ArrayList<>(0);
     private long receiptAt;
+    private long heldUntil = NEVER;
+    private long wakeAt = NEVER;
     private boolean paused;
     private boolean heard;
 
@@ -32,8 +37,8 @@ public abstract class StreamLink implements Link {
 
     public abstract boolean ended();
 
-    /** Something has joined the queue. If {@code patient}, it may wait for company. */
-    protected abstract void writeSoon(boolean patient);
+    /** Something has joined the queue. If it has {@code waited} for company, none has come. */
+    protected abstract void writeSoon(boolean waited);
 
     /** What has left the queue and still counts as backlog. */
     protected abstract long unwrittenBytes();
@@ -46,15 +51,55 @@ public abstract class StreamLink implements Link {
 
     @Override
     public final void send(Frame frame) {
+        send(frame, 0);
+    }
+
+    @Override
+    public final void send(Frame frame, long waitNanos) {
         if (ended()) {
             return;
         }
+        boolean first = queue.bytes() == 0;
         int length = queue.add(frame);
         owner.sent(frame, length);
         if (length > Frame.MAX_BYTES) {
             refuse("its " + frame.getClass().getSimpleName() + " of " + length + " bytes is too big to send");
+        } else if (waitNanos > 0 && (first || holding()) && queue.bytes() <= MOST_HELD_BYTES) {
+            long until = owner.nanos() + waitNanos;
+            heldUntil = first || until - heldUntil < 0 ? until : heldUntil;
+            wakeIn(waitNanos, until);
         } else {
-            writeSoon(frame.patient());
+            heldUntil = NEVER;
+            writeSoon(false);
+        }
+    }
+
+    /** Whether all that is queued is waiting for company. */
+    protected final boolean holding() {
+        return heldUntil != NEVER;
+    }
+
+    private void wakeIn(long nanos, long at) {
+        if (wakeAt == NEVER || at - wakeAt < 0) {
+            wakeAt = at;
+            owner.schedule(nanos, () -> wake(at));
+        }
+    }
+
+    private void wake(long at) {
+        if (at != wakeAt) {
+            return;
+        }
+        wakeAt = NEVER;
+        if (!holding() || queue.bytes() == 0 || ended()) {
+            return;
+        }
+        long left = heldUntil - owner.nanos();
+        if (left > 0) {
+            wakeIn(left, heldUntil);
+        } else {
+            heldUntil = NEVER;
+            writeSoon(true);
         }
     }
 

@@ -17,7 +17,7 @@ final class Trunks implements Node {
     private static final long TICK_NANOS = 20_000_000;
     private static final long ALIVE_NANOS = 500_000_000;
 
-    private record Consignment(String server, TrunkFrame.OfCircuit frame) {}
+    private record Consignment(String server, TrunkFrame.OfCircuit frame, long waitNanos) {}
 
     private final Exchange exchange;
     private final Env env;
@@ -33,8 +33,8 @@ final class Trunks implements Node {
     }
 
     /** From any thread. */
-    void consign(String server, TrunkFrame.OfCircuit frame) {
-        queue.add(new Consignment(server, frame));
+    void consign(String server, TrunkFrame.OfCircuit frame, long waitNanos) {
+        queue.add(new Consignment(server, frame, waitNanos));
     }
 
     /** From any thread. */
@@ -46,7 +46,7 @@ final class Trunks implements Node {
 
     private void sendQueued() {
         for (Consignment next = queue.poll(); next != null; next = queue.poll()) {
-            if (!peers.send(peers.peer(next.server, Exchange.GROUP), next.frame)) {
+            if (!peers.send(peers.peer(next.server, Exchange.GROUP), next.frame, next.waitNanos)) {
                 unreached.add(next.server);
             }
         }

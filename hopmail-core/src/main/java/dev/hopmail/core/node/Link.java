@@ -21,6 +21,11 @@ public interface Link {
     /** Encodes the frame before it returns, and never blocks. Does nothing once the link has ended. */
     void send(Frame frame);
 
+    /** The same, but a small frame may wait that long to share a later frame's packet. */
+    default void send(Frame frame, long waitNanos) {
+        send(frame);
+    }
+
     /** Bytes that were sent and still wait for the network. The link never refuses more, so senders must bound it. */
     long backlogBytes();
 
