@@ -11,9 +11,9 @@ public sealed interface GroupFrame extends Frame {
     @Tag(40)
     record Leading(long term, List<String> hostsDown, Grant grant) implements GroupFrame, Control {}
 
-    /** From a follower to the other members. {@code well} is false while its lines make it unfit to lead. */
+    /** From a follower to the other members. {@code well} is false while its lines make it unfit to lead, and {@code majorityNanos} is its round trip to a majority. */
     @Tag(41)
-    record Hearing(int hosts, boolean well) implements GroupFrame, Control {}
+    record Hearing(int hosts, boolean well, long majorityNanos) implements GroupFrame, Control {}
 
     /** From each member to the others: its server's memory budget, and what other groups hold of it. */
     @Tag(38)

@@ -1,6 +1,7 @@
 package dev.hopmail.core.group;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -9,9 +10,19 @@ import java.util.Set;
  * @param slow those that have been much further away than usual for a while, and not because of this server's load
  * @param delayed those that have been, whatever the cause
  * @param congested those toward which a queue stands in the network now
+ * @param roundTrips each line's, lately, in nanoseconds
  */
-public record LineQuality(Set<String> slow, Set<String> delayed, Set<String> congested) {
-    public static final LineQuality GOOD = new LineQuality(Set.of(), Set.of(), Set.of());
+public record LineQuality(Set<String> slow, Set<String> delayed, Set<String> congested, Map<String, Long> roundTrips) {
+    /** How long it takes to hear from a majority of a group that includes this server. */
+    long majorityNanos(List<String> members) {
+        return members.stream()
+                .filter(roundTrips::containsKey)
+                .mapToLong(roundTrips::get)
+                .sorted()
+                .limit(members.size() / 2)
+                .max()
+                .orElse(0);
+    }
 
     /** Whether every majority of a group that includes this server needs a slow line. */
     boolean slowFor(List<String> members) {

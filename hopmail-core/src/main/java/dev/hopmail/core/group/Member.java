@@ -104,7 +104,7 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     public void linesMeasured(LineQuality lines) {
         boolean slow = lines.slowFor(topology.members(group));
-        succession.setLines(slow, lines.delayedFor(topology.members(group)));
+        succession.setLines(slow, lines.delayedFor(topology.members(group)), lines.majorityNanos(topology.members(group)));
         log.linesMeasured(slow, lines.congested());
     }
 
@@ -166,7 +166,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         List<String> followers = topology.members(group).stream()
                 .filter(member -> !member.equals(leader))
                 .toList();
-        GroupFrame.Hearing hearing = new GroupFrame.Hearing(service.hostsHeard(), succession.well(env.nanos()));
+        GroupFrame.Hearing hearing = succession.hearing(service.hostsHeard(), env.nanos());
         Stream.concat(Stream.of(leader), followers.stream())
                 .filter(member -> !member.equals(server))
                 .forEach(member -> peers.send(peers.peer(member, group), hearing));

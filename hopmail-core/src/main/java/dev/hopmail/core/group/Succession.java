@@ -24,38 +24,40 @@ final class Succession {
     /** An {@code urgent} change cannot wait for a {@link Handover}. */
     record Choice(String member, boolean urgent) {}
 
-    private record Report(int hosts, boolean well, long at) {}
+    private record Report(int hosts, boolean well, long majorityNanos, long at) {}
 
     private final Map<String, Report> reports = new TreeMap<>();
     private @Nullable String candidate;
     private int streak;
     private boolean slow;
     private boolean delayed;
+    private long majorityNanos;
     private boolean hasLeft;
     private long leftAt;
     private long restNanos;
 
     void heard(String member, GroupFrame.Hearing hearing, long now) {
-        reports.put(member, new Report(hearing.hosts(), hearing.well(), now));
+        reports.put(member, new Report(hearing.hosts(), hearing.well(), hearing.majorityNanos(), now));
     }
 
     /** A member whose lines are {@code delayed}, even by load alone, would be no relief to another. */
-    void setLines(boolean slow, boolean delayed) {
+    void setLines(boolean slow, boolean delayed, long majorityNanos) {
+        this.majorityNanos = majorityNanos;
         this.slow = slow;
         this.delayed = delayed;
     }
 
-    boolean well(long now) {
-        return !delayed && (!hasLeft || now - leftAt >= restNanos);
+    GroupFrame.Hearing hearing(int hosts, long now) {
+        return new GroupFrame.Hearing(hosts, !delayed && (!hasLeft || now - leftAt >= restNanos), majorityNanos);
     }
 
-    /** While this member is slow: those that are well, and hear about as many hosts. */
+    /** While this member is slow: those that are well, hear about as many hosts, and would commit much sooner. When every line grows longer, some only just count as slow and others only just do not. */
     List<String> relief(List<String> members, int ownHosts, long now) {
         forgetOldReports(now);
         return members.stream()
                 .filter(member -> {
                     Report report = reports.get(member);
-                    return slow && report != null && report.well() && ownHosts <= withMargin(report.hosts());
+                    return slow && report != null && report.well() && 2 * report.majorityNanos() < majorityNanos && ownHosts <= withMargin(report.hosts());
                 })
                 .toList();
     }

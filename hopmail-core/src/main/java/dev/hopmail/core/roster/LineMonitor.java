@@ -42,7 +42,6 @@ final class LineMonitor {
     private long carriedBytes;
     private int quickBeats;
     private int excusedBeats;
-    private LineQuality told = LineQuality.GOOD;
 
     LineMonitor(Env env, String server, Members members) {
         this.env = env;
@@ -67,15 +66,13 @@ final class LineMonitor {
     void beat(Set<Integer> groups) {
         long now = env.nanos();
         weighLoad(groups);
-        LineQuality found = new LineQuality(
+        Map<String, Long> roundTrips = new HashMap<>();
+        fellows.forEach((name, trips) -> trips.latelyNanos().ifPresent(nanos -> roundTrips.put(name, nanos)));
+        members.linesMeasured(new LineQuality(
                 fellowsThat(trips -> trips.slow() && excusedBeats == 0),
                 fellowsThat(RoundTrips::slow),
-                fellowsThat(trips -> trips.congested(now)));
-        // Bad news is repeated for members that have just started.
-        if (!found.equals(told) || !found.equals(LineQuality.GOOD)) {
-            told = found;
-            members.linesMeasured(found);
-        }
+                fellowsThat(trips -> trips.congested(now)),
+                roundTrips));
         peers.tick(peers::closed);
         fellows.forEach((name, trips) -> {
             trips.sent(now);

@@ -2,6 +2,7 @@ package dev.hopmail.core.roster;
 
 import java.util.ArrayDeque;
 import java.util.LongSummaryStatistics;
+import java.util.OptionalLong;
 
 /** The times of one server's pings to another, and what they say about the line. */
 final class RoundTrips {
@@ -12,6 +13,7 @@ final class RoundTrips {
     private static final long SPELL_NANOS = 1_600_000_000;
     private static final long QUEUE_NANOS = 100_000_000;
     private static final long MEMORY_NANOS = 10_000_000_000L;
+    private static final int LATELY = 5;
 
     private final ArrayDeque<Sample> recent = new ArrayDeque<>();
     private long usualNanos = Long.MAX_VALUE / 4;
@@ -39,6 +41,12 @@ final class RoundTrips {
         usualNanos = Math.min(usualNanos, nanos);
         delayedSince = delayed ? delayedSince : now;
         delayed = nanos > 2 * usualNanos + MARGIN_NANOS;
+    }
+
+    /** The median of the last few answers. */
+    OptionalLong latelyNanos() {
+        long[] last = recent.reversed().stream().limit(LATELY).mapToLong(Sample::nanos).sorted().toArray();
+        return last.length == 0 ? OptionalLong.empty() : OptionalLong.of(last[last.length / 2]);
     }
 
     boolean delayed() {
