@@ -91,7 +91,8 @@ public record Deployment(Workload workload, DeploymentChoices choices, List<Benc
             int count = workload.regions().get(region);
             for (int i = 0; i < count; i++) {
                 // In turn. Neighbours on one machine would share its cores just when a crowd needs each one's own.
-                // Each round starts one further on, or a striped district could fall on one machine and share its packets.
+                // Each round starts one further on, or a striped district could fall on one machine and share its
+                // packets.
                 String machine = here.get((i + i / here.size()) % here.size()).name();
                 hosts.add(new ClusterMap.Host(Naming.host(hosts.size()), region(region), machine, 0, false));
             }

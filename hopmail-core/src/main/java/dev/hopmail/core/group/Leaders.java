@@ -20,8 +20,6 @@ final class Leaders {
     private static final long STALE_NANOS = 2_500_000_000L;
     private static final long SEARCH_NANOS = 150_000_000;
 
-    // Among many servers each link is nearly idle, and acknowledgments would be half of all packets.
-    private static final long PATIENCE_NANOS = 25_000_000;
     private static final int FORWARDING_BACKLOG_BYTES = 4 << 20;
     static final int ALL = Integer.MAX_VALUE;
 
@@ -94,13 +92,12 @@ final class Leaders {
     void send(int group, Frame frame) {
         Leader leader = leaders.get(group);
         if (leader != null) {
-            long wait = frame.patient() ? PATIENCE_NANOS : 0;
-            peers.send(leader.peer, frame, wait);
+            peers.send(leader.peer, frame);
             if (!leader.confirmed) {
                 leader.kept.keep(frame, context.env().nanos());
             }
             if (leader.confirmed && leader.announceAt - tickedAt < EARLY_NANOS && context.leading()) {
-                peers.send(leader.peer, announcement(), wait);
+                peers.send(leader.peer, announcement(), Frame.PATIENCE_NANOS);
                 leader.announceAt = tickedAt + ANNOUNCE_NANOS;
             }
         }

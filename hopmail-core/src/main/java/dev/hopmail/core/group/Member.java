@@ -104,7 +104,8 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     public void linesMeasured(LineQuality lines) {
         boolean slow = lines.slowFor(topology.members(group));
-        succession.setLines(slow, lines.delayedFor(topology.members(group)), lines.majorityNanos(topology.members(group)));
+        succession.setLines(
+                slow, lines.delayedFor(topology.members(group)), lines.majorityNanos(topology.members(group)));
         log.linesMeasured(slow, lines.congested());
     }
 

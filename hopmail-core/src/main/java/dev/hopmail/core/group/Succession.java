@@ -57,7 +57,11 @@ final class Succession {
         return members.stream()
                 .filter(member -> {
                     Report report = reports.get(member);
-                    return slow && report != null && report.well() && 2 * report.majorityNanos() < majorityNanos && ownHosts <= withMargin(report.hosts());
+                    return slow
+                            && report != null
+                            && report.well()
+                            && 2 * report.majorityNanos() < majorityNanos
+                            && ownHosts <= withMargin(report.hosts());
                 })
                 .toList();
     }

@@ -94,7 +94,7 @@ final class Circuit extends StreamLink {
         circuits.consign(
                 key.server(),
                 new Carriage(ends(), lane, queue.taken(lane) - length, ordinaryReported, bulkReported, copy),
- urgent ? 0 : TRUNK_WAIT_NANOS);
+                urgent ? 0 : TRUNK_WAIT_NANOS);
     }
 
     private TrunkFrame.Ends ends() {

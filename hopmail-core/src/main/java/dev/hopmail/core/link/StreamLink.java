@@ -55,10 +55,11 @@ public abstract class StreamLink implements Link {
     }
 
     @Override
-    public final void send(Frame frame, long waitNanos) {
+    public final void send(Frame frame, long mayWaitNanos) {
         if (ended()) {
             return;
         }
+        long waitNanos = frame.patient() ? Frame.PATIENCE_NANOS : mayWaitNanos;
         boolean first = queue.bytes() == 0;
         int length = queue.add(frame);
         owner.sent(frame, length);

@@ -10,6 +10,9 @@ public interface Frame {
     /** A frame that encodes to more than this travels as {@link Priority#BULK}, whatever it asks for. */
     int FRAGMENT_BYTES = 16 << 10;
 
+    /** How long a {@link #patient} frame may wait. Among many servers, acknowledgments would be half of all packets. */
+    long PATIENCE_NANOS = 25_000_000;
+
     /** The key of a {@link Barrier}. */
     long EVERY_KEY = Long.MIN_VALUE;
 

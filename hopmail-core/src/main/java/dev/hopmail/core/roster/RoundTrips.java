@@ -45,7 +45,11 @@ final class RoundTrips {
 
     /** The median of the last few answers. */
     OptionalLong latelyNanos() {
-        long[] last = recent.reversed().stream().limit(LATELY).mapToLong(Sample::nanos).sorted().toArray();
+        long[] last = recent.reversed().stream()
+                .limit(LATELY)
+                .mapToLong(Sample::nanos)
+                .sorted()
+                .toArray();
         return last.length == 0 ? OptionalLong.empty() : OptionalLong.of(last[last.length / 2]);
     }
 

@@ -265,7 +265,7 @@ public final class DepotLeader implements DepotEvents {
         HostSession session = hosts.welcome(uplink);
         switch (HostFrameGuard.screen(frame)) {
             case null -> {}
-            case HostFrame.Beat _ -> uplink.link.send(admission.pulse(session));
+            case HostFrame.Beat _ -> uplink.link.send(admission.pulse(session), Frame.PATIENCE_NANOS);
             case HostFrame.Offer offer -> {
                 if (offer.term() == context.term()) {
                     context.afterCommit(() -> hosts.offered(session, uplink, offer, releases::restart));
