@@ -117,13 +117,17 @@ public final class FileStorage implements Closeable {
         }
     }
 
-    /** Whether an entry in that segment has fallen so far behind that it holds too much of the log in place. */
-    boolean tooOld(long segment, long floorBytes) {
-        long snapshotBytes = 0;
+    /** The size of all members' snapshots. */
+    long stateBytes() {
+        long bytes = 0;
         for (MemberStorage member : members.values()) {
-            snapshotBytes += member.snapshotBytes();
+            bytes += member.snapshotBytes();
         }
-        long limitBytes = Math.max(floorBytes, DiskTuning.LOG_TO_STATE * snapshotBytes);
+        return bytes;
+    }
+
+    /** Whether an entry in that segment has fallen so far behind that it holds too much of the log in place. */
+    boolean tooOld(long segment, long limitBytes) {
         return segments.newest() - segment > limitBytes / tuning.segmentBytes();
     }
 

@@ -9,6 +9,7 @@ import dev.hopmail.core.log.Storage;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Invariant;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
@@ -177,12 +178,13 @@ final class MemberStorage implements Storage {
         if (System.nanoTime() - nextTryNanos < 0 || !fault().isEmpty()) {
             return false;
         }
-        boolean recent =
-                System.nanoTime() - snapshotAtNanos < files.tuning.patience().toNanos() * stagger;
-        DiskTuning floors = recent ? files.tuning : files.tuning.lowered();
-        long limitBytes = Math.max(floors.memberLogBytes(), DiskTuning.LOG_TO_STATE * snapshotBytes);
+        long stateBytes = files.stateBytes();
+        DiskTuning sizes = files.tuning.after(
+                Duration.ofNanos((long) ((System.nanoTime() - snapshotAtNanos) / stagger)), stateBytes);
+        long ownLimit = Math.max(sizes.memberLogBytes(), sizes.logToState() * snapshotBytes);
+        long sharedLimit = Math.max(sizes.sharedLogBytes(), sizes.logToState() * stateBytes);
         long oldest = index.oldestNeeded();
-        hasTurn = (logBytes > limitBytes * stagger || files.tooOld(oldest, floors.sharedLogBytes()))
+        hasTurn = (logBytes > ownLimit * stagger || files.tooOld(oldest, sharedLimit))
                 && files.snapshotTurns.claim(group, oldest);
         return hasTurn;
     }

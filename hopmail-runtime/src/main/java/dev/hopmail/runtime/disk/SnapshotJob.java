@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /** Takes one snapshot from a member's thread to the disk, by way of the snapshot thread, and sets its pace. */
 final class SnapshotJob implements Storage.SnapshotWriter {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotJob.class);
-    private static final double MIN_BYTES_PER_SECOND = 24e6;
+
     private static final long RETRY_NANOS = 100_000_000;
 
     private final FileStorage files;
@@ -72,9 +72,10 @@ final class SnapshotJob implements Storage.SnapshotWriter {
     /** It keeps step with the log, so that a server's snapshots are a steady trickle rather than bursts. */
     private long nanosAhead(long bytes) {
         double seconds = (System.nanoTime() - startNanos) / 1e9;
-        double allowed =
-                Math.max((double) (files.writer.snapshotAllowance() - startAllowance), seconds * MIN_BYTES_PER_SECOND);
-        return (long) ((bytes - allowed) / MIN_BYTES_PER_SECOND * 1e9);
+        double allowed = Math.max(
+                (double) (files.writer.snapshotAllowance() - startAllowance),
+                seconds * DiskTuning.SNAPSHOT_BYTES_PER_SECOND);
+        return (long) ((bytes - allowed) / DiskTuning.SNAPSHOT_BYTES_PER_SECOND * 1e9);
     }
 
     @Override

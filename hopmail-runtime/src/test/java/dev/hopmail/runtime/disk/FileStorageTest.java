@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FileStorageTest {
-    private static final DiskTuning SMALL = new DiskTuning(32 << 10, 100 << 10, 300 << 10, Duration.ofDays(1));
+    private static final DiskTuning SMALL = new DiskTuning(32 << 10, 100 << 10, 300 << 10, 8, Duration.ofDays(1));
 
     @TempDir
     private Path folder;
@@ -183,7 +183,7 @@ class FileStorageTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aShortLogIsSnapshottedOnlyOnceItIsOldAndLargerThanTheState(int patienceDays) throws IOException {
-        DiskTuning tuning = new DiskTuning(1 << 20, 100 << 10, 100 << 20, Duration.ofDays(patienceDays));
+        DiskTuning tuning = new DiskTuning(1 << 20, 100 << 10, 100 << 20, 8, Duration.ofDays(patienceDays));
         try (FileStorage files = FileStorage.open(folder, faults, tuning)) {
             TestLog log = new TestLog(files, 1).nextTerm().append(10).sync();
             assertThat(log.storage.wantsSnapshot()).isEqualTo(patienceDays == 0);

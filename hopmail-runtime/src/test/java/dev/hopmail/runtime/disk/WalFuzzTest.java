@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three groups share a log through truncations, own and installed snapshots, recycling, failed syncs and power cuts. */
 class WalFuzzTest {
-    private static final DiskTuning TUNING = new DiskTuning(32 << 10, 1 << 30, 1 << 30, Duration.ofDays(1));
+    private static final DiskTuning TUNING = new DiskTuning(32 << 10, 1 << 30, 1 << 30, 8, Duration.ofDays(1));
 
     private record Log(long base, long baseTerm, List<Long> terms) {
         long last() {
