@@ -40,9 +40,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [The disk as a roof](disk-roof.md) |
 | | [Scale](scale.md) |
 | | [The figures of 0.2.0](figures-0.2.0.md) |
-
 | | [The fleet before 0.2.0, and beside it](fleet-0.2.0.md) |
-
 | **Checking** | [The simulator](simulator.md) |
 | | [Seeing overload in the simulator](finite-capacity.md) |
 | | [Checking from outside, under overload](checking-overload.md) |
@@ -52,6 +50,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Values that come back as written](values.md) |
 | | [Connectors](connectors.md) |
 | | [Binding an effect to its host](bound-effects.md) |
+| | [Caveats that were wrong answers](safe-defaults.md) |
 | | [Finding hosts, and staying on one](knowing-the-fleet.md) |
 | | [The gateway](gateway.md) |
 | | [What one key can do](one-key.md) |

@@ -17,7 +17,10 @@ public interface Agent {
     /** Handles a timer that has fallen due. It is no longer set, unless this turn sets it again. */
     default void onTimer(Turn turn, Timer timer) {}
 
-    /** Hears that a hop did not happen. The agent is where it was. */
+    /**
+     * Hears that a hop did not happen. The agent is where it was, but local effects that name no host are refused until
+     * it has chosen one. {@code turn.hop(turn.host())} chooses this one.
+     */
     default void onHopFailed(Turn turn, HopFailure failure) {}
 
     /** Hears how an effect ended. */

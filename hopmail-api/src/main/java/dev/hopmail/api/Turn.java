@@ -78,7 +78,8 @@ public interface Turn {
      * Asks to move, with state, mailbox and timers, once this turn commits. The agent then hears {@link
      * Agent#onArrival} or {@link Agent#onHopFailed}. While a hop has to wait the agent keeps running here, and a later
      * request replaces it. It waits for the agent's effects on local connectors, and for some of the mail, due timers and
-     * other effects that the agent brought to this host, so that one which never rests still finishes its work.
+     * other effects that the agent brought to this host, so that one which never rests still finishes its work. Any
+     * other turn that records a local effect without naming its host runs only after the hop.
      */
     void hop(String host);
 
@@ -113,10 +114,10 @@ public interface Turn {
     }
 
     /**
-     * Creates an agent on a host, with a first message from this one. If this agent has written to that name
-     * already, the message follows that mail, and others' may pass it. If the name was ever used, that message comes back through
-     * {@link Agent#onUndeliverable}, and later mail goes to whoever has the name. If the type or the host is unknown, what
-     * this turn sends to the name afterwards comes back too.
+     * Creates an agent on a host, with a message from this one that is ahead of all mail that waits for the name. If the
+     * name was ever used, or 1,000 messages or 4 MiB of this agent's wait for it, that message comes back through {@link
+     * Agent#onUndeliverable}, and other mail goes to whoever has the name. If the type or the host is unknown, what this
+     * turn sends to the name afterwards comes back too.
      */
     void create(String name, String type, String host, Object firstMessage);
 

@@ -85,7 +85,10 @@ public interface Client extends AutoCloseable {
     /** The agent's open lanes, oldest first. */
     CompletableFuture<List<OpenLane>> lanes(String agent);
 
-    /** Closes the lanes of {@code sender} and of {@code sender/anything}, whoever opened them. Their saved mail stays. */
+    /**
+     * Closes the lanes of {@code sender} and of {@code sender/anything}, whoever opened them. Their saved mail stays, and
+     * one that is opened again goes on from its last number.
+     */
     CompletableFuture<Void> closeLanes(String agent, String sender);
 
     /**

@@ -140,7 +140,7 @@ final class Mapping extends JacksonAnnotationIntrospector {
 
     @Override
     public @Nullable Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
-        return forMessages && RequiredFields.isRequired(member)
+        return (forMessages && RequiredFields.isRequired(member))
                 ? Boolean.TRUE
                 : super.hasRequiredMarker(config, member);
     }
