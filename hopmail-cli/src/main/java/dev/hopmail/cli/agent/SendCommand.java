@@ -112,6 +112,10 @@ public final class SendCommand extends AgentCommand {
 
     private static HopmailException failure(Receipt receipt, Lane lane, Numbering numbering) {
         Problem problem = Objects.requireNonNullElse(receipt.problem(), Problem.TIMEOUT);
+        if (problem == Problem.TOO_OLD) {
+            return new HopmailException(
+                    problem, "not applied again: " + receipt.detail() + "; this lane's next is " + (lane.last() + 1));
+        }
         String retry = "; to retry without sending it twice, add " + numbering.flags();
         return new HopmailException(
                 problem,

@@ -94,6 +94,8 @@ public final class BundleCode implements Code {
         } catch (ReflectiveOperationException e) {
             Throwable cause = e instanceof InvocationTargetException ? e.getCause() : e;
             throw new IllegalStateException("cannot make a " + type + ": " + cause, cause);
+        } finally {
+            leave();
         }
     }
 
