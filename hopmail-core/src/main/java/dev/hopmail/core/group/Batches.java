@@ -28,6 +28,7 @@ final class Batches<R> implements OpenEntry {
     private final GroupContext<R> context;
     private final Service<R> service;
     private final RecordLayout<R> layout;
+    private final BatchPace pace;
     private final ArrayDeque<Batch> full = new ArrayDeque<>();
     private final ArrayDeque<Batch> uncommitted = new ArrayDeque<>();
     private Out open = new Out(4096);
@@ -35,7 +36,6 @@ final class Batches<R> implements OpenEntry {
     private List<Runnable> afterwards = new ArrayList<>();
     private long micros;
     private boolean urgent;
-    private long cutAt;
     private boolean wakeScheduled;
     private long pendingBytes;
     private long pendingRecords;
@@ -46,6 +46,7 @@ final class Batches<R> implements OpenEntry {
         this.context = context;
         this.service = service;
         this.layout = service.layout();
+        this.pace = new BatchPace(context.tuning().batchMicros());
     }
 
     void add(R record, boolean awaited) {
@@ -107,12 +108,11 @@ final class Batches<R> implements OpenEntry {
     void flush(ReplicatedLog log) {
         if (urgent && uncommitted.size() < MAX_UNCOMMITTED) {
             long now = context.env().nanos();
-            // Half a pace, so that a paced burst never finds itself just too early.
-            long wait = cutAt + context.tuning().batchMicros() * 500L - now;
+            long wait = pace.untilCut(now, uncommitted.size());
             if (wait <= 0) {
+                pace.cut(now, records);
                 // The log takes its copy below, before anything else is added.
                 close(new Slice(open.array(), 0, open.size()));
-                cutAt = now;
             } else if (!wakeScheduled) {
                 wakeScheduled = true;
                 context.env().schedule(wait, () -> wakeScheduled = false);
@@ -169,8 +169,8 @@ final class Batches<R> implements OpenEntry {
         pendingRecords = 0;
     }
 
-    int uncommittedEntries() {
-        return uncommitted.size();
+    long readPaceNanos() {
+        return pace.readNanos();
     }
 
     boolean overloaded() {

@@ -295,11 +295,10 @@ public final class Member<R> implements Node, GroupContext<R> {
         log.flush();
     }
 
-    /** A leader sets its group's rhythm. A follower only answers it, so any wait there would add to every commit. An entry
-     * costs each member wake-ups and a sync however little it holds, so they come less often while several are waiting. */
+    /** A leader sets its group's rhythm. A follower only answers it, so any wait there would add to every commit. */
     @Override
     public long paceNanos() {
-        return leading ? tuning.batchMicros() * 500L * Math.clamp(batches.uncommittedEntries() - 1, 2, 6) : 0;
+        return leading ? batches.readPaceNanos() : 0;
     }
 
     @Override

@@ -85,6 +85,12 @@ final class Trunks implements Node {
         }
     }
 
+    /** The leaders that feed it have set the pace already. */
+    @Override
+    public long paceNanos() {
+        return 0;
+    }
+
     /** Only a server's link can claim a group. */
     private static boolean isTrunk(Link link) {
         return link.peerGroup() == Exchange.GROUP;

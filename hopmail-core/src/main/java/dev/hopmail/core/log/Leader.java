@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class Leader implements Role {
     private record Confirmation(long round, Runnable action) {}
 
+    private static final long STALL_NANOS = 1_500_000;
+
     private final Replica replica;
     private final LocalLog log;
     private final long electedAt;
@@ -31,6 +33,9 @@ final class Leader implements Role {
 
     private boolean leading;
     private long round;
+    private long flushedCommit;
+    private long flushedLast;
+    private long advancedAt;
     private @Nullable String successor;
 
     Leader(Replica replica, Map<String, Vote> votes) {
@@ -207,7 +212,7 @@ final class Leader implements Role {
                         log.roll().voters(),
                         voter -> !replica.congested.contains(voter) && responsive(voter) ? Word.VERIFIED : Word.NONE);
         // While its own disk trails the commit, the leader needs one follower more.
-        boolean settled = leading && successor == null && log.synced() >= log.commit();
+        boolean settled = !stalled() && leading && successor == null && log.synced() >= log.commit();
         for (Peer peer : peers.values()) {
             if (spareCongested && replica.congested.contains(peer.name)) {
                 peer.narrowWindow();
@@ -221,6 +226,17 @@ final class Leader implements Role {
         } else if (!leading && replica.verified && replica.applier.replaying()) {
             spareTheReplay();
         }
+    }
+
+    /** Whether commits have paused, as when the follower that they wait for is collecting its garbage. */
+    private boolean stalled() {
+        long now = replica.env.nanos();
+        if (log.commit() > flushedCommit || flushedCommit == flushedLast) {
+            advancedAt = now;
+        }
+        flushedCommit = log.commit();
+        flushedLast = log.lastIndex();
+        return now - advancedAt > STALL_NANOS;
     }
 
     /** A restarted member can win by having the longest log. One whose state is already built can serve much sooner. */

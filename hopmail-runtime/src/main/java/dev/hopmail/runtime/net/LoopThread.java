@@ -40,17 +40,19 @@ final class LoopThread {
 
     private void run() {
         while (!closing) {
-            long pace = 0;
+            long pace = Long.MAX_VALUE;
             for (NodeLoop loop : loops) {
                 if (loop.closing()) {
                     loop.end();
                     remove(loop);
                 } else {
                     loop.burst();
-                    pace = shorter(pace, loop.node().paceNanos());
+                    pace = Math.min(pace, loop.node().paceNanos());
                 }
             }
-            pacer.rest(pace, hasOwnTasks());
+            if (pace > 0 && pace < Long.MAX_VALUE) {
+                pacer.rest(pace, hasOwnTasks());
+            }
             io.step(untilNextTimer());
         }
         for (NodeLoop loop : loops) {
@@ -58,11 +60,6 @@ final class LoopThread {
         }
         io.stop();
         ended.complete(null);
-    }
-
-    /** A node with no pace of its own keeps that of the others. */
-    private static long shorter(long pace, long other) {
-        return pace == 0 || other == 0 ? pace + other : Math.min(pace, other);
     }
 
     private boolean hasOwnTasks() {

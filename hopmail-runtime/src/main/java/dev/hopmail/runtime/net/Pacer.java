@@ -26,7 +26,7 @@ final class Pacer {
         }
         long sleep = moreToDo ? 0 : lastEnd + paceNanos - now;
         // A sleep overshoots by the kernel's timer slack, so a very short one is not worth it.
-        if (busy && sleep > paceNanos / 5 && paceNanos > 0) {
+        if (busy && sleep > paceNanos / 5) {
             LockSupport.parkNanos(sleep);
             now = System.nanoTime();
         }
