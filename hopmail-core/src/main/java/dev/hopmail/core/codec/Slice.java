@@ -49,6 +49,12 @@ public final class Slice {
         return of(toBytes());
     }
 
+    /** Copies it to that place, and gives the copy. */
+    public Slice copyTo(byte[] other, int at) {
+        System.arraycopy(array, from, other, at, length);
+        return new Slice(other, at, length);
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof Slice that

@@ -30,7 +30,9 @@ final class BatchPace {
 
     /** Not positive if a batch may be cut now. */
     long untilCut(long now, int uncommitted) {
-        long gap = batchNanos * Math.clamp(uncommitted, USUAL_UNCOMMITTED, MOST_SLOWING * USUAL_UNCOMMITTED) / USUAL_UNCOMMITTED;
+        long gap = batchNanos
+                * Math.clamp(uncommitted, USUAL_UNCOMMITTED, MOST_SLOWING * USUAL_UNCOMMITTED)
+                / USUAL_UNCOMMITTED;
         // Half a read early, so that a paced burst never finds itself just too soon.
         return cutAt + gap - readNanos / 2 - now;
     }

@@ -37,6 +37,10 @@ public final class Peers {
             this.group = group;
             this.redialAt = now;
         }
+
+        private boolean answered() {
+            return unansweredSince == NEVER && linkUnansweredSince == NEVER && redialNanos == 0;
+        }
     }
 
     private record Key(String server, int group) {}
@@ -47,6 +51,7 @@ public final class Peers {
     private final Map<Link, Peer> byLink = new HashMap<>();
     // As of the last tick: reading the clock for every frame would cost more than the precision is worth.
     private long now;
+    private @Nullable Peer lastHeard;
 
     public Peers(Env env, Function<String, @Nullable String> addressOf) {
         this.env = env;
@@ -106,6 +111,10 @@ public final class Peers {
 
     /** Notes a frame from another node, and adopts its link if there is no live one. */
     public Peer heard(Link link) {
+        // Frames come in runs, and all but the first of a run change nothing.
+        if (lastHeard != null && link.equals(lastHeard.link) && lastHeard.heardAt == now && lastHeard.answered()) {
+            return lastHeard;
+        }
         Peer peer = byLink.get(link);
         boolean fresh = peer == null;
         if (peer == null) {
@@ -123,6 +132,7 @@ public final class Peers {
         }
         peer.unansweredSince = NEVER;
         peer.redialNanos = 0;
+        lastHeard = peer;
         return peer;
     }
 

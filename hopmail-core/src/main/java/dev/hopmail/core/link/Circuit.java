@@ -1,9 +1,9 @@
 package dev.hopmail.core.link;
 
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.link.TrunkFrame.Carriage;
 import dev.hopmail.core.node.Frame.Priority;
 import dev.hopmail.core.node.Identity;
-import java.util.Arrays;
 
 /**
  * One half of a link between members of different groups, by way of their servers' {@link Exchange}s. It sends only a
@@ -90,10 +90,10 @@ final class Circuit extends StreamLink {
     private void consign(Priority lane, byte[] bytes, int offset, int length) {
         ordinaryReported = read[Priority.ORDINARY.ordinal()];
         bulkReported = read[Priority.BULK.ordinal()];
-        byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
+        Slice slice = new Slice(bytes, offset, length);
         circuits.consign(
                 key.server(),
-                new Carriage(ends(), lane, queue.taken(lane) - length, ordinaryReported, bulkReported, copy),
+                new Carriage(ends(), lane, queue.taken(lane) - length, ordinaryReported, bulkReported, slice),
                 urgent ? 0 : TRUNK_WAIT_NANOS);
     }
 
@@ -138,7 +138,8 @@ final class Circuit extends StreamLink {
             fail();
             return;
         }
-        read[lane] += carriage.bytes().length;
+        Slice bytes = carriage.bytes();
+        read[lane] += bytes.length();
         boolean credited = carriage.ordinaryRead() > ordinaryCredited || carriage.bulkRead() > bulkCredited;
         ordinaryCredited = Math.max(ordinaryCredited, carriage.ordinaryRead());
         bulkCredited = Math.max(bulkCredited, carriage.bulkRead());
@@ -149,8 +150,9 @@ final class Circuit extends StreamLink {
         if (owesCredit() || (credited && queue.bytes() > 0 && !holding())) {
             writeSoon(false);
         }
-        reader.append(carriage.bytes());
+        reader.lend(bytes.array(), bytes.from(), bytes.length());
         readFrames();
+        reader.keepRest();
     }
 
     @Override

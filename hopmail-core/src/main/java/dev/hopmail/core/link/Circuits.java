@@ -19,6 +19,8 @@ public final class Circuits {
     private final Exchange exchange;
     private final Map<Circuit.Key, Circuit> open = new LinkedHashMap<>();
     private final List<Circuit> urgent = new ArrayList<>();
+    private final TrunkInbox inbox = new TrunkInbox();
+    private final Runnable takeAll = () -> inbox.drain((server, frame, _) -> take(server, frame));
     private long halves;
     private boolean dispatchDue;
 
@@ -52,12 +54,15 @@ public final class Circuits {
         return open.computeIfAbsent(key, _ -> new Circuit(owner, this, key, ++halves));
     }
 
-    /** From any thread. The senders' windows bound what waits here. */
+    /** From any thread. It copies the frame. */
     void post(String server, TrunkFrame.OfCircuit frame) {
-        owner.execute(() -> take(new Circuit.Key(server, frame.ends().from()), frame));
+        if (inbox.add(server, frame, 0)) {
+            owner.execute(takeAll);
+        }
     }
 
-    private void take(Circuit.Key key, TrunkFrame.OfCircuit frame) {
+    private void take(String server, TrunkFrame.OfCircuit frame) {
+        Circuit.Key key = new Circuit.Key(server, frame.ends().from());
         Circuit current = open.get(key);
         boolean joins = current != null && current.joins(frame.ends());
         if (!(frame instanceof Carriage carriage)) {
@@ -88,8 +93,7 @@ public final class Circuits {
     }
 
     void consign(String server, TrunkFrame.OfCircuit frame, long waitNanos) {
-        exchange.consign(server, frame, waitNanos);
-        dispatchDue = true;
+        dispatchDue |= exchange.consign(server, frame, waitNanos);
     }
 
     void writeSoon(Circuit circuit) {

@@ -47,14 +47,16 @@ public final class Exchange {
         addresses.put(other, address);
     }
 
-    /** What is for another server waits for a {@link #dispatch}. */
-    void consign(String to, TrunkFrame.OfCircuit frame, long waitNanos) {
+    /** Copies the frame. Says whether it is for another server, and so waits for a {@link #dispatch}. */
+    boolean consign(String to, TrunkFrame.OfCircuit frame, long waitNanos) {
         Trunks open = trunks;
         if (to.equals(server)) {
             hand(to, frame);
         } else if (open != null) {
             open.consign(to, frame, waitNanos);
+            return true;
         }
+        return false;
     }
 
     void dispatch() {

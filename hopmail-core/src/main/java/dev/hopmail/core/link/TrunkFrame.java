@@ -1,5 +1,6 @@
 package dev.hopmail.core.link;
 
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Frame;
 
@@ -29,11 +30,16 @@ public sealed interface TrunkFrame extends Frame {
      * @param ordinaryRead the bytes that the sender's member has taken in from that lane, as for {@code bulkRead}
      */
     @Tag(130)
-    record Carriage(Ends ends, Priority priority, long offset, long ordinaryRead, long bulkRead, byte[] bytes)
+    record Carriage(Ends ends, Priority priority, long offset, long ordinaryRead, long bulkRead, Slice bytes)
             implements OfCircuit {
         @Override
         public long orderKey() {
             return priority.ordinal();
+        }
+
+        /** The same frame, with its bytes somewhere else. */
+        Carriage with(Slice sameBytes) {
+            return new Carriage(ends, priority, offset, ordinaryRead, bulkRead, sameBytes);
         }
     }
 

@@ -6,9 +6,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
 import java.util.LinkedHashSet;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +15,10 @@ final class Trunks implements Node {
     private static final long TICK_NANOS = 20_000_000;
     private static final long ALIVE_NANOS = 500_000_000;
 
-    private record Consignment(String server, TrunkFrame.OfCircuit frame, long waitNanos) {}
-
     private final Exchange exchange;
     private final Env env;
     private final Peers peers;
-    private final Queue<Consignment> queue = new ConcurrentLinkedQueue<>();
+    private final TrunkInbox inbox = new TrunkInbox();
     private final Set<Link> unanswered = new LinkedHashSet<>();
     private final Set<String> unreached = new LinkedHashSet<>();
 
@@ -34,22 +30,20 @@ final class Trunks implements Node {
 
     /** From any thread. */
     void consign(String server, TrunkFrame.OfCircuit frame, long waitNanos) {
-        queue.add(new Consignment(server, frame, waitNanos));
+        inbox.add(server, frame, waitNanos);
     }
 
     /** From any thread. */
     void dispatch() {
-        if (!queue.isEmpty()) {
-            env.execute(this::sendQueued);
-        }
+        env.execute(this::sendQueued);
     }
 
     private void sendQueued() {
-        for (Consignment next = queue.poll(); next != null; next = queue.poll()) {
-            if (!peers.send(peers.peer(next.server, Exchange.GROUP), next.frame, next.waitNanos)) {
-                unreached.add(next.server);
+        inbox.drain((server, frame, waitNanos) -> {
+            if (!peers.send(peers.peer(server, Exchange.GROUP), frame, waitNanos)) {
+                unreached.add(server);
             }
-        }
+        });
         unreached.forEach(exchange::lost);
         unreached.clear();
     }
@@ -83,12 +77,6 @@ final class Trunks implements Node {
             peers.closed(link);
             exchange.lost(link.peer().name());
         }
-    }
-
-    /** The leaders that feed it have set the pace already. */
-    @Override
-    public long paceNanos() {
-        return 0;
     }
 
     /** Only a server's link can claim a group. */

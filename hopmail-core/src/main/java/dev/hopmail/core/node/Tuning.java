@@ -9,7 +9,7 @@ package dev.hopmail.core.node;
  * @param hostSilenceMillis the least silence after which a host has failed
  * @param handlerMillis how long a handler may run
  * @param pieceBytes the size of the pieces in which parcels and loads travel
- * @param batchMicros the time between a busy leader's bursts, each of which ends with a batch
+ * @param batchMicros the time between a leader's batches, and between its reads once it is busy
  * @param returnMillis how long a host is fit again before the agents that were moved off it go back
  * @param returnAgents how many such agents a depot has before it sends any back
  */

@@ -40,17 +40,17 @@ final class LoopThread {
 
     private void run() {
         while (!closing) {
-            long pace = Long.MAX_VALUE;
+            long pace = 0;
             for (NodeLoop loop : loops) {
                 if (loop.closing()) {
                     loop.end();
                     remove(loop);
                 } else {
                     loop.burst();
-                    pace = Math.min(pace, loop.node().paceNanos());
+                    pace = Math.max(pace, loop.node().paceNanos());
                 }
             }
-            if (pace > 0 && pace < Long.MAX_VALUE) {
+            if (pace > 0) {
                 pacer.rest(pace, hasOwnTasks());
             }
             io.step(untilNextTimer());

@@ -45,7 +45,7 @@ final class Reception implements TlsConnection.Owner {
             close();
             return;
         }
-        reader.append(bytes.array(), bytes.position(), bytes.remaining());
+        reader.append(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
         Greeting.Hello hello = reader.greeting(Greeting.HELLO, Greeting.MAX_BYTES);
         if (hello != null) {
             decided = true;

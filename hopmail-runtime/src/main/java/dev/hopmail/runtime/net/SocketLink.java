@@ -226,12 +226,12 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         loop.stir();
         secondsSinceRead = 0;
         if (phase == Phase.OPEN) {
-            reader.lend(bytes.array(), bytes.position(), bytes.remaining());
+            reader.lend(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
         } else if (phase == Phase.GREETING) {
             phase = Phase.OPEN;
             transmit(Greeting.encode(Greeting.WELCOME, Greeting.Welcome.YES));
         } else if (phase == Phase.DIALLING) {
-            reader.append(bytes.array(), bytes.position(), bytes.remaining());
+            reader.append(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
             readWelcome();
         }
         try {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.link.Exchange;
 import dev.hopmail.core.link.TrunkFrame;
 import dev.hopmail.core.link.TrunkFrame.Carriage;
@@ -93,7 +94,7 @@ final class ExchangeTest {
                 .putShort((short) frame.length)
                 .put(frame)
                 .array();
-        return new Carriage(new TrunkFrame.Ends(from, 8, 1, 0), Frame.Priority.ORDINARY, 0, 0, 0, record);
+        return new Carriage(new TrunkFrame.Ends(from, 8, 1, 0), Frame.Priority.ORDINARY, 0, 0, 0, Slice.of(record));
     }
 
     private static Carriage carriageOf(long number) {
