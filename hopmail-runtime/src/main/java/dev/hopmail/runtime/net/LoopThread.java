@@ -40,26 +40,31 @@ final class LoopThread {
 
     private void run() {
         while (!closing) {
-            long pace = 0;
-            for (NodeLoop loop : loops) {
-                if (loop.closing()) {
-                    loop.end();
-                    remove(loop);
-                } else {
-                    loop.burst();
-                    pace = Math.max(pace, loop.node().paceNanos());
-                }
-            }
-            if (pace > 0) {
-                pacer.rest(pace, hasOwnTasks());
-            }
-            io.step(untilNextTimer());
+            turn();
         }
         for (NodeLoop loop : loops) {
             loop.end();
         }
         io.stop();
         ended.complete(null);
+    }
+
+    /** A method of its own, or a quiet loop would take minutes to be compiled. */
+    private void turn() {
+        long pace = 0;
+        for (NodeLoop loop : loops) {
+            if (loop.closing()) {
+                loop.end();
+                remove(loop);
+            } else {
+                loop.burst();
+                pace = Math.max(pace, loop.node().paceNanos());
+            }
+        }
+        if (pace > 0) {
+            pacer.rest(pace, hasOwnTasks());
+        }
+        io.step(untilNextTimer());
     }
 
     private boolean hasOwnTasks() {
