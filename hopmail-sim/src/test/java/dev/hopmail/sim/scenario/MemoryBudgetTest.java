@@ -22,6 +22,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One server has little memory, and is a follower in most groups. Whatever agents do, it never holds more than its budget. */
 class MemoryBudgetTest {
@@ -173,8 +175,11 @@ class MemoryBudgetTest {
         assertThat(rig.awaitDiary("typo", 10)).hasSize(10);
     }
 
-    @Test
-    void aCascadeStopsShortOfTheBudget() {
+    /** Where it comes to rest depends on when it starts. Just at the edge, calls for more mail were refused without end. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.013, 0.052})
+    void aCascadeStopsShortOfTheBudget(double delay) {
+        rig.runSeconds(delay);
         List<String> crowd = Rig.numbered("f", 30);
         crowd.forEach(name -> rig.create(name, "host-" + (1 + crowd.indexOf(name) % 6)));
         rig.on("fan", (turn, _) -> {

@@ -25,6 +25,11 @@ public final class MemoryGuard {
         return headroom.spare() < 0;
     }
 
+    /** What must be spare before waiting work is let go, so that it does not start with each flicker of room. */
+    public long margin() {
+        return headroom.budget() / 32;
+    }
+
     /** It shrinks with the room, so that however many agents take theirs, some room stays. */
     public long allowance() {
         long left = headroom.left();

@@ -47,7 +47,9 @@ public final class RoomRequests {
         if (waiting == null || !(mostlyFree(agent) || !agent.outbox().isEmpty())) {
             return;
         }
-        boolean isShort = memory.isShort() && !agent.mailbox().closed();
+        // Mail called for at the very edge would itself make memory short, be refused, and be called for again.
+        boolean isShort =
+                context.headroom().spare() < memory.margin() && !agent.mailbox().closed();
         if (isShort && !memory.wouldConsume(agent)) {
             return;
         }
