@@ -2,6 +2,7 @@ package dev.hopmail.core.depot;
 
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Request;
+import dev.hopmail.core.codec.In;
 import dev.hopmail.core.depot.leader.DepotLeader;
 import dev.hopmail.core.depot.leader.Distributions;
 import dev.hopmail.core.depot.leader.host.Uplinks;
@@ -62,18 +63,13 @@ public final class Depot implements Service<DepotRecord> {
     }
 
     @Override
-    public void applied(int entryBytes) {
-        machine.rules.state.loans.applied(entryBytes);
+    public void applyAll(In records, long micros) {
+        machine.apply(records, micros);
     }
 
     @Override
     public void useRulesOf(int format) {
         machine.rules.format = format;
-    }
-
-    @Override
-    public void expect(List<DepotRecord> records) {
-        machine.lookahead.read(records);
     }
 
     @Override
@@ -186,6 +182,7 @@ public final class Depot implements Service<DepotRecord> {
 
     @Override
     public void tick() {
+        machine.rules.state.tidy();
         uplinks.tick();
         hints.tick(context.env().nanos());
         if (leader != null) {

@@ -18,7 +18,6 @@ import java.util.List;
  */
 final class Batches<R> implements OpenEntry {
     private static final int FULL_BYTES = 1 << 20;
-    private static final int DECODED_RECORDS = 64;
 
     private static final int MAX_UNCOMMITTED = 128;
     private static final long OVERLOAD_BYTES = 48 << 20;
@@ -136,25 +135,9 @@ final class Batches<R> implements OpenEntry {
         }
         In in = entry.in();
         service.useRulesOf(in.readFormat());
-        long stamp = in.readLong();
-        List<R> some = new ArrayList<>(DECODED_RECORDS);
-        while (in.hasMore()) {
-            while (in.hasMore() && some.size() < DECODED_RECORDS) {
-                some.add(layout.read(in, stamp));
-            }
-            applyAll(some, stamp);
-            some.clear();
-        }
-        service.applied(entry.length());
+        service.applyAll(in, in.readLong());
         if (own != null) {
             own.afterwards().forEach(Runnable::run);
-        }
-    }
-
-    private void applyAll(List<R> committed, long stamp) {
-        service.expect(committed);
-        for (R record : committed) {
-            service.apply(record, stamp);
         }
     }
 

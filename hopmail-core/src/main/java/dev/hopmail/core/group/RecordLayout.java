@@ -8,7 +8,7 @@ import dev.hopmail.core.codec.Out;
 public interface RecordLayout<R> {
     void write(Out out, R record, long micros);
 
-    /** The entry never changes, so the record may refer to its bytes. */
+    /** The record may refer to the entry's bytes until it has been applied. */
     R read(In in, long micros);
 
     /** The layout that the records' declarations give. */

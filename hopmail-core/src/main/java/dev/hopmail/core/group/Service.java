@@ -2,6 +2,7 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Request;
+import dev.hopmail.core.codec.In;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -27,11 +28,13 @@ public interface Service<R> {
     /** Gives the format of the entry whose records follow. An old entry must do just what it did when it committed. */
     default void useRulesOf(int format) {}
 
-    /** Shows the records that are about to be applied. It must change nothing. */
-    default void expect(List<R> records) {}
-
-    /** Follows the last record of each entry. */
-    default void applied(int entryBytes) {}
+    /** Applies the records of a committed entry. Its bytes may be used for something else afterwards. */
+    default void applyAll(In records, long micros) {
+        RecordLayout<R> layout = layout();
+        while (records.hasMore()) {
+            apply(layout.read(records, micros), micros);
+        }
+    }
 
     /** As {@code StateMachine.snapshot}. */
     Iterator<byte[]> snapshot(int stepBytes);

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Something that waits in a mailbox. Its sender and number identify it there. */
 public sealed interface Entry {
+    int LETTER = 1;
+
     String sender();
 
     long seq();
@@ -25,7 +27,7 @@ public sealed interface Entry {
     }
 
     /** A message. {@code seq} is its sender's number, or the mailbox's own for an outside sender. */
-    @Tag(1)
+    @Tag(LETTER)
     record Letter(String sender, long seq, long sentMicros, Content content) implements Entry {
         public Letter(String sender, long seq, long sentMicros, Payload payload, @Nullable String traceparent) {
             this(sender, seq, sentMicros, new Content(payload, traceparent));
@@ -46,7 +48,7 @@ public sealed interface Entry {
 
         @Override
         public long footprint() {
-            return Footprint.ENTRY + content.footprint();
+            return content.footprint();
         }
 
         public boolean fromOutside() {

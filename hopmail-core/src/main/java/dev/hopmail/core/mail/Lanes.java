@@ -1,17 +1,32 @@
 package dev.hopmail.core.mail;
 
+import static dev.hopmail.core.store.NameTables.ABSENT;
+
+import dev.hopmail.core.codec.In;
+import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Since;
-import dev.hopmail.core.store.NameTable;
+import dev.hopmail.core.codec.Slice;
+import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.store.Bytes;
+import dev.hopmail.core.store.Name;
+import dev.hopmail.core.store.NameTables;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** The last number saved from each recent sender. They travel with the mailbox, or a retry after a hop would act twice. */
+/**
+ * The last number saved from each recent sender. They travel with the mailbox, or a retry after a hop would act twice. A
+ * view of its agent's {@link MailHeader}.
+ */
 public final class Lanes {
     /** Stands for no previous mail, and for an unknown lane. Real numbers are positive. */
-    public static final long NONE = NameTable.ABSENT;
+    public static final long NONE = 0;
 
     public static final long UNVOUCHED = -1;
+
+    private static final byte[] NO_NUMBER = new byte[Long.BYTES];
+    private static final int USUAL_PACKED_BYTES = 24;
 
     /** What to do with arriving mail. */
     public enum Verdict {
@@ -23,43 +38,50 @@ public final class Lanes {
 
     /** The lanes as they travel. */
     public record Image(
-            Map<String, Long> last,
+            PackedLanes last,
             long floor,
             long sweeps,
             @Since(3) Map<String, Long> barred) {}
 
-    private final MailStore store;
-    private final NameTable last;
-    // At least the last number of every forgotten lane. Unknown mail at or below it may be a repeat.
-    private long floor;
-    // Rises whenever a lane is forgotten, which voids every earlier vouching.
-    private long sweeps;
-    // For a known lane, the number up to which its sender has recalled what is unsaved.
-    private Map<String, Long> barred = Map.of();
+    private final MailHeader agent;
 
-    public Lanes(Image image, MailStore store) {
-        this.store = store;
-        last = new NameTable(image.last().size());
-        image.last().forEach(last::put);
-        store.lanes += last.size();
-        floor = image.floor();
-        sweeps = image.sweeps();
-        if (!image.barred().isEmpty()) {
-            barred = new TreeMap<>(image.barred());
+    Lanes(MailHeader agent) {
+        this.agent = agent;
+    }
+
+    /** Fills a new agent's. */
+    public void restore(Image image) {
+        In in = image.last().bytes().in();
+        int count = in.readCount();
+        agent.lanes = tables().create(count, in.remaining());
+        for (Name sender = new Name(); count > 0; count--) {
+            advance(sender.set(in.array(), in.skipBytes(), in.position()), in.readLong());
         }
+        agent.floor = image.floor();
+        agent.sweeps = image.sweeps();
+        agent.barred = image.barred().isEmpty() ? null : new TreeMap<>(image.barred());
     }
 
-    /**
-     * For lanes that will not change again. Sorted, so that every member encodes a parcel to the same bytes, but only if
-     * it comes to that: usually the leader alone does.
-     */
-    public Image frozenImage() {
-        return new Image(last.asSortedMap(), floor, sweeps, barred);
+    /** A parcel's must be sorted, so that every member encodes it to the same bytes. */
+    public Image image(boolean sorted) {
+        Out out = new Out(USUAL_PACKED_BYTES * (size() + 1));
+        out.writeInt(size());
+        Name sender = new Name();
+        for (int lane : tables().items(agent.lanes, sorted)) {
+            tables().name(agent.lanes, lane, sender).writeTo(out);
+            out.writeLong(lastOf(lane));
+        }
+        PackedLanes last = new PackedLanes(new Slice(out.array(), 0, out.size()));
+        return new Image(
+                last, agent.floor, agent.sweeps, agent.barred == null ? Map.of() : new TreeMap<>(agent.barred));
     }
 
-    /** Cheaper than an image, but in no order, and only good until the next change. */
-    public Image view() {
-        return new Image(last.asMap(), floor, sweeps, barred);
+    private NameTables tables() {
+        return agent.store.tables;
+    }
+
+    private long lastOf(int lane) {
+        return Bytes.longAt(tables().array(agent.lanes), tables().dataFrom(agent.lanes, lane));
     }
 
     /**
@@ -68,7 +90,7 @@ public final class Lanes {
      * @param prev the sender's previous unacknowledged number to this agent
      * @param vouched the count of sweeps with which the sender vouched for it
      */
-    public Verdict judge(String sender, long seq, long prev, long vouched) {
+    public Verdict judge(Name sender, long seq, long prev, long vouched) {
         long saved = last(sender);
         if (seq <= saved) {
             return Verdict.REPEAT;
@@ -76,75 +98,108 @@ public final class Lanes {
         if (prev > saved) {
             return Verdict.EARLY;
         }
-        if (saved == NONE && seq <= floor && vouched != sweeps) {
+        if (saved == NONE && seq <= agent.floor && vouched != agent.sweeps) {
             return Verdict.DOUBT;
         }
-        return !barred.isEmpty() && seq <= barred.getOrDefault(sender, NONE) ? Verdict.DOUBT : Verdict.NEXT;
+        return agent.barred != null && seq <= agent.barred.getOrDefault(sender.toString(), NONE)
+                ? Verdict.DOUBT
+                : Verdict.NEXT;
+    }
+
+    public Verdict judge(String sender, long seq, long prev, long vouched) {
+        return judge(Name.of(sender), seq, prev, vouched);
     }
 
     /** Puts all of a sender's unsaved mail up to that number in doubt. Its sender never vouches for it, so it is never saved. */
     public void bar(String sender, long through) {
         long saved = last(sender);
         if (saved == NONE) {
-            floor = Math.max(floor, through);
-            sweeps++;
+            agent.floor = Math.max(agent.floor, through);
+            agent.sweeps++;
         } else if (saved < through) {
-            barred = barred.isEmpty() ? new TreeMap<>() : barred;
-            barred.merge(sender, through, Math::max);
+            agent.barred = Objects.requireNonNullElseGet(agent.barred, TreeMap::new);
+            agent.barred.merge(sender, through, Math::max);
         }
     }
 
-    public void advance(String sender, long seq) {
-        int before = last.size();
-        last.put(sender, seq);
-        store.lanes += last.size() - before;
+    public void advance(Name sender, long seq) {
+        Invariant.check(seq > NONE, "a positive number");
+        int lane = tables().find(agent.lanes, sender);
+        if (lane == ABSENT) {
+            agent.lanes = tables().put(agent.lanes, sender, NO_NUMBER, 0, Long.BYTES);
+            agent.store.lanes++;
+            lane = tables().find(agent.lanes, sender);
+        }
+        Bytes.putLong(tables().array(agent.lanes), tables().dataFrom(agent.lanes, lane), seq);
     }
 
     /** Forgets a lane if its sender has settled all of it, and says whether it did. */
-    public boolean forget(String sender, long mark) {
-        long saved = last(sender);
-        if (saved == NONE || saved > mark) {
+    public boolean forget(Name sender, long mark) {
+        int lane = tables().find(agent.lanes, sender);
+        if (lane == ABSENT || lastOf(lane) > mark) {
             return false;
         }
-        last.remove(sender);
-        store.lanes--;
-        floor = Math.max(floor, saved);
-        if (barred.containsKey(sender)) {
-            floor = Math.max(floor, barred.remove(sender));
+        agent.floor = Math.max(agent.floor, lastOf(lane));
+        Long bar = agent.barred == null ? null : agent.barred.remove(sender.toString());
+        if (bar != null) {
+            agent.floor = Math.max(agent.floor, bar);
         }
-        sweeps++;
+        agent.lanes = tables().remove(agent.lanes, lane);
+        agent.store.lanes--;
+        agent.sweeps++;
         return true;
     }
 
-    /** Numbers are drawn from clocks, so a lane's last number tells how long it has been idle. */
-    public void forEachIdle(long sinceMicros, Consumer<String> action) {
-        last.forEach(seq -> seq < sinceMicros, (sender, _) -> action.accept(sender));
+    /** Numbers are drawn from clocks, so a lane's last number tells how long it has been idle. It must change no lane. */
+    public void forEachIdle(long sinceMicros, Consumer<Name> action) {
+        Name sender = new Name();
+        for (int lane = tables().first(agent.lanes); lane != ABSENT; lane = tables().next(agent.lanes, lane)) {
+            if (lastOf(lane) < sinceMicros) {
+                action.accept(tables().name(agent.lanes, lane, sender));
+            }
+        }
+    }
+
+    public long last(Name sender) {
+        int lane = tables().find(agent.lanes, sender);
+        return lane == ABSENT ? NONE : lastOf(lane);
     }
 
     public long last(String sender) {
-        return last.get(sender);
+        return last(Name.of(sender));
     }
 
-    /** As {@link NameTable#peekSlot}. */
+    /** As {@link NameTables#peekSlot}. */
     public long peekSlot(int senderHash) {
-        return last.peekSlot(senderHash);
+        return tables().peekSlot(agent.lanes, senderHash);
     }
 
-    /** As {@link NameTable#peekEntry}. */
+    /** As {@link NameTables#peekItem}. */
     public long peekEntry(int senderHash) {
-        return last.peekEntry(senderHash);
+        return tables().peekItem(agent.lanes, senderHash);
     }
 
-    /** Takes its lanes out of the totals, when its agent leaves. A parcel may still read them. */
+    /** Frees its block, when its agent leaves. */
     public void discard() {
-        store.lanes -= last.size();
+        agent.store.lanes -= size();
+        agent.lanes = tables().clear(agent.lanes);
+    }
+
+    /** As {@link NameTables#move}. */
+    public void move() {
+        agent.lanes = tables().move(agent.lanes);
+    }
+
+    /** As {@link NameTables#usedBytes}. */
+    public long usedBytes() {
+        return tables().usedBytes(agent.lanes);
     }
 
     public long sweeps() {
-        return sweeps;
+        return agent.sweeps;
     }
 
     public int size() {
-        return last.size();
+        return tables().size(agent.lanes);
     }
 }

@@ -1,16 +1,21 @@
 package dev.hopmail.core.mail;
 
+import dev.hopmail.core.store.Arena;
 import dev.hopmail.core.store.Footprint;
+import dev.hopmail.core.store.NameTables;
 import dev.hopmail.core.store.Slab;
 
-/** What the mailboxes, outboxes and lanes of one depot share: a slab, and running totals that each keeps up to date. */
+/** What the agents of one depot share: the arena that holds their bytes, and running totals that each keeps up to date. */
 public final class MailStore {
+    public final Arena arena = new Arena();
+    public final NameTables tables = new NameTables(arena);
+
     final Slab slab = new Slab();
 
     long inMailboxes;
     long inOutboxes;
     long lanes;
-    long queuesFootprint;
+    private long footprint;
 
     public long inMailboxes() {
         return inMailboxes;
@@ -24,7 +29,12 @@ public final class MailStore {
         return lanes;
     }
 
+    /** Counts a change in a mailbox, an outbox or an agent's values and timers. */
+    public void grow(long moreFootprint) {
+        footprint += moreFootprint;
+    }
+
     public long footprint() {
-        return queuesFootprint + Footprint.ITEM * lanes;
+        return footprint + Footprint.ITEM * lanes;
     }
 }

@@ -1,15 +1,32 @@
 package dev.hopmail.core.mail;
 
+import static dev.hopmail.core.store.Arena.NONE;
+
 import dev.hopmail.core.codec.Since;
+import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.store.Arena;
+import dev.hopmail.core.store.Footprint;
+import dev.hopmail.core.store.Name;
 import dev.hopmail.core.store.Slab;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** An agent's committed sends that are not yet known to be saved, by receiver. */
+/**
+ * An agent's committed sends that are not yet known to be saved. A view of its {@link MailHeader}.
+ *
+ * <p>Most letters are settled within milliseconds, and wait in one short list that needs no objects. A receiver's letters
+ * move from there to a {@link ReceiverQueue} when anyone asks for that. Members differ in which have moved, so no rule
+ * may depend on it, or on the order of the queues.
+ */
 public final class Outbox {
     /** One send. */
     public record Outgoing(Entry.Letter letter, @Nullable Spawn spawn) {}
@@ -20,99 +37,214 @@ public final class Outbox {
             long issued,
             @Since(3) List<Recall> recalls) {}
 
-    private final MailStore store;
-    private final Slab slab;
-    // Holds the one queue itself, or a map once there have been several.
-    private int slot = Slab.NONE;
-    // Survives hops, so that no number is ever used twice whatever the clocks do.
-    private long issued;
-    private long footprint;
-    private int size;
-    /** By receiver. They end when the outbox is next empty. */
-    private Map<String, Recall> recalls = Map.of();
+    private static final int MOST_LISTED = 16;
 
-    public Outbox(Image image, MailStore store) {
-        this.store = store;
-        this.slab = store.slab;
-        image.queues().forEach((receiver, waiting) -> waiting.forEach(outgoing -> add(receiver, outgoing)));
-        issued = image.issued();
+    private final MailHeader agent;
+
+    Outbox(MailHeader agent) {
+        this.agent = agent;
+    }
+
+    /** Fills a new agent's. */
+    public void restore(Image image) {
+        image.queues().forEach((receiver, waiting) -> {
+            for (Outgoing outgoing : waiting) {
+                Entry.Letter letter = outgoing.letter();
+                EncodedContent content = EncodedContent.of(letter.content());
+                add(Name.of(receiver), letter.seq(), letter.sentMicros(), content, outgoing.spawn());
+            }
+        });
+        agent.issued = image.issued();
         image.recalls().forEach(this::keep);
     }
 
+    /** In the order of each queue's oldest letter, so that every member encodes a parcel to the same bytes. */
     public Image image() {
+        if (isEmpty()) {
+            return new Image(Map.of(), agent.issued, List.of());
+        }
         Map<String, List<Outgoing>> queues = new LinkedHashMap<>();
-        queues().forEach(queue -> queues.put(queue.receiver(), queue.copy()));
-        return new Image(queues, issued, List.copyOf(recalls.values()));
+        letters().sorted(Comparator.comparingLong(StoredEntry::seq)).forEach(letter -> {
+            ReceiverQueue queue = existingQueue(letter.peer(new Name()));
+            queues.computeIfAbsent(letter.peer(), _ -> new ArrayList<>())
+                    .add(
+                            queue == null
+                                    ? new Outgoing(letter.toLetter(agent.name), null)
+                                    : queue.get(queue.indexOf(letter.seq())));
+        });
+        return new Image(queues, agent.issued, agent.recalls == null ? List.of() : List.copyOf(agent.recalls.values()));
+    }
+
+    private Stream<StoredEntry> letters() {
+        return Stream.concat(
+                StoredEntry.list(arena(), agent.oldestListed),
+                existingQueues().stream()
+                        .flatMap(queue -> IntStream.range(0, queue.size()).mapToObj(queue::entry)));
+    }
+
+    private Arena arena() {
+        return agent.store.arena;
+    }
+
+    private StoredEntry at(int address) {
+        return new StoredEntry(arena(), address);
     }
 
     public long issue(long micros) {
-        issued = Math.max(issued + 1, micros);
-        return issued;
+        agent.issued = Math.max(agent.issued + 1, micros);
+        return agent.issued;
     }
 
     public long issued() {
-        return issued;
+        return agent.issued;
     }
 
-    public ReceiverQueue add(String receiver, Outgoing outgoing) {
-        ReceiverQueue queue = queueFor(receiver);
-        if (queue == null) {
-            queue = new ReceiverQueue(receiver);
-            keep(queue);
+    /** Adds a letter, with a copy of its content. Says whether it is listed, and the only one to its receiver. */
+    public boolean add(Name receiver, long seq, long sentMicros, EncodedContent content, @Nullable Spawn spawn) {
+        int address = StoredEntry.store(arena(), receiver, seq, sentMicros, content);
+        int listed = 0;
+        int last = NONE;
+        boolean alone = true;
+        for (int other = agent.oldestListed; other != NONE; other = at(other).next()) {
+            listed++;
+            last = other;
+            alone &= !at(other).hasPeer(receiver);
         }
-        count(queue, -1);
-        queue.add(outgoing);
-        count(queue, 1);
-        return queue;
+        if (spawn != null || listed == MOST_LISTED || existingQueue(receiver) != null) {
+            ReceiverQueue queue = queueFor(receiver);
+            addTo(queue == null ? newQueue(receiver.toString()) : queue, address, spawn);
+            return false;
+        }
+        link(last, address);
+        count(1, content.footprint + (alone ? Footprint.QUEUE : 0L));
+        return alone;
     }
 
-    /** Takes a queue out of the counts before it changes, with a sign of -1, or puts it back. */
-    private void count(ReceiverQueue queue, int sign) {
-        count(sign * queue.size(), sign * queue.footprint());
+    private void link(int before, int address) {
+        if (before == NONE) {
+            agent.oldestListed = address;
+        } else {
+            at(before).link(address);
+        }
+    }
+
+    /** The letter for which {@link #add} has just said yes. */
+    public StoredEntry newestListed() {
+        int address = agent.oldestListed;
+        Invariant.check(address != NONE, "an outbox has the letter that was just added");
+        while (at(address).next() != NONE) {
+            address = at(address).next();
+        }
+        return at(address);
+    }
+
+    private void addTo(ReceiverQueue queue, int address, @Nullable Spawn spawn) {
+        long before = queue.footprint();
+        queue.add(address, spawn);
+        count(1, queue.footprint() - before);
     }
 
     private void count(int more, long moreFootprint) {
-        size += more;
-        footprint += moreFootprint;
-        store.inOutboxes += more;
-        store.queuesFootprint += moreFootprint;
+        agent.outboxSize += more;
+        agent.outboxFootprint += moreFootprint;
+        agent.store.inOutboxes += more;
+        agent.store.grow(moreFootprint);
+        if (agent.outboxSize == 0 && agent.recalls != null) {
+            agent.recalls = null;
+        }
     }
 
-    private void keep(ReceiverQueue queue) {
-        if (slot == Slab.NONE) {
-            slot = slab.put(queue);
-            return;
+    private ReceiverQueue newQueue(String receiver) {
+        ReceiverQueue queue = new ReceiverQueue(agent, receiver);
+        Slab slab = agent.store.slab;
+        if (agent.queues == Slab.NONE) {
+            agent.queues = slab.put(queue);
+            return queue;
         }
-        if (slab.get(slot) instanceof ReceiverQueue lone) {
-            slab.set(slot, new LinkedHashMap<>(Map.of(lone.receiver(), lone)));
+        if (slab.get(agent.queues) instanceof ReceiverQueue lone) {
+            slab.set(agent.queues, new LinkedHashMap<>(Map.of(lone.receiver(), lone)));
         }
-        several().put(queue.receiver(), queue);
+        several().put(receiver, queue);
+        return queue;
     }
 
     @SuppressWarnings("unchecked")
     private Map<String, ReceiverQueue> several() {
-        return (Map<String, ReceiverQueue>) slab.get(slot);
+        return (Map<String, ReceiverQueue>) agent.store.slab.get(agent.queues);
+    }
+
+    private Collection<ReceiverQueue> existingQueues() {
+        if (agent.queues == Slab.NONE) {
+            return List.of();
+        }
+        return agent.store.slab.get(agent.queues) instanceof ReceiverQueue lone
+                ? List.of(lone)
+                : several().values();
+    }
+
+    private @Nullable ReceiverQueue existingQueue(Name receiver) {
+        if (agent.queues == Slab.NONE) {
+            return null;
+        }
+        if (agent.store.slab.get(agent.queues) instanceof ReceiverQueue lone) {
+            return lone.entry(0).hasPeer(receiver) ? lone : null;
+        }
+        return several().get(receiver.toString());
+    }
+
+    private int oldestListedTo(Name receiver) {
+        int address = agent.oldestListed;
+        while (address != NONE && !at(address).hasPeer(receiver)) {
+            address = at(address).next();
+        }
+        return address;
+    }
+
+    private int listedWith(long seq) {
+        int address = agent.oldestListed;
+        while (address != NONE && at(address).seq() != seq) {
+            address = at(address).next();
+        }
+        return address;
+    }
+
+    /** Moves that letter, and all others to its receiver, from the list to a queue. No count changes. */
+    private ReceiverQueue enqueue(StoredEntry like) {
+        ReceiverQueue queue = newQueue(like.peer());
+        int before = NONE;
+        for (int address = agent.oldestListed;
+                address != NONE;
+                address = at(address).next()) {
+            if (at(address).hasPeerOf(like)) {
+                link(before, at(address).next());
+                queue.add(address, null);
+            } else {
+                before = address;
+            }
+        }
+        return queue;
+    }
+
+    public boolean hasMailFor(Name receiver) {
+        return oldestListedTo(receiver) != NONE || existingQueue(receiver) != null;
+    }
+
+    public @Nullable ReceiverQueue queueFor(Name receiver) {
+        int listed = oldestListedTo(receiver);
+        return listed == NONE ? existingQueue(receiver) : enqueue(at(listed));
     }
 
     public @Nullable ReceiverQueue queueFor(String receiver) {
-        if (slot == Slab.NONE) {
-            return null;
-        }
-        if (slab.get(slot) instanceof ReceiverQueue lone) {
-            return lone.receiver().equals(receiver) ? lone : null;
-        }
-        return several().get(receiver);
+        return isEmpty() ? null : queueFor(Name.of(receiver));
     }
 
-    /** The queue that holds the letter with that number. It looks at each, the oldest first. */
+    /** The queue that holds the letter with that number. It may look at each. */
     public @Nullable ReceiverQueue queueWith(long seq) {
-        if (slot == Slab.NONE) {
-            return null;
+        int listed = listedWith(seq);
+        if (listed != NONE) {
+            return enqueue(at(listed));
         }
-        if (slab.get(slot) instanceof ReceiverQueue lone) {
-            return lone.indexOf(seq) >= 0 ? lone : null;
-        }
-        for (ReceiverQueue queue : several().values()) {
+        for (ReceiverQueue queue : existingQueues()) {
             if (queue.indexOf(seq) >= 0) {
                 return queue;
             }
@@ -120,105 +252,151 @@ public final class Outbox {
         return null;
     }
 
-    /** Brings its fields into the cache, since they may lie in two lines. The result means nothing. */
-    public long peekHeader() {
-        return issued + (hasRecalls() ? 1 : 0);
+    /** All its letters are in these. */
+    public Collection<ReceiverQueue> queues() {
+        while (agent.oldestListed != NONE) {
+            enqueue(at(agent.oldestListed));
+        }
+        return existingQueues();
     }
 
-    /** Brings a lone queue into the cache. The result means nothing. */
-    public long peek() {
-        return slot != Slab.NONE && slab.get(slot) instanceof ReceiverQueue lone ? lone.peek() : 0;
-    }
-
-    /** False only if no queue is {@link ReceiverQueue#backlogged}. */
-    public boolean mayBeBacklogged() {
-        return size >= ReceiverQueue.BACKLOG_MESSAGES || footprint >= ReceiverQueue.BACKLOG_BYTES;
-    }
-
-    public boolean isEmpty() {
-        return slot == Slab.NONE;
+    /** As {@link #settle}, if the letter with that number is listed. Says whether it was. */
+    public boolean settleListed(long seq) {
+        int saved = listedWith(seq);
+        if (saved == NONE) {
+            return false;
+        }
+        boolean more = false;
+        int before = NONE;
+        for (int address = agent.oldestListed, next; address != NONE; address = next) {
+            StoredEntry letter = at(address);
+            next = letter.next();
+            boolean sameReceiver = address == saved || letter.hasPeerOf(at(saved));
+            if (sameReceiver && letter.seq() <= seq) {
+                link(before, next);
+                count(-1, -letter.footprint());
+                if (address != saved) {
+                    arena().free(address, letter.length());
+                }
+            } else {
+                more |= sameReceiver;
+                before = address;
+            }
+        }
+        arena().free(saved, at(saved).length());
+        count(0, more ? 0 : -Footprint.QUEUE);
+        return true;
     }
 
     /** Removes what the receiver has saved: everything up to {@code seq}. */
     public void settle(ReceiverQueue queue, long seq) {
-        count(queue, -1);
-        queue.removeThrough(seq);
-        count(queue, 1);
-        dropIfEmpty(queue);
+        remove(queue, 0, queue.indexAfter(seq));
     }
 
     /** Removes refused mail, from {@code seq} through the other number. Nothing if {@code seq} is not here. */
     public List<Outgoing> recall(ReceiverQueue queue, long seq, long through) {
-        count(queue, -1);
-        List<Outgoing> recalled = queue.remove(seq, through);
-        count(queue, 1);
-        dropIfEmpty(queue);
+        int from = queue.indexOf(seq);
+        if (from < 0) {
+            return List.of();
+        }
+        List<Outgoing> recalled = queue.copy(from, queue.indexAfter(through));
+        remove(queue, from, from + recalled.size());
         return recalled;
     }
 
-    private void dropIfEmpty(ReceiverQueue queue) {
+    private void remove(ReceiverQueue queue, int from, int until) {
+        long before = queue.footprint();
+        queue.remove(from, until);
+        count(from - until, queue.footprint() - before);
         if (queue.size() > 0) {
             return;
         }
-        if (slab.get(slot) instanceof ReceiverQueue || several().size() == 1) {
-            discard();
+        if (agent.store.slab.get(agent.queues) instanceof ReceiverQueue
+                || several().size() == 1) {
+            agent.queues = agent.store.slab.release(agent.queues);
         } else {
             several().remove(queue.receiver());
         }
     }
 
-    /** Frees its share of the slab, when it is empty or its agent leaves. */
+    /** Frees its blocks, when its agent leaves. */
     public void discard() {
-        slot = slab.release(slot);
-        count(-size, -footprint);
-        if (hasRecalls()) {
-            recalls = Map.of();
-        }
+        List.copyOf(queues()).forEach(queue -> remove(queue, 0, queue.size()));
+    }
+
+    /** As {@link Arena#move}. */
+    public void move() {
+        agent.oldestListed = StoredEntry.moveList(arena(), agent.oldestListed);
+        existingQueues().forEach(ReceiverQueue::move);
+    }
+
+    /** Its part of {@link Arena#usedBytes}. Checks its size on the way. */
+    public long usedBytes() {
+        Invariant.check(letters().count() == size(), "an outbox counts its letters");
+        return letters().mapToLong(StoredEntry::length).sum();
+    }
+
+    /** Brings its oldest listed letter into the cache, and a lone queue. The result means nothing. */
+    public long peek() {
+        return arena().peek(agent.oldestListed, 0)
+                + (long) arena().peek(agent.oldestListed, Arena.UNIT_BYTES - 1)
+                + (agent.queues != Slab.NONE && agent.store.slab.get(agent.queues) instanceof ReceiverQueue lone
+                        ? lone.peek()
+                        : 0);
+    }
+
+    /** False only if no queue is {@link ReceiverQueue#backlogged}. */
+    public boolean mayBeBacklogged() {
+        return size() >= ReceiverQueue.BACKLOG_MESSAGES || footprint() >= ReceiverQueue.BACKLOG_BYTES;
+    }
+
+    public boolean isEmpty() {
+        return size() == 0;
     }
 
     /** Marks all that waits now for that receiver, or for any if it is empty. */
     public void orderRecall(String receiver, boolean discard) {
         if (receiver.isEmpty()) {
-            recalls = Map.of();
+            agent.recalls = null;
         }
-        keep(new Recall(receiver, issued, discard));
+        keep(new Recall(receiver, agent.issued, discard));
     }
 
     private void keep(Recall order) {
-        recalls = recalls.isEmpty() ? new TreeMap<>() : recalls;
-        recalls.put(order.receiver(), order);
+        agent.recalls = Objects.requireNonNullElseGet(agent.recalls, TreeMap::new);
+        agent.recalls.put(order.receiver(), order);
     }
 
     public boolean hasRecalls() {
-        return !recalls.isEmpty();
+        return agent.recalls != null;
     }
 
     /** The latest order that covers that message, if any. */
     public @Nullable Recall recallOf(ReceiverQueue queue, long seq) {
-        Recall order = recalls.getOrDefault(queue.receiver(), recalls.get(""));
+        Map<String, Recall> recalls = agent.recalls;
+        Recall order = recalls == null ? null : recalls.getOrDefault(queue.receiver(), recalls.get(""));
         return order != null && seq <= order.through() ? order : null;
     }
 
     public long footprint() {
-        return footprint;
+        return agent.outboxFootprint;
     }
 
     /** No number at or below the mark will ever be sent to that receiver again. */
-    public long mark(String receiver) {
-        ReceiverQueue queue = queueFor(receiver);
-        return queue == null ? issued : queue.seq(0) - 1;
+    public long mark(Name receiver) {
+        int listed = oldestListedTo(receiver);
+        if (listed != NONE) {
+            return at(listed).seq() - 1;
+        }
+        ReceiverQueue queue = existingQueue(receiver);
+        return queue == null ? agent.issued : queue.seq(0) - 1;
     }
 
-    public Collection<ReceiverQueue> queues() {
-        if (slot == Slab.NONE) {
-            return List.of();
-        }
-        return slab.get(slot) instanceof ReceiverQueue lone
-                ? List.of(lone)
-                : several().values();
+    public long mark(String receiver) {
+        return mark(Name.of(receiver));
     }
 
     public int size() {
-        return size;
+        return agent.outboxSize;
     }
 }

@@ -1,11 +1,16 @@
 package dev.hopmail.core.mail;
 
+import dev.hopmail.core.store.Arena;
 import dev.hopmail.core.store.Footprint;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The part of an outbox that is for one receiver, oldest first. */
+/** The part of an outbox that is for one receiver, oldest first. It is empty for good once it has left its outbox. */
 public final class ReceiverQueue {
     /** The leader's record of what it has transmitted. */
     public interface Tracker {
@@ -16,11 +21,15 @@ public final class ReceiverQueue {
     static final int BACKLOG_MESSAGES = 1_000;
     public static final int BACKLOG_BYTES = 4 << 20;
 
+    private final MailHeader sender;
     private final String receiver;
-    private final List<Outbox.Outgoing> queue = new ArrayList<>(1);
-    // Letters before this one have been settled. They are removed in bulk, so that a long queue settles as cheaply as a
-    // short.
+    // Its letters' blocks are those from head to end.
+    private int[] addresses = new int[2];
     private int head;
+    private int end;
+    /** By number. */
+    private @Nullable Map<Long, Spawn> spawns;
+
     private long bytes;
     private long footprint;
     // Of all that it has ever held. They spare most searches a look at the letters.
@@ -30,56 +39,62 @@ public final class ReceiverQueue {
     /** Not replicated. It is kept here to spare each acknowledgment a lookup. */
     public @Nullable Tracker tracker;
 
-    ReceiverQueue(String receiver) {
+    ReceiverQueue(MailHeader sender, String receiver) {
+        this.sender = sender;
         this.receiver = receiver;
     }
 
-    void add(Outbox.Outgoing outgoing) {
-        queue.add(outgoing);
-        highestSeq = outgoing.letter().seq();
+    private Arena arena() {
+        return sender.store.arena;
+    }
+
+    /** Takes over a letter's block. */
+    void add(int address, @Nullable Spawn spawn) {
+        if (end == addresses.length) {
+            addresses = Arrays.copyOfRange(addresses, head, head + 2 * size() + 2);
+            end -= head;
+            head = 0;
+        }
+        addresses[end++] = address;
+        StoredEntry letter = new StoredEntry(arena(), address);
+        highestSeq = letter.seq();
         lowestSeq = Math.min(lowestSeq, highestSeq);
-        bytes += outgoing.letter().bytes();
-        footprint += outgoing.letter().footprint();
-    }
-
-    void removeThrough(long seq) {
-        while (size() > 0 && seq(0) <= seq) {
-            get(0).letter().content().release();
-            // The newest stands in, so that the settled letter can be collected.
-            uncount(queue.set(head++, queue.getLast()));
-        }
-        if (size() == 0) {
-            queue.clear();
-            head = 0;
-        } else if (head > size()) {
-            queue.subList(0, head).clear();
-            head = 0;
+        bytes += letter.bytes();
+        footprint += letter.footprint();
+        if (spawn != null) {
+            spawns = spawns == null ? new HashMap<>() : spawns;
+            spawns.put(highestSeq, spawn);
         }
     }
 
-    List<Outbox.Outgoing> remove(long seq, long through) {
-        int index = indexOf(seq);
-        if (index < 0) {
-            return List.of();
+    /** Removes the letters from one position until another. A long queue settles as cheaply as a short. */
+    void remove(int from, int until) {
+        for (int index = from; index < until; index++) {
+            StoredEntry letter = entry(index);
+            bytes -= letter.bytes();
+            footprint -= letter.footprint();
+            if (spawns != null) {
+                spawns.remove(letter.seq());
+            }
+            arena().free(letter.address, letter.length());
         }
-        List<Outbox.Outgoing> range = queue.subList(head + index, head + indexAfter(through));
-        List<Outbox.Outgoing> removed = List.copyOf(range);
-        removed.forEach(this::uncount);
-        range.clear();
-        return removed;
-    }
-
-    private void uncount(Outbox.Outgoing outgoing) {
-        bytes -= outgoing.letter().bytes();
-        footprint -= outgoing.letter().footprint();
+        System.arraycopy(addresses, head, addresses, head + until - from, from);
+        head += until - from;
     }
 
     long footprint() {
         return size() == 0 ? 0 : Footprint.QUEUE + footprint;
     }
 
-    List<Outbox.Outgoing> copy() {
-        return List.copyOf(queue.subList(head, queue.size()));
+    List<Outbox.Outgoing> copy(int from, int until) {
+        return IntStream.range(from, until).mapToObj(this::get).toList();
+    }
+
+    /** As {@link Arena#move}. */
+    void move() {
+        for (int at = head; at < end; at++) {
+            addresses[at] = StoredEntry.move(arena(), addresses[at]);
+        }
     }
 
     /** The position of that number, or -1. */
@@ -107,23 +122,37 @@ public final class ReceiverQueue {
 
     /** Brings its oldest letter and its tracker into the cache. The result means nothing. */
     long peek() {
-        return get(0).letter().bytes() + (tracker == null ? 0 : tracker.peek());
+        return bytes(0) + (tracker == null ? 0 : tracker.peek());
     }
 
     public String receiver() {
         return receiver;
     }
 
+    public StoredEntry entry(int index) {
+        return new StoredEntry(arena(), addresses[head + Objects.checkIndex(index, size())]);
+    }
+
+    /** A copy, with its payload. */
     public Outbox.Outgoing get(int index) {
-        return queue.get(head + index);
+        return new Outbox.Outgoing(entry(index).toLetter(sender.name), spawn(index));
     }
 
     public long seq(int index) {
-        return get(index).letter().seq();
+        return entry(index).seq();
+    }
+
+    /** The length of that letter's payload. */
+    public int bytes(int index) {
+        return entry(index).bytes();
+    }
+
+    public @Nullable Spawn spawn(int index) {
+        return spawns == null ? null : spawns.get(seq(index));
     }
 
     public int size() {
-        return queue.size() - head;
+        return end - head;
     }
 
     public long bytes() {

@@ -6,20 +6,26 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds items by their names, with linear probing. Unlike a {@code HashMap}, a miss reads one cache line and no item. */
 public final class NameIndex<T> extends AbstractCollection<T> {
+    /** How items are named. */
+    public interface Naming<T> {
+        Name nameOf(T item);
+
+        boolean isNamed(T item, Name name);
+    }
+
     private static final int FREE = 0;
 
-    private final Function<T, String> nameOf;
+    private final Naming<T> naming;
     private int[] hashes = new int[16];
     private @Nullable Object[] items = new Object[16];
     private int size;
 
-    public NameIndex(Function<T, String> nameOf) {
-        this.nameOf = nameOf;
+    public NameIndex(Naming<T> naming) {
+        this.naming = naming;
     }
 
     @SuppressWarnings("unchecked")
@@ -33,30 +39,29 @@ public final class NameIndex<T> extends AbstractCollection<T> {
     }
 
     /** The name's slot, or the free one where it would go. */
-    private int find(String name) {
-        int hash = hash(name.hashCode());
+    private int find(Name name) {
+        int hash = hash(name.hash());
         int mask = hashes.length - 1;
         int slot = hash & mask;
         while (hashes[slot] != FREE
-                && !(hashes[slot] == hash
-                        && nameOf.apply(Objects.requireNonNull(item(slot))).equals(name))) {
+                && !(hashes[slot] == hash && naming.isNamed(Objects.requireNonNull(item(slot)), name))) {
             slot = (slot + 1) & mask;
         }
         return slot;
     }
 
-    public @Nullable T get(String name) {
+    public @Nullable T get(Name name) {
         int slot = find(name);
         return hashes[slot] == FREE ? null : item(slot);
     }
 
-    /** Brings the slot of the name with that {@code hashCode} into the cache. The result means nothing. */
+    /** Brings the slot of the name with that hash into the cache. The result means nothing. */
     public long peek(int nameHash) {
         int slot = hash(nameHash) & (hashes.length - 1);
         return hashes[slot] + (items[slot] == null ? 0L : 1L);
     }
 
-    /** Probably the item whose name has that {@code hashCode}, without reading it. For reading ahead. */
+    /** Probably the item whose name has that hash, without reading it. For reading ahead. */
     public @Nullable T guess(int nameHash) {
         int hash = hash(nameHash);
         int mask = hashes.length - 1;
@@ -74,18 +79,18 @@ public final class NameIndex<T> extends AbstractCollection<T> {
             size = 0;
             addAll(all);
         }
-        String name = nameOf.apply(item);
+        Name name = naming.nameOf(item);
         int slot = find(name);
         if (hashes[slot] != FREE) {
             return false;
         }
-        hashes[slot] = hash(name.hashCode());
+        hashes[slot] = hash(name.hash());
         items[slot] = item;
         size++;
         return true;
     }
 
-    public void removeNamed(String name) {
+    public void removeNamed(Name name) {
         int hole = find(name);
         if (hashes[hole] == FREE) {
             return;

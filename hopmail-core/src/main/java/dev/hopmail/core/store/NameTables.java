@@ -113,7 +113,6 @@ public final class NameTables {
         return itemBytes(nameLength(array, item), dataLength(array, item));
     }
 
-    /** The address of its data's own block, if it has one. */
     private static int dataBlock(byte[] array, int item) {
         return dataLength(array, item) <= MOST_INLINE_BYTES ? Arena.NONE : Bytes.intAt(array, afterName(array, item));
     }
@@ -162,6 +161,11 @@ public final class NameTables {
                 return slotAt(table, index);
             }
         }
+    }
+
+    /** The address of its data's own block, or {@link Arena#NONE} if that lies in the table. */
+    public int dataBlock(long table, int item) {
+        return dataBlock(array(table), item);
     }
 
     public int dataLength(long table, int item) {

@@ -4,10 +4,7 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.mail.Content;
-import dev.hopmail.core.mail.Loans;
-import dev.hopmail.core.store.StringCache;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
+import dev.hopmail.core.store.Name;
 
 /**
  * Reads encoded actions where they lie, one turn's after another's. The common ones cost no objects.
@@ -25,11 +22,12 @@ import java.util.Arrays;
  * </pre>
  */
 public final class ActionReader {
-    /** The action that the reader is at. */
+    /** The action that the reader is at. One whose text is not printable ASCII is {@link #OTHER}. */
     public enum Kind {
         PUT,
         PATCH,
-        /** One whose {@link #content} can be borrowed, and which creates no agent. */
+        SET_TIMER,
+        /** One that creates no agent. */
         SEND,
         NOTE,
         /** Only {@link #decode} tells more. */
@@ -37,11 +35,13 @@ public final class ActionReader {
     }
 
     static final Codec<Action> ACTIONS = Codec.of(Action.class);
+    static final Kind[] KINDS = Kind.values();
 
     private final In in = new In(new byte[0]);
     private int left;
 
-    private Kind kind = Kind.OTHER;
+    // An ordinal, since storing a reference into a long-lived object costs a memory fence.
+    private int kind;
     private int start;
     private int nameFrom;
     private int nameEnd;
@@ -49,16 +49,18 @@ public final class ActionReader {
     private int dataFrom;
     private int dataLength;
     private int weight;
+    private int kindChars;
+    private int traceparentChars;
     private boolean plain;
 
     /** Starts on a range that begins with a count of actions. */
-    void open(byte[] bytes, int from, int length) {
+    public void open(byte[] bytes, int from, int length) {
         in.reset(bytes, from, length);
         left = in.readCount();
     }
 
     /** Where the current action ends. */
-    int position() {
+    public int position() {
         return in.position();
     }
 
@@ -70,7 +72,7 @@ public final class ActionReader {
         left--;
         start = in.position();
         plain = true;
-        kind = switch (in.readByte()) {
+        Kind found = switch (in.readByte()) {
             case Action.PATCH -> readPatch();
             case Action.SEND -> readSend();
             case Action.NOTE -> readNote();
@@ -79,6 +81,7 @@ public final class ActionReader {
             case Action.REPLY -> readPayload();
             default -> readRare();
         };
+        kind = (plain ? found : Kind.OTHER).ordinal();
         return true;
     }
 
@@ -100,23 +103,22 @@ public final class ActionReader {
         plain = plain && in.array()[nameFrom] != '@';
         readPayload();
         weight += HostFrame.Turned.OVERHEAD;
-        if (in.readBoolean()) {
-            readText();
-        }
+        traceparentChars = in.readBoolean() ? readTextLength() : Content.NO_TRACEPARENT;
         if (in.readBoolean()) {
             return readRare();
         }
-        return plain ? Kind.SEND : Kind.OTHER;
+        return Kind.SEND;
     }
 
     private Kind readSetTimer() {
         readName();
         in.readLong();
-        return readPayload();
+        readPayload();
+        return Kind.SET_TIMER;
     }
 
     private Kind readPayload() {
-        readText();
+        kindChars = readTextLength();
         readData();
         return Kind.OTHER;
     }
@@ -152,6 +154,11 @@ public final class ActionReader {
         return from;
     }
 
+    private int readTextLength() {
+        int from = readText();
+        return in.position() - from;
+    }
+
     private void readData() {
         dataFrom = in.skipBytes();
         dataLength = in.position() - dataFrom;
@@ -159,7 +166,7 @@ public final class ActionReader {
     }
 
     public Kind kind() {
-        return kind;
+        return KINDS[kind];
     }
 
     /** Whether it is a common action whose names are short, printable ASCII, so that only its size could break a limit. */
@@ -177,42 +184,23 @@ public final class ActionReader {
         return in.array()[start] == Action.HOP;
     }
 
-    public Action decode() {
-        return ACTIONS.read(new In(in.array(), start, in.position() - start));
+    /** The hash of its key, timer or receiver. */
+    int nameHash() {
+        return Name.hash(in.array(), nameFrom, nameEnd);
     }
 
-    /** A send's receiver. */
-    public String receiver() {
-        return new String(in.array(), nameFrom, nameEnd - nameFrom, StandardCharsets.UTF_8);
-    }
-
-    /** The {@code hashCode} of {@link #receiver}. */
-    int receiverHash() {
-        return StringCache.hash(in.array(), nameFrom, nameEnd);
-    }
-
-    /** A send's content, which ends before the byte that says that it has no spawn. */
-    public Content content(Loans loans) {
-        return loans.borrow(in.array(), nameEnd, in.position() - 1 - nameEnd);
-    }
-
-    /** A note's bytes. */
-    public byte[] note() {
-        return Arrays.copyOfRange(in.array(), dataFrom, dataFrom + dataLength);
-    }
-
-    /** A patch's offset. */
-    int offset() {
-        return offset;
-    }
-
-    /** Applies a put or a patch. */
-    public void writeTo(Memory memory, StringCache keys) {
-        String key = keys.get(in.array(), nameFrom, nameEnd);
-        if (kind == Kind.PUT) {
-            memory.put(key, in.array(), dataFrom, dataLength);
-        } else {
-            memory.patch(key, offset, in.array(), dataFrom, dataLength);
-        }
+    /** Notes where the parts of the current action lie. Those that its kind does not have mean nothing. */
+    public void describeIn(ParsedAction action) {
+        Kind current = kind();
+        action.kind = kind;
+        action.start = start;
+        action.end = in.position();
+        action.nameFrom = nameFrom;
+        action.nameEnd = nameEnd;
+        action.nameHash = current == Kind.NOTE || current == Kind.OTHER ? 0 : nameHash();
+        action.offset = offset;
+        action.dataFrom = dataFrom;
+        action.dataLength = dataLength;
+        action.footprint = current == Kind.SEND ? Content.footprint(kindChars, dataLength, traceparentChars) : 0;
     }
 }

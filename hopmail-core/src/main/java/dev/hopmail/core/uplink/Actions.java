@@ -213,9 +213,6 @@ public abstract sealed class Actions {
         private long weight;
         private boolean plain = true;
         private boolean hops;
-        private boolean sends;
-        private int receiverHash;
-        private int patchOffset;
 
         private Encoded(In in, ActionReader action) {
             bytes = in.array();
@@ -225,12 +222,6 @@ public abstract sealed class Actions {
                 weight += action.weight();
                 plain &= action.plain();
                 hops = action.hops();
-                if (action.kind() == ActionReader.Kind.PATCH) {
-                    patchOffset = Math.max(patchOffset, action.offset());
-                } else if (action.kind() == ActionReader.Kind.SEND && !sends) {
-                    sends = true;
-                    receiverHash = action.receiverHash();
-                }
             }
             in.seek(action.position());
             length = in.position() - from;
@@ -240,11 +231,6 @@ public abstract sealed class Actions {
             bytes = Arrays.copyOfRange(bytes, from, from + length);
             from = 0;
             return this;
-        }
-
-        /** Puts the reader before the first action. */
-        public void openIn(ActionReader reader) {
-            reader.open(bytes, from, length);
         }
 
         public int count() {
@@ -259,21 +245,6 @@ public abstract sealed class Actions {
         /** Whether the last is a hop. */
         public boolean hops() {
             return hops;
-        }
-
-        /** For reading ahead: whether there is a {@link #receiverHash}. */
-        public boolean sends() {
-            return sends;
-        }
-
-        /** For reading ahead: the {@code hashCode} of the first receiver's name. */
-        public int receiverHash() {
-            return receiverHash;
-        }
-
-        /** For reading ahead: the furthest that a patch starts into its value. */
-        public int patchOffset() {
-            return patchOffset;
         }
 
         @Override

@@ -1,7 +1,6 @@
 package dev.hopmail.core.uplink;
 
 import dev.hopmail.api.Payload;
-import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -12,8 +11,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** An agent's values and timers. The depot's copy and the host's change by this one piece of code. */
-public final class Memory {
+/** An agent's values and timers. This is a host's copy. Its depot's is {@code StoredMemory}. */
+public final class Memory implements MemorySizes {
     /** Values and timers as they travel. The arrays are shared, so encode it before the next turn. */
     public record Image(Map<String, byte[]> values, List<Action.SetTimer> timers) {}
 
@@ -46,7 +45,6 @@ public final class Memory {
     private @Nullable Slot latest;
     private int timerCount;
     private long bytes;
-    private long overhead;
 
     /** Takes over the image's arrays. */
     public Memory(Image image) {
@@ -68,7 +66,22 @@ public final class Memory {
 
     /** What a value or a timer counts toward the limit on state. */
     public static long size(String key, byte @Nullable [] value) {
-        return value == null ? 0 : key.length() + value.length + 8L;
+        return value == null ? 0 : size(key.length(), value.length);
+    }
+
+    public static long size(int keyChars, int bytes) {
+        return keyChars + 8L + bytes;
+    }
+
+    @Override
+    public long valueSize(String key) {
+        return size(key, value(key));
+    }
+
+    @Override
+    public long timerSize(String name) {
+        Action.SetTimer timer = timer(name);
+        return timer == null ? 0 : size(name, timer.payload().bytes());
     }
 
     /** Applies an action on values or timers. */
@@ -129,7 +142,6 @@ public final class Memory {
     private void put(String key, byte @Nullable [] value) {
         byte[] old = value(key);
         bytes += size(key, value) - size(key, old);
-        overhead += overhead(value) - overhead(old);
         // Agents of a type mostly use the same keys, and one shared copy of each stays in the processor's cache.
         if (key.equals(firstKey) || (old == null && firstKey == null)) {
             firstKey = value == null ? null : key.intern();
@@ -163,7 +175,6 @@ public final class Memory {
         }
         timerCount++;
         bytes += size(slot.name, slot.payload.bytes());
-        overhead += overhead(slot.payload.bytes());
     }
 
     private @Nullable Slot slot(String name) {
@@ -178,7 +189,6 @@ public final class Memory {
         slot.dueMicros = UNSET;
         timerCount--;
         bytes -= size(name, slot.payload.bytes());
-        overhead -= overhead(slot.payload.bytes());
         if (slot != latest) {
             if (latest != null && latest.dueMicros == UNSET) {
                 timers.remove(latest.name);
@@ -210,6 +220,7 @@ public final class Memory {
         return next == null ? null : next.timer();
     }
 
+    @Override
     public int timerCount() {
         return timerCount;
     }
@@ -226,15 +237,8 @@ public final class Memory {
         return all;
     }
 
+    @Override
     public long bytes() {
         return bytes;
-    }
-
-    private static long overhead(byte @Nullable [] value) {
-        return value == null ? 0 : Footprint.ITEM + Footprint.padding(value.length);
-    }
-
-    public long footprint() {
-        return bytes + overhead;
     }
 }

@@ -143,14 +143,16 @@ public final class TurnLimits {
         }
     }
 
-    /** Checks what a turn that has passed {@link #check} would leave. An agent far from every limit costs no pass. */
-    public static void checkResult(Actions.Encoded actions, Input input, Memory memory, int effects) {
-        if (memory.bytes() <= Limits.STATE_BYTES - FRAME_BYTES
-                && memory.timerCount() + actions.count() <= Limits.TIMERS
-                && effects + actions.count() <= Limits.EFFECTS) {
-            return;
-        }
-        Change change = Change.of(actions.list(), input, memory);
+    /** Whether no turn of so many actions could take the agent past a limit, so that {@link #checkResult} is needless. */
+    public static boolean farFromLimits(MemorySizes memory, int effects, int actions) {
+        return memory.bytes() <= Limits.STATE_BYTES - FRAME_BYTES
+                && memory.timerCount() + actions <= Limits.TIMERS
+                && effects + actions <= Limits.EFFECTS;
+    }
+
+    /** Checks what a turn that has passed {@link #check} would leave. */
+    public static void checkResult(List<Action> actions, Input input, MemorySizes memory, int effects) {
+        Change change = Change.of(actions, input, memory);
         checkState(memory, change.bytes);
         require(
                 change.timers <= 0 || memory.timerCount() + change.timers <= Limits.TIMERS,
@@ -161,7 +163,7 @@ public final class TurnLimits {
         }
     }
 
-    public static void checkState(Memory memory, long growth) {
+    public static void checkState(MemorySizes memory, long growth) {
         require(
                 growth <= 0 || memory.bytes() + growth <= Limits.STATE_BYTES,
                 "the bytes of an agent's state",
@@ -184,7 +186,7 @@ public final class TurnLimits {
 
     /** What a turn would add to an agent's state, timers and effects, worked out without changing them. */
     public static final class Change {
-        private final Memory memory;
+        private final MemorySizes memory;
         private final Map<String, Long> valueSizes = new HashMap<>();
         private final Map<String, Long> timerSizes = new HashMap<>();
         private long bytes;
@@ -192,11 +194,11 @@ public final class TurnLimits {
         private int timers;
         private int effects;
 
-        private Change(Memory memory) {
+        private Change(MemorySizes memory) {
             this.memory = memory;
         }
 
-        public static Change of(List<Action> actions, Input input, Memory memory) {
+        public static Change of(List<Action> actions, Input input, MemorySizes memory) {
             Change change = new Change(memory);
             if (input.kind() == Input.Kind.TIMER) {
                 change.timer(input.key(), null);
@@ -215,11 +217,11 @@ public final class TurnLimits {
         }
 
         private void value(String key, byte @Nullable [] value) {
-            values += resize(valueSizes, key, Memory.size(key, memory.value(key)), Memory.size(key, value));
+            values += resize(valueSizes, key, memory.valueSize(key), Memory.size(key, value));
         }
 
         private void timer(String name, Action.@Nullable SetTimer timer) {
-            timers += resize(timerSizes, name, size(memory.timer(name)), size(timer));
+            timers += resize(timerSizes, name, memory.timerSize(name), size(timer));
         }
 
         private static long size(Action.@Nullable SetTimer timer) {

@@ -3,13 +3,15 @@ package dev.hopmail.core.mail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Payload;
-import java.util.List;
+import dev.hopmail.core.store.Name;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** The counts that docs/promises.md gives, for messages too small to reach a limit on bytes. */
 class QueueLimitsTest {
-    private final Mailbox mailbox = new Mailbox(new Mailbox.Image(List.of(), 0, false), new MailStore());
+    private final MailHeader agent = new MailHeader("sender", new MailStore()) {};
+    private final Mailbox mailbox = agent.mailbox();
     private long sent;
 
     private Entry.Letter letter() {
@@ -27,16 +29,18 @@ class QueueLimitsTest {
     void aMailboxFillsAndHasRoomAgainOnceAMessageIsTaken() {
         assertThat(sentUntil(mailbox::halfFull, () -> mailbox.add(letter()))).isEqualTo(10_000);
         assertThat(sentUntil(mailbox::full, () -> mailbox.add(letter()))).isEqualTo(20_000);
-        mailbox.takeOldestFrom("sender");
+        mailbox.takeOldestFrom(Name.of("sender"));
         assertThat(mailbox.full()).isFalse();
     }
 
     @Test
     void aStrandIsBackloggedUntilAMessageIsSettled() {
-        ReceiverQueue queue = new ReceiverQueue("receiver");
-        assertThat(sentUntil(queue::backlogged, () -> queue.add(new Outbox.Outgoing(letter(), null))))
-                .isEqualTo(1_000);
-        queue.removeThrough(1);
+        Runnable send =
+                () -> agent.outbox().add(Name.of("receiver"), sent + 1, 0, EncodedContent.of(letter().content()), null);
+        send.run();
+        ReceiverQueue queue = Objects.requireNonNull(agent.outbox().queueFor("receiver"));
+        assertThat(sentUntil(queue::backlogged, send)).isEqualTo(1_000);
+        agent.outbox().settle(queue, 1);
         assertThat(queue.backlogged()).isFalse();
     }
 }

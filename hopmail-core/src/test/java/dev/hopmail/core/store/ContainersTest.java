@@ -23,43 +23,28 @@ class ContainersTest {
     }
 
     @Test
-    void nameTableActsAsAMap() {
-        Random random = new Random(1);
-        NameTable table = new NameTable(0);
-        Map<String, Long> model = new HashMap<>();
-        for (int step = 1; step <= STEPS; step++) {
-            String name = name(random);
-            assertThat(table.get(name)).isEqualTo(model.getOrDefault(name, NameTable.ABSENT));
-            table.peekSlot(name.hashCode());
-            table.peekEntry(name.hashCode());
-            if (adds(random, step)) {
-                table.put(name, step);
-                model.put(name, (long) step);
-            } else {
-                table.remove(name);
-                model.remove(name);
-            }
-            if (step % 1_000 == 0) {
-                Map<String, Long> listed = new HashMap<>();
-                table.forEach(_ -> true, listed::put);
-                assertThat(listed).isEqualTo(model).hasSize(table.size());
-            }
-        }
-    }
-
-    @Test
     void nameIndexActsAsAMap() {
         Random random = new Random(2);
-        NameIndex<List<String>> index = new NameIndex<>(List::getFirst);
+        NameIndex<List<String>> index = new NameIndex<>(new NameIndex.Naming<>() {
+            @Override
+            public Name nameOf(List<String> item) {
+                return Name.of(item.getFirst());
+            }
+
+            @Override
+            public boolean isNamed(List<String> item, Name name) {
+                return nameOf(item).is(name);
+            }
+        });
         Map<String, List<String>> model = new HashMap<>();
         for (int step = 1; step <= STEPS; step++) {
             String name = name(random);
-            assertThat(index.get(name)).isEqualTo(model.get(name));
+            assertThat(index.get(Name.of(name))).isEqualTo(model.get(name));
             if (adds(random, step)) {
                 List<String> item = List.of(name, "step " + step);
                 assertThat(index.add(item)).isEqualTo(model.putIfAbsent(name, item) == null);
             } else {
-                index.removeNamed(name);
+                index.removeNamed(Name.of(name));
                 model.remove(name);
             }
         }

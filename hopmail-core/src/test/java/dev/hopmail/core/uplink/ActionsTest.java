@@ -7,13 +7,13 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.mail.Content;
-import dev.hopmail.core.mail.Loans;
+import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Spawn;
-import dev.hopmail.core.store.StringCache;
+import dev.hopmail.core.store.Name;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,15 +23,12 @@ import org.junit.jupiter.api.Test;
 public class ActionsTest {
     private static final Codec<Actions> ENCODED = Codec.of(Actions.class);
     private static final Codec<Content> CONTENTS = Codec.of(Content.class);
-    private static final Codec<Memory.Image> IMAGES = Codec.of(Memory.Image.class);
 
     /** The oracle: actions as their declarations alone would read them. */
     public record Declared(List<Action> actions) {}
 
     private final Random random = new Random(1);
-    private final StringCache keys = new StringCache();
-    private final Memory inPlace = new Memory(new Memory.Image(Map.of(), List.of()));
-    private final Memory decoded = new Memory(new Memory.Image(Map.of(), List.of()));
+    private final ParsedAction parsed = new ParsedAction();
     private final ActionReader reader = new ActionReader();
     private int plain;
     private int borrowed;
@@ -90,39 +87,53 @@ public class ActionsTest {
             plain++;
             TurnLimits.check(expected);
         }
-        actual.openIn(reader);
+        byte[] bytes = actual.encode();
+        reader.open(bytes, 0, bytes.length);
         for (Action action : expected) {
             assertThat(reader.next()).isTrue();
-            assertThat(ActionReader.ACTIONS.encode(reader.decode())).isEqualTo(ActionReader.ACTIONS.encode(action));
-            switch (reader.kind()) {
-                case PUT, PATCH -> {
-                    reader.writeTo(inPlace, keys);
-                    decoded.apply(action);
+            reader.describeIn(parsed);
+            Action decoded = ActionReader.ACTIONS.decode(Arrays.copyOfRange(bytes, parsed.start, parsed.end));
+            assertThat(ActionReader.ACTIONS.encode(decoded)).isEqualTo(ActionReader.ACTIONS.encode(action));
+            switch (parsed.kind()) {
+                case PUT -> compare(bytes, ((Action.Put) action).key(), ((Action.Put) action).value());
+                case PATCH -> {
+                    Action.Patch patch = (Action.Patch) action;
+                    compare(bytes, patch.key(), patch.bytes());
+                    assertThat(parsed.offset).isEqualTo(patch.offset());
                 }
-                case SEND -> compare((Action.Send) action);
-                case NOTE -> assertThat(reader.note()).isEqualTo(((Action.Note) action).note());
+                case SET_TIMER ->
+                    compare(
+                            bytes,
+                            ((Action.SetTimer) action).name(),
+                            ((Action.SetTimer) action).payload().bytes());
+                case SEND -> compare(bytes, (Action.Send) action);
+                case NOTE -> assertThat(data(bytes)).isEqualTo(((Action.Note) action).note());
                 case OTHER -> assertThat(action).isNotInstanceOf(Action.Note.class);
             }
         }
         assertThat(reader.next()).isFalse();
-        assertThat(IMAGES.encode(inPlace.image())).isEqualTo(IMAGES.encode(decoded.image()));
-        for (String key : decoded.values().size() > 8 ? decoded.values().keySet() : List.<String>of()) {
-            inPlace.apply(new Action.Remove(key));
-            decoded.apply(new Action.Remove(key));
-        }
     }
 
-    private void compare(Action.Send send) {
+    private byte[] data(byte[] bytes) {
+        return Arrays.copyOfRange(bytes, parsed.dataFrom, parsed.dataFrom + parsed.dataLength);
+    }
+
+    private void compare(byte[] bytes, String name, byte[] data) {
+        assertThat(Name.of(name).is(bytes, parsed.nameFrom, parsed.nameEnd - parsed.nameFrom))
+                .isTrue();
+        assertThat(parsed.nameHash).isEqualTo(name.hashCode());
+        assertThat(data(bytes)).isEqualTo(data);
+    }
+
+    private void compare(byte[] bytes, Action.Send send) {
         borrowed++;
-        Content content = reader.content(new Loans());
         Content expected = new Content(send.payload(), send.traceparent());
         assertThat(send.spawn()).isNull();
-        assertThat(reader.receiver()).isEqualTo(send.receiver());
-        assertThat(reader.receiverHash()).isEqualTo(send.receiver().hashCode());
-        assertThat(content.bytes()).isEqualTo(expected.bytes());
+        compare(bytes, send.receiver(), send.payload().bytes());
+        assertThat(parsed.footprint).isEqualTo(new Entry.Letter("", 1, 0, expected).footprint());
         // Members that have and have not decoded it must cut a parcel into the same bytes.
-        assertThat(CONTENTS.encode(content)).isEqualTo(CONTENTS.encode(expected));
-        assertThat(content).isEqualTo(expected);
+        assertThat(Arrays.copyOfRange(bytes, parsed.nameEnd, parsed.contentEnd()))
+                .isEqualTo(CONTENTS.encode(expected));
     }
 
     private static <T> @Nullable T unlessMalformed(Supplier<T> reading) {

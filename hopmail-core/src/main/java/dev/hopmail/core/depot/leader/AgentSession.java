@@ -8,7 +8,6 @@ import dev.hopmail.core.depot.leader.mail.EarlyDelivery;
 import dev.hopmail.core.depot.leader.mail.EarlyPosts;
 import dev.hopmail.core.depot.leader.query.Inquiries;
 import dev.hopmail.core.depot.state.Resident;
-import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.store.SlabQueue;
 import java.util.ArrayList;
@@ -20,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class AgentSession implements Resident.LeaderData {
     /** The first incarnation of its stay in this depot, or the one that this leader found. */
     public final long firstIncarnation;
-    /** Saved entries that its host has yet to be sent. */
-    public final SlabQueue<Entry> undelivered;
     /** Unsaved mail that its host has been handed, oldest first. */
     public final SlabQueue<EarlyDelivery.Handed> handed;
     /** Outside mail that its host has been sent early, oldest first. */
@@ -65,7 +62,7 @@ public final class AgentSession implements Resident.LeaderData {
     public long doubtUntil;
 
     AgentSession(long firstIncarnation, long now, Slab slab) {
-        this.undelivered = new SlabQueue<>(slab);
+
         this.handed = new SlabQueue<>(slab);
         this.previews = new SlabQueue<>(slab);
         this.firstIncarnation = firstIncarnation;
@@ -84,7 +81,7 @@ public final class AgentSession implements Resident.LeaderData {
     @Override
     public long peekQueues() {
         EarlyDelivery.Handed first = handed.peek();
-        return (long) undelivered.size() + previews.size() + waiters.size() + (first == null ? 0 : first.peek());
+        return (long) previews.size() + waiters.size() + (first == null ? 0 : first.peek());
     }
 
     public boolean timersWait() {

@@ -43,8 +43,8 @@ import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
@@ -60,6 +60,7 @@ import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.route.Ticket;
+import dev.hopmail.core.store.Name;
 import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
@@ -67,6 +68,7 @@ import dev.hopmail.core.uplink.Input;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -499,9 +501,9 @@ public final class DepotLeader implements DepotEvents {
     }
 
     @Override
-    public void turned(Resident agent, Input input, @Nullable Entry consumed) {
+    public void turned(Resident agent, Input.Kind kind, Name key, long seq, @Nullable StoredEntry consumed) {
         context.count(Counter.TURNS);
-        EarlyDelivery.Handed handed = earlyDelivery.settle(agent, input);
+        EarlyDelivery.Handed handed = earlyDelivery.settle(agent, new Input(kind, key.toString(), seq));
         if (consumed != null) {
             hosts.consumed(agent, consumed);
             roomRequests.review(agent);
@@ -509,9 +511,12 @@ public final class DepotLeader implements DepotEvents {
             context.count(Counter.MESSAGES_EXPRESS);
             judged(agent, handed.envelope, handed.mail, Body.Verdict.SAVED);
         }
-        if ((handed != null ? handed.mail.letter() : consumed) instanceof Entry.Letter letter) {
+        if (handed != null || (consumed != null && consumed.isLetter())) {
+            long sentMicros = handed != null
+                    ? handed.mail.letter().sentMicros()
+                    : Objects.requireNonNull(consumed).sentMicros();
             context.count(Counter.MESSAGES_APPLIED);
-            distributions.applied(context.env().micros() - letter.sentMicros());
+            distributions.applied(context.env().micros() - sentMicros);
         }
         releases.turned(agent);
         departures.review(agent);
@@ -536,7 +541,12 @@ public final class DepotLeader implements DepotEvents {
     }
 
     @Override
-    public void saved(Resident agent, Entry entry) {
+    public void sentAlone(Resident sender, StoredEntry letter) {
+        outboxes.changed(sender, Objects.requireNonNull(sender.outbox().queueWith(letter.seq())));
+    }
+
+    @Override
+    public void saved(Resident agent, StoredEntry entry) {
         hosts.saved(agent, entry);
     }
 

@@ -10,6 +10,7 @@ import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Mailbox;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
+import dev.hopmail.core.mail.PackedLanes;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.uplink.Memory;
@@ -65,7 +66,7 @@ public record AgentImage(
                 0,
                 new Memory.Image(Map.of(), List.of()),
                 new Mailbox.Image(mail, 1, false),
-                new Lanes.Image(lanes, newborn.floor(), 0, Map.of()),
+                new Lanes.Image(PackedLanes.of(lanes), newborn.floor(), 0, Map.of()),
                 new Outbox.Image(Map.of(), 0, List.of()),
                 Map.of(),
                 0,

@@ -189,7 +189,10 @@ public final class ClientRules {
         Input input = Objects.requireNonNull(agent.health.failed());
         if (rules.format < 3) {
             // Older logs' skips name nothing, and kept nothing.
-            agent.handled(agent.consume(input), null);
+            Entry entry = agent.consume(input);
+            if (entry != null) {
+                agent.reached(entry.sender(), entry.seq(), OutsideLane.Stage.HANDLED, null);
+            }
         } else if (failure.id().equals(id)) {
             Skips.skip(agent, failure, input, rules.micros, operator);
         } else {

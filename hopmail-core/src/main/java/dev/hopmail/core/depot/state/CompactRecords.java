@@ -84,6 +84,33 @@ public final class CompactRecords implements RecordLayout<DepotRecord> {
         ACTIONS.write(out, turn.actions());
     }
 
+    /**
+     * Reads a record of a short form in place, and says whether it could. If not, {@link #read} must start again.
+     */
+    static boolean parse(In in, long micros, ParsedRecord record) {
+        int tag = in.readByte();
+        if (tag == SETTLE || tag == FORGET) {
+            record.type = tag == SETTLE ? ParsedRecord.SETTLE : ParsedRecord.FORGET;
+            record.attachment = in.readLong();
+            boolean inPlace = tag == SETTLE || record.readKey(in);
+            record.seq = micros - in.readLong();
+            return inPlace;
+        }
+        if (tag < SAVED_MAIL || tag > TIMER || !record.readKey(in)) {
+            return false;
+        }
+        record.type = ParsedRecord.TURN;
+        record.inputKind = (tag == TIMER ? Input.Kind.TIMER : Input.Kind.ENTRY).ordinal();
+        record.seq = tag == TIMER ? 0 : micros - in.readLong();
+        record.unsaved = tag == LONE_MAIL || tag == OTHER_MAIL;
+        record.prev = tag == OTHER_MAIL ? record.seq - in.readLong() : Lanes.NONE;
+        record.vouched = tag == OTHER_MAIL ? in.readLong() : Lanes.UNVOUCHED;
+        record.attachment = in.readLong();
+        record.turn = in.readLong();
+        record.window.readActions(in, record);
+        return true;
+    }
+
     @Override
     public DepotRecord read(In in, long micros) {
         int start = in.position();

@@ -1,16 +1,17 @@
 package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.call.Answer;
-import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.Ticket;
+import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Input;
 import org.jspecify.annotations.Nullable;
 
-/** What applying a record did. Only a leader listens, so all that leaves a depot is computed from committed state. */
+/** What applying a record did. Only a leader listens, so all that leaves a depot is computed from committed state. A {@link Name} or a {@link StoredEntry} is valid only during the call. */
 public interface DepotEvents {
     DepotEvents NONE = new DepotEvents() {};
 
@@ -47,7 +48,7 @@ public interface DepotEvents {
     default void buried(Resident agent) {}
 
     /** {@code consumed} is null unless the input was in the mailbox. */
-    default void turned(Resident agent, Input input, @Nullable Entry consumed) {}
+    default void turned(Resident agent, Input.Kind kind, Name key, long seq, @Nullable StoredEntry consumed) {}
 
     default void turnFenced() {}
 
@@ -56,7 +57,10 @@ public interface DepotEvents {
     default void started(Resident agent) {}
 
     /** An entry joined its mailbox. */
-    default void saved(Resident agent, Entry entry) {}
+    default void saved(Resident agent, StoredEntry entry) {}
+
+    /** A letter joined its outbox that is the only one to its receiver, and is in no queue. Its settling is not told. */
+    default void sentAlone(Resident sender, StoredEntry letter) {}
 
     /** A queue of its outbox grew or shrank. */
     default void outboxChanged(Resident agent, ReceiverQueue queue) {}

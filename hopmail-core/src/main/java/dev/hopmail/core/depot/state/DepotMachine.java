@@ -1,13 +1,19 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.codec.In;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.store.Name;
 
 /** Hands each committed record to its rule. */
 public final class DepotMachine {
+    /** About as much as a window of records takes. */
+    private static final int FETCHED_BYTES = 16 << 10;
+
     public final Rules rules = new Rules();
 
     public final Lookahead lookahead = new Lookahead(rules);
 
+    private final RecordWindow window = new RecordWindow(Lookahead.WIDTH);
     private final TurnRules turns;
     private final EffectRules effects = new EffectRules(rules);
     private final MailRules mail = new MailRules(rules, new ClientRules(rules, effects));
@@ -18,14 +24,33 @@ public final class DepotMachine {
         hops = new HopRules(rules, context.group());
     }
 
+    /** Applies all the records of an entry, and keeps no reference to them. */
+    public void apply(In records, long micros) {
+        rules.micros = micros;
+        while (records.hasMore()) {
+            lookahead.readBytes(records.array(), records.position(), Math.min(records.remaining(), FETCHED_BYTES));
+            window.read(records, micros);
+            lookahead.read(window);
+            for (int i = 0; i < window.size(); i++) {
+                ParsedRecord record = window.record(i);
+                switch (record.type) {
+                    case ParsedRecord.TURN -> turns.commit(record);
+                    case ParsedRecord.SETTLE -> mail.settle(record.attachment, record.seq);
+                    case ParsedRecord.FORGET -> mail.forget(record.attachment, record.key(), record.seq);
+                    default -> apply(window.takeDecoded(i), micros);
+                }
+            }
+        }
+    }
+
     public void apply(DepotRecord record, long micros) {
         rules.micros = micros;
         switch (record) {
-            case DepotRecord.Commit commit -> turns.commit(commit.turn(), null);
-            case DepotRecord.SaveAndCommit both -> turns.commit(both.turn(), both);
+            case DepotRecord.Commit commit -> turns.commit(RecordWindow.parse(commit.turn()));
+            case DepotRecord.SaveAndCommit both -> turns.commit(RecordWindow.parse(both));
             case DepotRecord.CommitPreviewed early -> turns.commitPreviewed(early);
-            case DepotRecord.Settle settle -> mail.settle(settle);
-            case DepotRecord.Forget forget -> mail.forget(forget);
+            case DepotRecord.Settle settle -> mail.settle(settle.attachment(), settle.seq());
+            case DepotRecord.Forget forget -> mail.forget(forget.attachment(), Name.of(forget.sender()), forget.mark());
             case DepotRecord.Accept accept -> mail.accept(accept.envelope());
             case DepotRecord.Fail fail -> turns.fail(fail.failure());
             case DepotRecord.Start start -> turns.start(start.starting());

@@ -2,12 +2,12 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.group.Chunks;
-import dev.hopmail.core.mail.Loans;
-import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.parcel.Inbound;
 import dev.hopmail.core.parcel.Outbound;
+import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.store.Footprint;
+import dev.hopmail.core.store.Name;
 import dev.hopmail.core.store.NameIndex;
 import dev.hopmail.core.store.NumberIndex;
 import java.util.ArrayDeque;
@@ -32,18 +32,33 @@ public final class DepotState {
     public final ArrayDeque<AuditEntry> audit = new ArrayDeque<>();
 
     public final Totals totals = new Totals();
-    public final Loans loans = new Loans();
 
-    private final NameIndex<Resident> agents = new NameIndex<>(agent -> agent.name);
+    private final NameIndex<Resident> agents = new NameIndex<>(new NameIndex.Naming<>() {
+        @Override
+        public Name nameOf(Resident agent) {
+            return agent.name(new Name());
+        }
+
+        @Override
+        public boolean isNamed(Resident agent, Name name) {
+            return agent.isNamed(name);
+        }
+    });
     private final NumberIndex<Resident> attached = new NumberIndex<>();
+
+    private final Compaction compaction = new Compaction(totals.mail.arena, agents);
 
     private long attachments;
 
     private int snapshots;
     private @Nullable Chunks<DepotItem> snapshot;
 
-    public @Nullable Resident agent(String name) {
+    public @Nullable Resident agent(Name name) {
         return agents.get(name);
+    }
+
+    public @Nullable Resident agent(String name) {
+        return agent(Name.of(name));
     }
 
     public @Nullable Resident attached(long attachment) {
@@ -86,7 +101,7 @@ public final class DepotState {
     /** The resident of that name and incarnation, ready for a change. */
     @Nullable
     Resident edit(String name, long incarnation) {
-        Resident agent = agents.get(name);
+        Resident agent = agent(name);
         if (agent == null || agent.incarnation != incarnation) {
             return null;
         }
@@ -103,7 +118,7 @@ public final class DepotState {
         return agent;
     }
 
-    /** Follows any change to a resident but a lane's, a settlement, or mail that leaves room in its mailbox. */
+    /** Follows any change to a resident but one to its lanes, values or timers, or mail that leaves room in its queue. */
     void recount(Resident agent) {
         totals.count(agent);
     }
@@ -113,13 +128,17 @@ public final class DepotState {
         Invariant.check(
                 totals.mail.inMailboxes() == sum(agent -> agent.mailbox().size())
                         && totals.mail.inOutboxes()
-                                == sum(agent -> agent.outbox().queues().stream()
-                                        .mapToLong(ReceiverQueue::size)
-                                        .sum())
+                                == sum(agent -> agent.outbox().size())
                         && totals.effects() == sum(agent -> agent.effects.size())
                         && totals.mail.lanes() == sum(agent -> agent.lanes().size())
-                        && totals.mail.footprint() == sum(agent -> agent.footprint() - agent.footprintWithoutMail()),
+                        && totals.mail.footprint() == sum(agent -> agent.footprint() - agent.footprintOutsideArena()),
                 "every change to an agent is counted");
+        Invariant.check(totals.mail.arena.usedBytes() == sum(Resident::bytesInArena), "every block has one owner");
+    }
+
+    /** Does a little of what housekeeping is due. It changes nothing that is replicated. */
+    public void tidy() {
+        compaction.step();
     }
 
     private long sum(ToLongFunction<Resident> part) {
@@ -135,11 +154,9 @@ public final class DepotState {
     }
 
     void remove(Resident agent) {
-        agents.removeNamed(agent.name);
+        agents.removeNamed(agent.name(new Name()));
         totals.remove(agent);
-        agent.mailbox().discard();
-        agent.outbox().discard();
-        agent.lanes().discard();
+        agent.discard();
     }
 
     void attach(Resident agent) {
@@ -207,7 +224,18 @@ public final class DepotState {
                 }
             }
             case DepotItem.Pointer pointer -> pointers.put(pointer.agent(), pointer);
-            case DepotItem.Shipping shipping -> outbound.restore(shipping.parcel());
+            case DepotItem.Shipping shipping -> outbound.restore(refrozen(shipping.parcel()));
         }
+    }
+
+    /** An older release put an agent's parts in another order than a member does that has replayed its departure. */
+    private Parcel refrozen(Parcel parcel) {
+        if (!(parcel.cargo() instanceof AgentImage image)) {
+            return parcel;
+        }
+        Resident agent = new Resident(image, totals.mail);
+        Parcel same = new Parcel(parcel.id(), agent.frozenImage());
+        agent.discard();
+        return same;
     }
 }

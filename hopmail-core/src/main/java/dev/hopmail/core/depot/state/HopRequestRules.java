@@ -1,6 +1,6 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.uplink.Input;
@@ -53,12 +53,10 @@ final class HopRequestRules {
                         && Objects.requireNonNull(agent.memory().timer(input.key()))
                                         .dueMicros()
                                 <= request.micros();
-            case ENTRY ->
-                switch (agent.mailbox().oldestFrom(input.key())) {
-                    case null -> false;
-                    case Entry.Letter letter -> otherKind && letter.sentMicros() <= request.micros();
-                    case Entry.Notice _ -> true;
-                };
+            case ENTRY -> {
+                StoredEntry entry = agent.mailbox().oldestFrom(input.key());
+                yield entry != null && (!entry.isLetter() || (otherKind && entry.sentMicros() <= request.micros()));
+            }
         };
     }
 

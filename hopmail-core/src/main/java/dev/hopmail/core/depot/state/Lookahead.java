@@ -1,10 +1,13 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
-import dev.hopmail.core.uplink.Actions;
+import dev.hopmail.core.store.Arena;
+import dev.hopmail.core.uplink.ActionReader;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
+import dev.hopmail.core.uplink.ParsedAction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,113 +16,174 @@ import org.jspecify.annotations.Nullable;
  * chain of cache misses. Here each pass reads one link of every chain, in a loop so short that the processor overlaps the
  * misses of dozens of agents.
  *
- * <pre>index -> resident -> its parts and its session -> their arrays and what they hold</pre>
+ * <pre>index -> resident -> its tables, its oldest mail and its session -> a lane, a patched value</pre>
  */
 public final class Lookahead {
     public static final int WIDTH = 64;
 
-    // The parts of an agent that a visit needs.
-    private static final int NAME = 1;
-    private static final int MAILBOX = 2;
-    private static final int LANE = 4;
-    private static final int OUTBOX = 8;
-    private static final int MEMORY = 16;
-    private static final int TIMER = 32;
-    private static final int SESSION = 64;
-    /** The mail in its outbox. */
-    private static final int SENT_MAIL = 128;
+    // The parts of an agent that a visit needs besides its header.
+    /** It is found by its name's hash, not by its attachment. */
+    public static final int NAME = 1;
+    /** Its oldest entry. */
+    public static final int MAILBOX = 2;
+
+    public static final int LANE = 4;
+    /** Its oldest letter. */
+    public static final int OUTBOX = 8;
+
+    public static final int SESSION = 16;
+
+    private static final int VALUES = 32;
+    private static final int TIMER = 64;
 
     private static final int MOST_VISITS = 2 * WIDTH;
 
     private final Rules rules;
+    private final Arena arena;
 
     // One element for each visit to an agent.
     private final int[] needs = new int[MOST_VISITS];
     /** Its attachment or, if it needs its name, that name's hash. */
     private final long[] keys = new long[MOST_VISITS];
+    /** The hash of a lane's sender, or of a timer's name. */
+    private final int[] inputHashes = new int[MOST_VISITS];
+    /** Of a turn: the first key that it writes, and its place in the window. */
+    private final int[] keyHashes = new int[MOST_VISITS];
 
-    private final int[] senderHashes = new int[MOST_VISITS];
-    private final int[] patchOffsets = new int[MOST_VISITS];
+    private final int[] records = new int[MOST_VISITS];
     private int visits;
 
     // The names whose hints a leader will use.
-    private final int[] hintHashes = new int[WIDTH];
+    private final int[] hintHashes = new int[MOST_VISITS];
     private int hints;
+
+    // Where patches go, in values that have blocks of their own.
+    private final int[] patchBlocks = new int[MOST_VISITS];
+    private final int[] patchOffsets = new int[MOST_VISITS];
 
     // Stored, so that the compiler keeps the reads.
     long sink;
 
     Lookahead(Rules rules) {
         this.rules = rules;
+        this.arena = rules.state.totals.mail.arena;
     }
 
-    /** Takes at most {@link #WIDTH} records that are about to be applied, or frames that a leader is about to handle. */
-    public void read(List<?> batch) {
-        if (batch.size() < 2) {
-            return;
+    /** Plans a visit, of at most twice {@link #WIDTH} before each {@link #read}. The hash matters only with {@link #LANE}. */
+    public void visit(long key, int parts, int senderHash) {
+        keys[visits] = key;
+        inputHashes[visits] = senderHash;
+        needs[visits++] = parts;
+    }
+
+    /** Plans a look at the leader's hint for the name with that hash, as often as {@link #visit}. */
+    public void hint(int nameHash) {
+        hintHashes[hints++] = nameHash;
+    }
+
+    /** Makes the visits that have been planned. */
+    public void read() {
+        if (visits > 1) {
+            readAgents();
         }
         visits = 0;
         hints = 0;
-        for (int i = 0; i < batch.size(); i++) {
-            plan(batch.get(i));
-        }
-        sink += readIndexes();
-        @Nullable Object[] agents = find();
-        sink += readResidents(agents);
-        sink += readParts(agents);
-        sink += readArrays(agents);
-        sink += readQueues(agents);
     }
 
-    private void plan(Object item) {
-        if (item instanceof DepotRecord.SaveAndCommit both) {
-            planTurn(both.turn(), LANE);
-        } else if (item instanceof DepotRecord.Commit commit) {
-            planTurn(commit.turn(), commit.turn().input().kind() == Input.Kind.TIMER ? TIMER : 0);
-        } else if (item instanceof DepotRecord.Settle settle) {
-            visit(settle.attachment(), MAILBOX | OUTBOX | SENT_MAIL);
-        } else if (item instanceof HostFrame.Turned turn) {
-            visit(turn.attachment(), SESSION);
-        } else if (item instanceof Envelope envelope) {
-            planEnvelope(envelope);
-        } else if (item instanceof DepotRecord.Forget forget) {
-            senderHashes[visits] = forget.sender().hashCode();
-            visit(forget.attachment(), LANE);
-        } else if (item instanceof DepotRecord.Accept accept) {
-            planEnvelope(accept.envelope());
+    /** Takes at most {@link #WIDTH} frames that a leader is about to handle. */
+    public void read(List<?> frames) {
+        for (Object frame : frames) {
+            if (frame instanceof HostFrame.Turned turn) {
+                visit(turn.attachment(), SESSION, 0);
+            } else if (frame instanceof Envelope envelope) {
+                planEnvelope(envelope);
+            }
         }
+        read();
     }
 
-    private void planTurn(HostFrame.Turned turn, int inputNeeds) {
-        Actions.Encoded actions = turn.actions().encoded();
-        senderHashes[visits] = inputNeeds == LANE ? turn.input().key().hashCode() : 0;
-        patchOffsets[visits] = actions.patchOffset();
-        visit(turn.attachment(), MEMORY | MAILBOX | OUTBOX | SESSION | inputNeeds);
-        if (actions.sends()) {
-            visit(actions.receiverHash(), NAME | MAILBOX | SESSION);
-            hintHashes[hints++] = actions.receiverHash();
+    /** An entry has left the cache while it waited for its commit, and parsing skips too much of it to be foreseen. */
+    void readBytes(byte[] bytes, int from, int length) {
+        int sum = 0;
+        for (int at = from; at < from + length; at += Arena.UNIT_BYTES) {
+            sum += bytes[at];
+        }
+        sink += sum;
+    }
+
+    /** Takes records that are about to be applied. */
+    void read(RecordWindow window) {
+        visits = 0;
+        hints = 0;
+        int session = rules.listening() ? SESSION : 0;
+        for (int i = 0; i < window.size(); i++) {
+            ParsedRecord record = window.record(i);
+            records[visits] = i;
+            switch (record.type) {
+                case ParsedRecord.TURN -> planTurn(record, session);
+                case ParsedRecord.SETTLE -> visit(record.attachment, OUTBOX, 0);
+                case ParsedRecord.FORGET -> visit(record.attachment, LANE, record.keyHash);
+                default -> {
+                    if (window.decoded(i) instanceof DepotRecord.Accept accept) {
+                        planEnvelope(accept.envelope());
+                    }
+                }
+            }
+        }
+        if (visits > 1) {
+            sink += readPatched(readAgents(), window);
+        }
+        visits = 0;
+        hints = 0;
+    }
+
+    private void planTurn(ParsedRecord turn, int session) {
+        int parts = session | (turn.inputKind() == Input.Kind.TIMER ? TIMER : turn.unsaved ? LANE : MAILBOX);
+        ParsedAction send = null;
+        for (int i = turn.actionCount - 1; i >= 0; i--) {
+            ParsedAction action = turn.action(i);
+            ActionReader.Kind kind = action.kind();
+            if (kind == ActionReader.Kind.PUT || kind == ActionReader.Kind.PATCH) {
+                parts |= VALUES;
+                keyHashes[visits] = action.nameHash;
+            } else if (kind == ActionReader.Kind.SEND) {
+                parts |= OUTBOX;
+                send = action;
+            }
+        }
+        visit(turn.attachment, parts, turn.keyHash);
+        if (send != null) {
+            visit(send.nameHash, NAME | session, 0);
+            if (session != 0) {
+                hint(send.nameHash);
+            }
         }
     }
 
     private void planEnvelope(Envelope envelope) {
-        int parts = OUTBOX;
+        int parts = 0;
+        int senderHash = 0;
         if (envelope.body() instanceof Body.Mail mail) {
-            parts = MAILBOX | LANE | SESSION;
-            senderHashes[visits] = mail.sender().hashCode();
-            hintHashes[hints++] = mail.sender().hashCode();
+            parts = LANE | SESSION;
+            senderHash = mail.sender().hashCode();
+            hint(senderHash);
         } else if (envelope.body() instanceof Body.Response response) {
-            parts = OUTBOX | SENT_MAIL;
-            hintHashes[hints++] = response.receiver().hashCode();
+            parts = OUTBOX;
+            hint(response.receiver().hashCode());
         } else if (envelope.body() instanceof Body.Mark mark) {
             parts = LANE;
-            senderHashes[visits] = mark.sender().hashCode();
+            senderHash = mark.sender().hashCode();
         }
-        visit(envelope.to().hashCode(), NAME | parts);
+        visit(envelope.to().hashCode(), NAME | parts, senderHash);
     }
 
-    private void visit(long key, int parts) {
-        keys[visits] = key;
-        needs[visits++] = parts;
+    private @Nullable Object[] readAgents() {
+        sink += readIndexes();
+        @Nullable Object[] agents = find();
+        sink += readHeaders(agents);
+        sink += readParts(agents);
+        sink += readLanes(agents);
+        return agents;
     }
 
     private long readIndexes() {
@@ -144,10 +208,11 @@ public final class Lookahead {
         return agents;
     }
 
-    private static long readResidents(@Nullable Object[] agents) {
+    private long readHeaders(@Nullable Object[] agents) {
+        boolean leading = rules.listening();
         long sum = 0;
         for (Object found : agents) {
-            sum += found instanceof Resident agent ? agent.snapshot + (agent.session == null ? 0 : 1) : 0;
+            sum += found instanceof Resident agent ? agent.peekHeader() + (leading ? agent.peekRest() : 0) : 0;
         }
         return sum;
     }
@@ -157,40 +222,48 @@ public final class Lookahead {
         for (int i = 0; i < agents.length; i++) {
             if (agents[i] instanceof Resident agent) {
                 int need = needs[i];
-                sum += (need & NAME) == 0 ? 0 : agent.name.length();
-                sum += (need & MAILBOX) == 0 ? 0 : agent.mailbox().peekHeader();
-                sum += (need & LANE) == 0 ? 0 : agent.lanes().size();
-                sum += (need & OUTBOX) == 0 ? 0 : agent.outbox().peekHeader();
-                sum += (need & MEMORY) == 0 ? 0 : agent.memory().peekHeader() + agent.effects.size();
+                sum += (need & (NAME | VALUES)) == 0 ? 0 : agent.peekName();
+                sum += (need & MAILBOX) == 0 ? 0 : agent.mailbox().peek();
+                sum += (need & OUTBOX) == 0 ? 0 : agent.outbox().peek();
+                sum += (need & LANE) == 0 ? 0 : agent.lanes().peekSlot(inputHashes[i]);
+                sum += (need & VALUES) == 0 ? 0 : agent.memory().peekValues(keyHashes[i]);
+                sum += (need & TIMER) == 0 ? 0 : agent.memory().peekTimers(inputHashes[i]);
                 sum += (need & SESSION) == 0 || agent.session == null ? 0 : agent.session.peekHeader();
             }
         }
         return sum;
     }
 
-    private long readArrays(@Nullable Object[] agents) {
+    private long readLanes(@Nullable Object[] agents) {
         long sum = 0;
         for (int i = 0; i < agents.length; i++) {
             if (agents[i] instanceof Resident agent) {
-                int need = needs[i];
-                sum += (need & LANE) == 0 ? 0 : agent.lanes().peekSlot(senderHashes[i]);
-                sum += (need & MEMORY) == 0 ? 0 : agent.memory().peek(patchOffsets[i]);
-                sum += (need & TIMER) == 0 ? 0 : agent.memory().peekTimer();
+                sum += (needs[i] & LANE) == 0 ? 0 : agent.lanes().peekEntry(inputHashes[i]);
+                sum += (needs[i] & SESSION) == 0 || agent.session == null ? 0 : agent.session.peekQueues();
             }
         }
         return sum;
     }
 
-    private long readQueues(@Nullable Object[] agents) {
-        long sum = 0;
+    private long readPatched(@Nullable Object[] agents, RecordWindow window) {
+        int patches = 0;
         for (int i = 0; i < agents.length; i++) {
-            if (agents[i] instanceof Resident agent) {
-                int need = needs[i];
-                sum += (need & MEMORY) == 0 ? 0 : agent.mailbox().peek();
-                sum += (need & SENT_MAIL) == 0 ? 0 : agent.outbox().peek();
-                sum += (need & LANE) == 0 ? 0 : agent.lanes().peekEntry(senderHashes[i]);
-                sum += (need & SESSION) == 0 || agent.session == null ? 0 : agent.session.peekQueues();
+            if ((needs[i] & VALUES) != 0
+                    && agents[i] instanceof Resident agent
+                    && !agent.memory().isSmall()) {
+                ParsedRecord turn = window.record(records[i]);
+                for (int next = 0; next < turn.actionCount && patches < MOST_VISITS; next++) {
+                    ParsedAction action = turn.action(next);
+                    if (action.kind() == ActionReader.Kind.PATCH) {
+                        patchBlocks[patches] = agent.memory().blockOf(window.name(action));
+                        patchOffsets[patches++] = Math.clamp(action.offset, 0, Limits.STATE_BYTES);
+                    }
+                }
             }
+        }
+        long sum = 0;
+        for (int i = 0; i < patches; i++) {
+            sum += arena.peek(patchBlocks[i], patchOffsets[i]);
         }
         return sum;
     }

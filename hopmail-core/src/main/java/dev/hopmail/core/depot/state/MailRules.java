@@ -6,6 +6,7 @@ import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.store.Name;
 
 /** Applies envelopes: only where their agent is resident as the record is applied, so a frozen agent never changes. */
 final class MailRules {
@@ -27,7 +28,7 @@ final class MailRules {
         switch (envelope.body()) {
             case Body.Mail mail -> rules.events.judged(agent, envelope, mail, save(agent, mail));
             case Body.Response response -> settle(agent, response);
-            case Body.Mark mark -> forget(agent, mark.sender(), mark.mark());
+            case Body.Mark mark -> forget(agent, Name.of(mark.sender()), mark.mark());
             case Body.Query query ->
                 rules.events.answered(agent, envelope, query.ticket(), clients.apply(agent, query));
             case Body.Bar bar -> {
@@ -41,26 +42,32 @@ final class MailRules {
     }
 
     /** One that comes after its attachment has ended does nothing. The leader has then proposed the answer itself. */
-    void settle(DepotRecord.Settle settle) {
-        Resident sender = rules.state.attached(settle.attachment());
-        ReceiverQueue queue = sender == null ? null : sender.outbox().queueWith(settle.seq());
-        if (sender != null && queue != null) {
-            rules.state.edit(sender);
-            sender.outbox().settle(queue, settle.seq());
-            rules.events.outboxChanged(sender, queue);
-            rules.endIfDrained(sender);
+    void settle(long attachment, long seq) {
+        Resident sender = rules.state.attached(attachment);
+        if (sender == null) {
+            return;
         }
+        rules.state.edit(sender);
+        if (!sender.outbox().settleListed(seq)) {
+            ReceiverQueue queue = sender.outbox().queueWith(seq);
+            if (queue == null) {
+                return;
+            }
+            sender.outbox().settle(queue, seq);
+            rules.events.outboxChanged(sender, queue);
+        }
+        rules.endIfDrained(sender);
     }
 
-    void forget(DepotRecord.Forget forget) {
-        Resident agent = rules.state.attached(forget.attachment());
+    void forget(long attachment, Name sender, long mark) {
+        Resident agent = rules.state.attached(attachment);
         if (agent != null) {
             rules.state.edit(agent);
-            forget(agent, forget.sender(), forget.mark());
+            forget(agent, sender, mark);
         }
     }
 
-    private void forget(Resident agent, String sender, long mark) {
+    private void forget(Resident agent, Name sender, long mark) {
         if (agent.lanes().forget(sender, mark)) {
             rules.events.laneForgotten();
         }
@@ -80,7 +87,7 @@ final class MailRules {
                 if (rules.fullFor(agent, letter.sender())) {
                     yield Body.Verdict.FULL;
                 }
-                agent.lanes().advance(letter.sender(), letter.seq());
+                agent.lanes().advance(Name.of(letter.sender()), letter.seq());
                 rules.save(agent, letter);
                 yield Body.Verdict.SAVED;
             }
@@ -129,10 +136,10 @@ final class MailRules {
         if (last < 0) {
             return seq;
         }
-        long micros = queue.get(last).letter().sentMicros();
+        long micros = queue.entry(last).sentMicros();
         while (last + 1 < queue.size()
-                && queue.get(last + 1).spawn() == null
-                && queue.get(last + 1).letter().sentMicros() == micros) {
+                && queue.spawn(last + 1) == null
+                && queue.entry(last + 1).sentMicros() == micros) {
             last++;
         }
         return queue.seq(last);

@@ -7,13 +7,12 @@ import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.MailStore;
-import dev.hopmail.core.mail.Mailbox;
-import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.store.Footprint;
+import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Input;
-import dev.hopmail.core.uplink.Memory;
 import dev.hopmail.core.uplink.WorkingCopy;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,7 +22,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An agent that lives in this depot. Change one only through {@link DepotState#edit}. */
-public final class Resident {
+public final class Resident extends AgentHeader {
 
     /** What only the leader knows of a resident. It hangs here to spare each frame a lookup. */
     public interface LeaderData {
@@ -36,12 +35,7 @@ public final class Resident {
 
     private static final int ORDERS = 32;
 
-    public final String name;
     public final String type;
-    private final Memory memory;
-    private final Mailbox mailbox;
-    private final Lanes lanes;
-    private final Outbox outbox;
     public final Effects effects;
     /** By sender, without the {@code @}. */
     public final Map<String, OutsideLane> outside = new LinkedHashMap<>();
@@ -51,23 +45,15 @@ public final class Resident {
 
     public long incarnation;
     public String host;
-    /** Names this agent's stay in one host process, or is 0. Never used twice, so it also fences older incarnations. */
-    public long attachment;
-
-    public long turns;
     /** The last epoch given to an outside lane. */
     long epochs;
 
-    public Health health;
     /** Until a turn has heard of it. */
     public @Nullable Arrival arrival;
     /** A hop that was asked for and has neither happened nor failed, or empty. */
     public String wantedHost;
     /** Empty while the trail shows it. Read it through {@link Binding#chosenHost}. */
     String chosenHost;
-    /** From its own request for a hop until it next has a host of its choice. */
-    @Nullable
-    HopRequest hopRequest;
     /** Whether it has asked to be parked, and not moved, when its host crashes or drains. */
     public boolean staying;
     /** Depots passed since the home was last known to have heard of it. */
@@ -93,20 +79,18 @@ public final class Resident {
 
     /** The last snapshot that has it. Not replicated. */
     int snapshot;
-    /** Present exactly while it is resident and this member leads. Not replicated. */
-    public @Nullable LeaderData session;
 
     Resident(AgentImage image, MailStore store) {
-        name = image.name();
+        super(image.name(), store);
         // What many agents have in common is shared, so that it stays in the cache and the collector need not copy it.
         type = image.type().intern();
         incarnation = image.incarnation();
         host = image.host().intern();
         turns = image.turns();
-        memory = new Memory(image.memory());
-        mailbox = new Mailbox(image.mailbox(), store);
-        lanes = new Lanes(image.lanes(), store);
-        outbox = new Outbox(image.outbox(), store);
+        memory().restore(image.memory());
+        mailbox().restore(image.mailbox());
+        lanes().restore(image.lanes());
+        outbox().restore(image.outbox());
         image.outside().forEach((sender, lane) -> outside.put(sender, new OutsideLane(lane)));
         epochs = image.epochs();
         effects = new Effects(image.effects());
@@ -126,30 +110,14 @@ public final class Resident {
         ended = image.ended();
     }
 
-    public Memory memory() {
-        return memory;
-    }
-
-    public Mailbox mailbox() {
-        return mailbox;
-    }
-
-    public Lanes lanes() {
-        return lanes;
-    }
-
-    public Outbox outbox() {
-        return outbox;
-    }
-
-    /** For a parcel. It shares the state's arrays, so this resident must never change again. */
+    /** For a parcel. It shares the large values, so this resident must never change again. */
     AgentImage frozenImage() {
-        return image(lanes.frozenImage());
+        return image(lanes().image(true));
     }
 
     /** For a snapshot, which must encode it at once. */
     AgentImage view() {
-        return image(lanes.view());
+        return image(lanes().image(false));
     }
 
     private AgentImage image(Lanes.Image lanesImage) {
@@ -161,10 +129,10 @@ public final class Resident {
                 incarnation,
                 host,
                 turns,
-                memory.image(),
-                mailbox.image(),
+                memory().image(),
+                mailbox().image(),
                 lanesImage,
-                outbox.image(),
+                outbox().image(),
                 outsideImages,
                 epochs,
                 effects.image(),
@@ -184,16 +152,24 @@ public final class Resident {
     }
 
     public long weight() {
-        return memory.bytes() + mailbox.bytes() + Skips.bytes(skipped) + 32L * (lanes.size() + mailbox.size()) + 512;
+        return memory().bytes()
+                + mailbox().bytes()
+                + Skips.bytes(skipped)
+                + 32L * (lanes().size() + mailbox().size())
+                + 512;
     }
 
     /** The heap that it takes, as {@link Footprint} estimates it. */
     public long footprint() {
-        return footprintWithoutMail() + mailbox.footprint() + outbox.footprint() + (long) Footprint.ITEM * lanes.size();
+        return footprintOutsideArena()
+                + memory().footprint()
+                + mailbox().footprint()
+                + outbox().footprint()
+                + (long) Footprint.ITEM * lanes().size();
     }
 
-    long footprintWithoutMail() {
-        return Footprint.AGENT + memory.footprint() + effects.footprint() + keptBytes;
+    long footprintOutsideArena() {
+        return Footprint.AGENT + effects.footprint() + keptBytes;
     }
 
     void keepSkipped(List<Skips.Kept> kept) {
@@ -233,8 +209,10 @@ public final class Resident {
         return effects.size()
                 + (effects.recorded() == 0
                         ? 0
-                        : (int) mailbox.entries().stream()
-                                .filter(entry -> entry instanceof Entry.EffectEnded ended
+                        : (int) mailbox()
+                                .entries()
+                                .filter(entry -> !entry.isLetter()
+                                        && entry.toEntry() instanceof Entry.EffectEnded ended
                                         && ended.outcome().status() != Outcome.Status.UNKNOWN)
                                 .count());
     }
@@ -245,11 +223,11 @@ public final class Resident {
                 type,
                 incarnation,
                 turns,
-                memory.image(),
+                memory().image(),
                 arrival,
                 effects.recorded(),
                 unfinishedEffects(),
-                mailbox.closed(),
+                mailbox().closed(),
                 health.careful(),
                 Binding.chosenHost(this));
     }
@@ -274,57 +252,92 @@ public final class Resident {
      * this mail waits for. Otherwise others could fill every queue between two agents, and neither could move again.
      */
     public boolean fullFor(String sender) {
-        if (mailbox.full() || !mailbox.halfFull()) {
-            return mailbox.full();
+        if (mailbox().full() || !mailbox().halfFull()) {
+            return mailbox().full();
         }
-        return !waitsFor(sender) && outbox.queues().stream().anyMatch(ReceiverQueue::backlogged);
+        return !waitsFor(sender) && outbox().queues().stream().anyMatch(ReceiverQueue::backlogged);
     }
 
     /** Whether its own mail to that agent is backed up. */
     public boolean waitsFor(String receiver) {
-        ReceiverQueue queue = outbox.queueFor(receiver);
+        ReceiverQueue queue = outbox().queueFor(receiver);
         return queue != null && queue.backlogged();
     }
 
     /** Whether a turn could consume this now. */
-    boolean has(Input input) {
-        return switch (input.kind()) {
-            case ENTRY -> input.is(mailbox.oldestFrom(input.key()));
-            case TIMER -> memory.timer(input.key()) != null;
+    boolean has(Input.Kind kind, Name key, long seq) {
+        return switch (kind) {
+            case ENTRY -> mailbox().hasNextFrom(key, seq);
+            case TIMER -> memory().hasTimer(key);
             case ARRIVAL -> arrival != null;
         };
     }
 
-    /** Removes what {@link #has} found, and gives it if it was in the mailbox. */
+    boolean has(Input input) {
+        return has(input.kind(), Name.of(input.key()), input.seq());
+    }
+
+    /** Removes what {@link #has} found. If that was in the mailbox it is given, and must be released. */
     @Nullable
-    Entry consume(Input input) {
-        switch (input.kind()) {
+    StoredEntry consume(Input.Kind kind, Name key) {
+        switch (kind) {
             case ENTRY -> {
-                return mailbox.takeOldestFrom(input.key());
+                return mailbox().takeOldestFrom(key);
             }
-            case TIMER -> memory.cancel(input.key());
+            case TIMER -> memory().cancel(key);
             case ARRIVAL -> arrival = null;
         }
         return null;
     }
 
-    /** Lets an outside sender that waits for this entry's reply have it. */
-    void handled(@Nullable Entry entry, @Nullable Payload reply) {
-        reached(entry, OutsideLane.Stage.HANDLED, reply);
+    /** The same, with a copy of the entry. */
+    @Nullable
+    Entry consume(Input input) {
+        StoredEntry stored = consume(input.kind(), Name.of(input.key()));
+        if (stored == null) {
+            return null;
+        }
+        Entry entry = stored.toEntry();
+        mailbox().release(stored);
+        return entry;
     }
 
-    void reached(@Nullable Entry entry, OutsideLane.Stage stage, @Nullable Payload reply) {
-        if (entry instanceof Entry.Letter letter && letter.fromOutside()) {
-            OutsideLane lane = outside.get(letter.sender().substring(1));
-            if (lane != null) {
-                lane.reached(letter.seq(), stage, reply);
-                keptBytes += lane.recount();
-            }
+    /** Lets an outside sender that waits for that entry know how far it has come. Any other sender has no such lane. */
+    void reached(String sender, long seq, OutsideLane.Stage stage, @Nullable Payload reply) {
+        OutsideLane lane = sender.startsWith("@") ? outside.get(sender.substring(1)) : null;
+        if (lane != null) {
+            lane.reached(seq, stage, reply);
+            keptBytes += lane.recount();
         }
     }
 
+    /** Frees its blocks, when it leaves. */
+    void discard() {
+        memory().discard();
+        mailbox().discard();
+        outbox().discard();
+        lanes().discard();
+    }
+
+    /** Moves its blocks out of the pages that are being emptied. */
+    void move() {
+        memory().move();
+        mailbox().move();
+        outbox().move();
+        lanes().move();
+    }
+
+    long bytesInArena() {
+        return memory().usedBytes() + mailbox().usedBytes() + outbox().usedBytes() + lanes().usedBytes();
+    }
+
+    /** Brings the fields that only a leader reads in every turn into the cache. The result means nothing. */
+    long peekRest() {
+        return incarnation + snapshot + (arrival == null ? 0 : 1);
+    }
+
     void retire() {
-        mailbox.close();
-        memory.cancelAll();
+        mailbox().close();
+        memory().cancelAll();
     }
 }

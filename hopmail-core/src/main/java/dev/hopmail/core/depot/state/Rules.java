@@ -1,6 +1,8 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.mail.EncodedContent;
 import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.store.Name;
 
 /** What every rule shares: the state, its listener, and the steps that several kinds of record take. */
 public final class Rules {
@@ -22,12 +24,30 @@ public final class Rules {
         return format < 3 ? !fullFor(agent, sender) : !agent.mailbox().halfFull();
     }
 
+    /** Whether anyone wants the events that cost something to describe. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean listening() {
+        return events != DepotEvents.NONE;
+    }
+
     void save(Resident agent, Entry entry) {
         agent.mailbox().add(entry);
+        saved(agent);
+    }
+
+    /** Saves a letter that is sent now. */
+    void save(Resident agent, Name sender, long seq, EncodedContent content) {
+        agent.mailbox().add(sender, seq, micros, content);
+        saved(agent);
+    }
+
+    private void saved(Resident agent) {
         if (agent.mailbox().full()) {
             state.recount(agent);
         }
-        events.saved(agent, entry);
+        if (listening()) {
+            events.saved(agent, agent.mailbox().newest());
+        }
     }
 
     /** Fences whatever copy a host has. */

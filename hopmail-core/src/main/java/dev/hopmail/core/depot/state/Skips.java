@@ -5,6 +5,7 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.client.Failure;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.OutsideLane;
+import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Input;
 import java.nio.charset.StandardCharsets;
@@ -43,7 +44,8 @@ public final class Skips {
         if (!agent.health.isPaused() || input == null || !agent.has(input)) {
             return null;
         }
-        Entry entry = input.kind() == Input.Kind.ENTRY ? agent.mailbox().oldestFrom(input.key()) : null;
+        StoredEntry stored = input.kind() == Input.Kind.ENTRY ? agent.mailbox().oldestFrom(input.key()) : null;
+        Entry entry = stored == null ? null : stored.toEntry();
         Action.SetTimer timer =
                 input.kind() == Input.Kind.TIMER ? agent.memory().timer(input.key()) : null;
         return describe(
@@ -99,7 +101,9 @@ public final class Skips {
     /** Takes the {@link #current} failure's input from the agent. */
     static void skip(Resident agent, Failure failure, Input input, long micros, String operator) {
         Entry entry = agent.consume(input);
-        agent.reached(entry, OutsideLane.Stage.SKIPPED, null);
+        if (entry != null) {
+            agent.reached(entry.sender(), entry.seq(), OutsideLane.Stage.SKIPPED, null);
+        }
         List<Kept> all = new ArrayList<>(agent.skipped);
         all.removeIf(earlier -> earlier.id().equals(failure.id()));
         all.add(new Kept(
@@ -124,7 +128,7 @@ public final class Skips {
         agent.skipped = agent.skipped.stream()
                 .map(each -> each.id().equals(kept.id()) ? sent : each)
                 .toList();
-        agent.reached(entry, OutsideLane.Stage.WAITING, null);
+        agent.reached(entry.sender(), entry.seq(), OutsideLane.Stage.WAITING, null);
         rules.save(agent, entry);
     }
 

@@ -7,7 +7,7 @@ import java.util.Set;
 
 /** Running sums over a depot's residents, so that neither status nor the memory budget has to walk them. Not replicated. */
 public final class Totals {
-    /** It counts mail and lanes by itself. */
+    /** It counts mail, lanes, values and timers by itself. */
     public final MailStore mail = new MailStore();
 
     private final Set<Resident> unusual = new LinkedHashSet<>();
@@ -16,7 +16,7 @@ public final class Totals {
 
     /** Counts a resident as it is now, in place of how it was. */
     void count(Resident agent) {
-        replace(agent, agent.footprintWithoutMail(), agent.effects.size());
+        replace(agent, agent.footprintOutsideArena(), agent.effects.size());
         if (agent.listedAsUnusual != isUnusual(agent)) {
             agent.listedAsUnusual = !agent.listedAsUnusual;
             if (agent.listedAsUnusual) {
@@ -60,7 +60,7 @@ public final class Totals {
     }
 
     long footprint() {
-        return footprint + mail.footprint();
+        return footprint + mail.footprint() + mail.arena.wastedBytes();
     }
 
     public long effects() {

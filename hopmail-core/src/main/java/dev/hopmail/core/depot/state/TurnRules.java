@@ -5,29 +5,31 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.api.Undeliverable;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Content;
+import dev.hopmail.core.mail.EncodedContent;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.Spawn;
-import dev.hopmail.core.store.StringCache;
+import dev.hopmail.core.mail.StoredEntry;
+import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.ActionReader;
-import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
+import dev.hopmail.core.uplink.ParsedAction;
 import dev.hopmail.core.uplink.TurnLimits;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Commits turns, whole or not at all, and counts the ones that fail. */
 final class TurnRules {
     private static final byte[] NO_NOTE = {};
 
-    private final ActionReader reader = new ActionReader();
-    private final StringCache keys = new StringCache();
+    private final Name senderName = new Name();
     private final Rules rules;
     private final DepotState state;
     private final GroupContext<DepotRecord> context;
@@ -38,19 +40,19 @@ final class TurnRules {
         this.context = context;
     }
 
-    void commit(HostFrame.Turned turn, DepotRecord.@Nullable SaveAndCommit unsaved) {
-        Resident agent = state.attached(turn.attachment());
+    void commit(ParsedRecord turn) {
+        Resident agent = state.attached(turn.attachment);
         if (agent == null) {
             rules.events.turnFenced();
             return;
         }
         state.edit(agent);
-        Input input = turn.input();
-        Actions.Encoded actions = turn.actions().encoded();
-        boolean queued = agent.has(input);
-        if (turn.turn() != agent.turns + 1
-                || !(queued || (unsaved != null && isNext(agent, unsaved)))
-                || overflows(agent, actions)) {
+        Input.Kind kind = turn.inputKind();
+        Name key = turn.key();
+        boolean queued = agent.has(kind, key, turn.seq);
+        if (turn.turn != agent.turns + 1
+                || !(queued || (turn.unsaved && isNext(agent, turn)))
+                || overflows(agent, turn)) {
             // The host's copy has strayed from the committed state, so nothing that it runs can count.
             rules.events.turnFenced();
             rules.reattach(agent);
@@ -59,46 +61,91 @@ final class TurnRules {
         if (rules.format >= 3 && breaksLimit(agent, turn)) {
             return;
         }
-        if (agent.hopRequest != null && HopRequestRules.defers(rules, agent, input, actions)) {
+        if (agent.hopRequest != null
+                && HopRequestRules.defers(
+                        rules, agent, turn.input(), turn.frame().actions())) {
             return;
         }
         agent.turns++;
-        Entry consumed = queued ? agent.consume(input) : null;
+        StoredEntry consumed = queued ? agent.consume(kind, key) : null;
         if (!queued) {
-            agent.lanes().advance(input.key(), input.seq());
+            agent.lanes().advance(key, turn.seq);
         }
-        Payload reply = null;
-        byte[] note = NO_NOTE;
-
-        actions.openIn(reader);
-        while (reader.next()) {
-            switch (reader.kind()) {
-                case PUT, PATCH -> reader.writeTo(agent.memory(), keys);
-                case SEND -> send(agent, reader.receiver(), reader.content(state.loans), null);
-                case NOTE -> note = context.elected() ? reader.note() : NO_NOTE;
-                case OTHER -> reply = perform(agent, reader.decode(), reply);
-            }
+        Payload reply = performAll(agent, turn);
+        boolean fromOutside = consumed != null && consumed.fromOutside();
+        if (fromOutside) {
+            agent.reached(key.toString(), turn.seq, OutsideLane.Stage.HANDLED, reply);
         }
-        if (actions.hops()) {
-            HopRequestRules.asked(rules, agent, input.kind());
-        }
-        agent.handled(consumed, reply);
-        if (consumed instanceof Entry.Letter letter) {
-            letter.content().release();
-        }
-        if (!agent.health.fine()) {
-            boolean idle = agent.mailbox().size() == 0
-                    && (turn.input().kind() == Input.Kind.TIMER
-                            || agent.memory().timerCount() == 0);
-            agent.health = agent.health.afterTurn(turn.input(), input.kind() == Input.Kind.ENTRY || idle);
-            forgetFailureIfGone(agent);
+        boolean ailing = !agent.health.fine();
+        if (ailing) {
+            recover(agent, turn.input());
         }
         if (context.elected()) {
-            context.observer().turnCommitted(agent.name, agent.incarnation, agent.turns, agent.host, note);
+            context.observer().turnCommitted(agent.name, agent.incarnation, agent.turns, agent.host, note(turn));
         }
-        state.recount(agent);
-        rules.events.turned(agent, input, consumed);
+        if (!turn.plain || fromOutside || ailing || agent.outbox().mayBeBacklogged()) {
+            state.recount(agent);
+        }
+        rules.events.turned(agent, kind, key, turn.seq, consumed);
+        if (consumed != null) {
+            agent.mailbox().release(consumed);
+        }
         rules.endIfDrained(agent);
+    }
+
+    /** Gives the turn's reply. */
+    private @Nullable Payload performAll(Resident agent, ParsedRecord turn) {
+        RecordWindow window = turn.window;
+        Payload reply = null;
+        for (int i = 0; i < turn.actionCount; i++) {
+            ParsedAction action = turn.action(i);
+            switch (action.kind()) {
+                case PUT -> agent.memory().put(window.name(action), window.bytes, action.dataFrom, action.dataLength);
+                case PATCH ->
+                    agent.memory()
+                            .patch(
+                                    window.name(action),
+                                    action.offset,
+                                    window.bytes,
+                                    action.dataFrom,
+                                    action.dataLength);
+                case SET_TIMER ->
+                    agent.memory()
+                            .setTimer(
+                                    window.name(action),
+                                    window.bytes,
+                                    action.nameEnd,
+                                    action.end - action.nameEnd,
+                                    action.dataLength);
+                case SEND -> send(agent, window.name(action), window.content(action), null);
+                case NOTE -> {}
+                case OTHER -> {
+                    Action decoded = window.decode(action);
+                    reply = perform(agent, decoded, reply);
+                    if (decoded instanceof Action.Hop && i == turn.actionCount - 1) {
+                        HopRequestRules.asked(rules, agent, turn.inputKind());
+                    }
+                }
+            }
+        }
+        return reply;
+    }
+
+    private static byte[] note(ParsedRecord turn) {
+        for (int i = turn.actionCount - 1; i >= 0; i--) {
+            if (turn.action(i).kind() == ActionReader.Kind.NOTE) {
+                return turn.window.data(turn.action(i));
+            }
+        }
+        return NO_NOTE;
+    }
+
+    /** A turn has passed, of an agent that has failed or lost a host. */
+    private static void recover(Resident agent, Input input) {
+        boolean idle = agent.mailbox().size() == 0
+                && (input.kind() == Input.Kind.TIMER || agent.memory().timerCount() == 0);
+        agent.health = agent.health.afterTurn(input, input.kind() == Input.Kind.ENTRY || idle);
+        forgetFailureIfGone(agent);
     }
 
     /** Gives the turn's reply so far. */
@@ -114,7 +161,11 @@ final class TurnRules {
                 rules.save(agent, new Entry.Returned(agent.mailbox().nextNumber(), refusal));
             }
             case Action.Send send ->
-                send(agent, send.receiver(), new Content(send.payload(), send.traceparent()), send.spawn());
+                send(
+                        agent,
+                        Name.of(send.receiver()),
+                        EncodedContent.of(new Content(send.payload(), send.traceparent())),
+                        send.spawn());
             case Action.Hop hop -> agent.wantedHost = hop.host();
             case Action.Act act -> agent.effects.record(HopRequestRules.bind(agent, act));
             case Action.Stay stay -> Binding.stay(agent, stay.staying());
@@ -133,9 +184,14 @@ final class TurnRules {
     }
 
     /** Only here is the state that the turn ran on at hand, since a host runs many turns ahead of their commits. */
-    private boolean breaksLimit(Resident agent, HostFrame.Turned turn) {
+    private boolean breaksLimit(Resident agent, ParsedRecord parsed) {
+        // A plain turn records no effect, so they need not be fetched from memory.
+        if (TurnLimits.farFromLimits(agent.memory(), parsed.plain ? 0 : agent.effects.size(), parsed.actionCount)) {
+            return false;
+        }
+        HostFrame.Turned turn = parsed.frame();
         try {
-            TurnLimits.checkResult(turn.actions().encoded(), turn.input(), agent.memory(), agent.effects.size());
+            TurnLimits.checkResult(turn.actions().list(), turn.input(), agent.memory(), agent.effects.size());
             return false;
         } catch (IllegalArgumentException breach) {
             fail(turn.refused(breach));
@@ -156,19 +212,19 @@ final class TurnRules {
             Input saved = new Input(Input.Kind.ENTRY, sender, slot.entry());
             turn = new HostFrame.Turned(turn.attachment(), turn.turn(), saved, turn.actions());
         }
-        commit(turn, null);
+        commit(RecordWindow.parse(turn));
     }
 
     /**
      * A host runs many turns ahead of its word of a backlog, so it cannot keep the outbox's cap alone. The copy that
      * replaces a rejected one is told of the backlog, and its handler waits for room.
      */
-    private static boolean overflows(Resident agent, Actions actions) {
+    private static boolean overflows(Resident agent, ParsedRecord turn) {
         if (!agent.outbox().mayBeBacklogged()) {
             return false;
         }
         Map<String, Integer> sends = null;
-        for (Action action : actions.list()) {
+        for (Action action : turn.frame().actions().list()) {
             ReceiverQueue queue =
                     action instanceof Action.Send send ? agent.outbox().queueFor(send.receiver()) : null;
             if (queue != null && queue.backlogged()) {
@@ -183,12 +239,11 @@ final class TurnRules {
     }
 
     /** Whether unsaved mail would be saved now, and nothing from its sender waits ahead of it. */
-    private static boolean isNext(Resident agent, DepotRecord.SaveAndCommit unsaved) {
-        Input input = unsaved.turn().input();
+    private static boolean isNext(Resident agent, ParsedRecord turn) {
+        Name sender = turn.key();
         return !agent.mailbox().closed()
-                && agent.mailbox().oldestFrom(input.key()) == null
-                && agent.lanes().judge(input.key(), input.seq(), unsaved.prev(), unsaved.vouched())
-                        == Lanes.Verdict.NEXT;
+                && !agent.mailbox().hasAnyFrom(sender)
+                && agent.lanes().judge(sender, turn.seq, turn.prev, turn.vouched) == Lanes.Verdict.NEXT;
     }
 
     /** A timer that failed may since have been cancelled by another turn. */
@@ -199,18 +254,24 @@ final class TurnRules {
         }
     }
 
-    private void send(Resident sender, String to, Content content, @Nullable Spawn spawn) {
-        Entry.Letter letter = new Entry.Letter(sender.name, sender.outbox().issue(rules.micros), rules.micros, content);
+    private void send(Resident sender, Name to, EncodedContent content, @Nullable Spawn spawn) {
+        Outbox outbox = sender.outbox();
+        long seq = outbox.issue(rules.micros);
         Resident receiver = spawn == null ? state.agent(to) : null;
         if (receiver != null
                 && !receiver.mailbox().closed()
                 && rules.takesLocalMail(receiver, sender.name)
-                && sender.outbox().queueFor(to) == null) {
+                && !outbox.hasMailFor(to)) {
             // Never transmitted, so it can have no repeats and needs no lane.
             state.edit(receiver);
-            rules.save(receiver, letter);
-        } else {
-            rules.events.outboxChanged(sender, sender.outbox().add(to, new Outbox.Outgoing(letter, spawn)));
+            rules.save(receiver, sender.name(senderName), seq, content);
+            return;
+        }
+        boolean alone = outbox.add(to, seq, rules.micros, content, spawn);
+        if (rules.listening() && alone) {
+            rules.events.sentAlone(sender, outbox.newestListed());
+        } else if (rules.listening()) {
+            rules.events.outboxChanged(sender, Objects.requireNonNull(outbox.queueFor(to)));
         }
     }
 

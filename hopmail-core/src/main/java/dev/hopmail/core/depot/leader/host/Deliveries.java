@@ -2,7 +2,7 @@ package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.state.Resident;
-import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.uplink.DepotFrame;
 import java.util.LinkedHashSet;
@@ -36,7 +36,7 @@ public final class Deliveries {
     /** Starts from the head of the mailbox. */
     void begin(Resident agent) {
         end(agent);
-        AgentSession.of(agent).undelivered.addAll(agent.mailbox().entries());
+        agent.mailbox().rewind();
         feed(agent);
     }
 
@@ -46,25 +46,22 @@ public final class Deliveries {
         bytes -= stay.deliveredBytes;
         stay.deliveredBytes = 0;
         stay.delivered = 0;
-        stay.undelivered.clear();
+
         if (!hungry.isEmpty()) {
             hungry.remove(agent);
         }
     }
 
-    void add(Resident agent, Entry entry) {
-        AgentSession.of(agent).undelivered.add(entry);
-        feed(agent);
-    }
-
     /** Counts an entry that the host has. */
-    void sent(AgentSession stay, Entry entry) {
+    void sent(Resident agent, StoredEntry entry) {
+        AgentSession stay = AgentSession.of(agent);
+        agent.mailbox().markSent(entry);
         stay.delivered++;
         stay.deliveredBytes += entry.bytes();
         bytes += entry.bytes();
     }
 
-    void consumed(Resident agent, Entry entry) {
+    void consumed(Resident agent, StoredEntry entry) {
         AgentSession stay = AgentSession.of(agent);
         stay.delivered--;
         stay.deliveredBytes -= entry.bytes();
@@ -83,10 +80,13 @@ public final class Deliveries {
         return bytes < HOST_BYTES_FOR_IDLE && host.backlogBytes() < LINK_BYTES;
     }
 
-    private void feed(Resident agent) {
+    void feed(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
-        while (!stay.undelivered.isEmpty() && stay.delivered < AGENT_ENTRIES && stay.deliveredBytes < AGENT_BYTES) {
-            Entry next = stay.undelivered.element();
+        while (stay.delivered < AGENT_ENTRIES && stay.deliveredBytes < AGENT_BYTES) {
+            StoredEntry next = agent.mailbox().nextUnsent();
+            if (next == null) {
+                return;
+            }
             if (stay.delivered > 0 && !hasRoom()) {
                 // Its next commit brings it back here.
                 return;
@@ -95,8 +95,8 @@ public final class Deliveries {
                 hungry.add(agent);
                 return;
             }
-            sent(stay, stay.undelivered.remove());
-            host.send(new DepotFrame.Deliver(agent.attachment, next));
+            sent(agent, next);
+            host.send(new DepotFrame.Deliver(agent.attachment, next.toEntry()));
         }
     }
 }

@@ -6,7 +6,7 @@ import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -110,7 +110,7 @@ public final class HeldTurns {
         if (turn.input().kind() != Input.Kind.ENTRY) {
             return growth;
         }
-        Entry consumed = agent.mailbox().oldestFrom(turn.input().key());
+        StoredEntry consumed = agent.mailbox().oldestFrom(turn.input().key());
         return growth - (consumed == null ? Footprint.ENTRY : consumed.footprint());
     }
 

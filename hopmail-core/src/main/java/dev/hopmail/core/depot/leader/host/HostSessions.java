@@ -8,7 +8,7 @@ import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.parcel.Pieces;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
@@ -260,20 +260,21 @@ public final class HostSessions {
         tell(agent, new DepotFrame.Evict(agent.attachment));
     }
 
-    public void saved(Resident agent, Entry entry) {
+    public void saved(Resident agent, StoredEntry entry) {
         AgentSession stay = AgentSession.of(agent);
         if (!stay.loaded || stay.host == null) {
             return;
         }
-        if ((!stay.handed.isEmpty() && earlyDelivery.settle(agent, Input.of(entry)) != null)
-                || EarlyPosts.shown(agent, entry)) {
-            stay.host.deliveries.sent(stay, entry);
+        if ((!stay.handed.isEmpty()
+                        && earlyDelivery.settle(agent, new Input(Input.Kind.ENTRY, entry.peer(), entry.seq())) != null)
+                || (!stay.previews.isEmpty() && entry.fromOutside() && EarlyPosts.shown(agent, entry.toEntry()))) {
+            stay.host.deliveries.sent(agent, entry);
         } else {
-            stay.host.deliveries.add(agent, entry);
+            stay.host.deliveries.feed(agent);
         }
     }
 
-    public void consumed(Resident agent, Entry entry) {
+    public void consumed(Resident agent, StoredEntry entry) {
         AgentSession stay = AgentSession.of(agent);
         if (stay.loaded && stay.host != null) {
             stay.host.deliveries.consumed(agent, entry);

@@ -93,7 +93,7 @@ public final class EarlyDelivery {
                 && !stay.leaving
                 && stay.host != null
                 && stay.host.inSession()
-                && stay.undelivered.isEmpty()
+                && !agent.mailbox().hasUnsent()
                 && (stay.delivered + stay.handed.size() == 0 || stay.host.deliveries.hasRoom())
                 && stay.delivered + stay.handed.size() + stay.previews.size() < WINDOW
                 && agent.wantedHost.isEmpty()

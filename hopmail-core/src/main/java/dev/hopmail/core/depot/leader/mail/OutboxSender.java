@@ -7,7 +7,6 @@ import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
@@ -89,7 +88,7 @@ public final class OutboxSender {
             finish(transmission);
             return;
         }
-        transmission.creates |= queue.get(queue.size() - 1).spawn() != null;
+        transmission.creates |= queue.spawn(queue.size() - 1) != null;
         if (transmission.disputedSeq != 0 && queue.indexOf(transmission.disputedSeq) < 0) {
             transmission.disputedSeq = 0;
         }
@@ -138,7 +137,7 @@ public final class OutboxSender {
             }
         } else if (idle || !(transmission.creates && transmission.creation() >= 0)) {
             // A creation travels alone, or the mail around it would be told that the name is unknown.
-            Channel channel = channelFor(transmission, queue.get(next));
+            Channel channel = channelFor(transmission, next);
             if (channel.hasCredit() && (served || channel.waiting.size() == 0)) {
                 transmit(transmission, channel, next);
             } else if (idle) {
@@ -148,14 +147,14 @@ public final class OutboxSender {
         shares.update(transmission);
     }
 
-    private Channel channelFor(Transmission transmission, Outbox.Outgoing next) {
+    private Channel channelFor(Transmission transmission, int next) {
         String receiver = transmission.queue.receiver();
         transmission.place = router.bestPlace(receiver, transmission.place);
-        int group = next.spawn() != null || transmission.place.incarnation() == 0
+        int group = transmission.queue.spawn(next) != null || transmission.place.incarnation() == 0
                 ? context.topology().homeOf(receiver)
                 : transmission.place.depot();
         // Small letters behind a large one are as slow as it is.
-        boolean bulk = next.letter().bytes() >= BULK_BYTES
+        boolean bulk = transmission.queue.bytes(next) >= BULK_BYTES
                 || (transmission.unansweredLetters > 0 && Objects.requireNonNull(transmission.channel).bulk);
         int key = 2 * group + (bulk ? 1 : 0);
         Channel channel = channelsByKey.get(key);
@@ -179,13 +178,12 @@ public final class OutboxSender {
         long most = channel.waiting.size() == 0 ? Long.MAX_VALUE : transmission.unansweredBytes + TURN_BYTES;
         Place origin = router.placeOf(transmission.sender);
         for (int index = from; index < queue.size() && transmission.unansweredLetters < WINDOW_LETTERS; index++) {
-            Outbox.Outgoing outgoing = queue.get(index);
-            if (index > from
-                    && (outgoing.spawn() != null || (outgoing.letter().bytes() >= BULK_BYTES && !channel.bulk))) {
+            boolean creates = queue.spawn(index) != null;
+            if (index > from && (creates || (queue.bytes(index) >= BULK_BYTES && !channel.bulk))) {
                 break;
             }
-            transmission.sentSeq = outgoing.letter().seq();
-            transmission.charge(1, Transmission.cost(outgoing));
+            transmission.sentSeq = queue.seq(index);
+            transmission.charge(1, Transmission.cost(queue.bytes(index)));
             if (transmission.sentSeq <= transmission.highestSentSeq) {
                 context.count(Counter.MESSAGES_RESENT);
             }
@@ -196,10 +194,7 @@ public final class OutboxSender {
             }
             router.send(channel.group, queue.receiver(), transmission.place, transmission.mail(index, origin));
             boolean allowanceSpent = transmission.allowance > 0 && --transmission.allowance == 0;
-            if (allowanceSpent
-                    || outgoing.spawn() != null
-                    || !channel.hasCredit()
-                    || transmission.unansweredBytes >= most) {
+            if (allowanceSpent || creates || !channel.hasCredit() || transmission.unansweredBytes >= most) {
                 break;
             }
         }
@@ -330,7 +325,7 @@ public final class OutboxSender {
                 wasSent
                         && next < transmission.queue.size()
                         && used != null
-                        && channelFor(transmission, transmission.queue.get(next)).group == used.group;
+                        && channelFor(transmission, next).group == used.group;
             default -> true;
         };
         if (refused && next < transmission.queue.size()) {

@@ -76,7 +76,7 @@ public final class Recalls {
         long through = 0;
         for (int i = 0; i < queue.size() && queue.seq(i) <= order.through(); i++) {
             through = queue.seq(i);
-            if (queue.get(i).spawn() != null) {
+            if (queue.spawn(i) != null) {
                 creations.add(through);
             }
         }

@@ -85,6 +85,6 @@ public final class Sweeper {
         agent.lanes()
                 .forEachIdle(
                         agent.ended ? Long.MAX_VALUE : idleBefore(context),
-                        sender -> questions.add(new Question(agent, sender)));
+                        sender -> questions.add(new Question(agent, sender.toString())));
     }
 }

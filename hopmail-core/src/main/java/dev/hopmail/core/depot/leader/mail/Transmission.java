@@ -132,7 +132,7 @@ public final class Transmission implements ReceiverQueue.Tracker {
             charge(-unansweredLetters, -unansweredBytes);
         } else {
             for (int i = queue.indexAfter(acknowledgedSeq); i < queue.size() && queue.seq(i) <= through; i++) {
-                charge(-1, -cost(queue.get(i)));
+                charge(-1, -cost(queue.bytes(i)));
             }
         }
         if (timedSeq != 0 && timedSeq <= seq && channel != null) {
@@ -153,22 +153,22 @@ public final class Transmission implements ReceiverQueue.Tracker {
         round = newRound;
     }
 
-    static long cost(Outbox.Outgoing outgoing) {
-        return outgoing.letter().bytes() + (long) LETTER_OVERHEAD;
+    static long cost(int payloadBytes) {
+        return payloadBytes + (long) LETTER_OVERHEAD;
     }
 
     /** That creation with the letters before it, which the new agent is to get after its first message. */
     Body.Mail creationMail(int index, Place origin) {
         List<Entry.Letter> waiting =
                 IntStream.range(0, index).mapToObj(i -> queue.get(i).letter()).toList();
-        Spawn spawn = Objects.requireNonNull(queue.get(index).spawn());
+        Spawn spawn = Objects.requireNonNull(queue.spawn(index));
         // Only an older release can have left more before a creation than one frame should hold.
         boolean fits = waiting.stream().mapToLong(Entry.Letter::bytes).sum() < ReceiverQueue.BACKLOG_BYTES;
         return mail(index, origin, fits ? new Spawn(spawn.type(), spawn.host(), waiting) : spawn);
     }
 
     Body.Mail mail(int index, Place origin) {
-        return mail(index, origin, queue.get(index).spawn());
+        return mail(index, origin, queue.spawn(index));
     }
 
     private Body.Mail mail(int index, Place origin, @Nullable Spawn spawn) {
@@ -185,7 +185,7 @@ public final class Transmission implements ReceiverQueue.Tracker {
     /** The position of the first unacknowledged letter that creates the receiver, or -1. */
     int creation() {
         for (int index = queue.indexAfter(acknowledgedSeq); index < queue.size(); index++) {
-            if (queue.get(index).spawn() != null) {
+            if (queue.spawn(index) != null) {
                 return index;
             }
         }

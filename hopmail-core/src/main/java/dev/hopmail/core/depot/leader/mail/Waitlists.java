@@ -146,7 +146,7 @@ final class Waitlists {
             for (; index < next.queue.size() && next.allowance < most && bytes > 0; index++) {
                 next.allowance++;
                 messages--;
-                bytes -= next.queue.get(index).letter().bytes();
+                bytes -= next.queue.bytes(index);
             }
             next.releasedBy = list;
             list.released++;

@@ -20,6 +20,7 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.mail.StoredEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,8 +59,10 @@ public final class Census {
     static AgentInfo describe(Resident agent, int depot, boolean inFull) {
         List<DepotStatus.Alert> alerts = new ArrayList<>();
         addAlerts(agent, alerts);
-        List<AgentInfo.Waiting> waiting = agent.mailbox().entries().stream()
+        List<AgentInfo.Waiting> waiting = agent.mailbox()
+                .entries()
                 .limit(inFull ? SHOWN : 0)
+                .map(StoredEntry::toEntry)
                 .map(entry -> entry instanceof Entry.Letter letter
                         ? new AgentInfo.Waiting(
                                 letter.sender(), letter.payload().kind(), letter.bytes(), letter.sentMicros())

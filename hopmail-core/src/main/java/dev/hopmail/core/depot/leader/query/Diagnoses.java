@@ -23,7 +23,7 @@ final class Diagnoses {
 
     static Diagnosis of(Resident agent) {
         Failure failure = Skips.current(agent);
-        List<Diagnosis.PendingTimer> timers = agent.memory().image().timers().stream()
+        List<Diagnosis.PendingTimer> timers = agent.memory().timers().stream()
                 .sorted(Comparator.comparingLong(Action.SetTimer::dueMicros))
                 .limit(SHOWN)
                 .map(timer -> new Diagnosis.PendingTimer(timer.name(), timer.dueMicros()))

@@ -1,0 +1,42 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.store.Arena;
+import java.util.ArrayDeque;
+import java.util.Collection;
+
+/**
+ * Gives the heap back once much of an arena is free, by moving the few blocks that keep sparse pages alive. Otherwise a
+ * backlog that has drained could hold its memory for ever. Each member does it in its own time.
+ */
+final class Compaction {
+    private static final int AGENTS_PER_STEP = 256;
+    private static final int LETTERS_PER_STEP = 16_384;
+
+    private final Arena arena;
+    private final Collection<Resident> agents;
+    private ArrayDeque<Resident> left = new ArrayDeque<>();
+
+    Compaction(Arena arena, Collection<Resident> agents) {
+        this.arena = arena;
+        this.agents = agents;
+    }
+
+    void step() {
+        if (left.isEmpty()) {
+            if (!arena.fragmented()) {
+                return;
+            }
+            arena.beginCompacting();
+            left = new ArrayDeque<>(agents);
+        }
+        for (int visits = 0, letters = 0;
+                visits < AGENTS_PER_STEP && letters < LETTERS_PER_STEP && !left.isEmpty();
+                visits++) {
+            Resident agent = left.remove();
+            letters += agent.mailbox().size() + agent.outbox().size();
+            agent.move();
+        }
+        Invariant.check(!left.isEmpty() || !arena.compacting(), "every block belongs to a resident");
+    }
+}

@@ -1,0 +1,96 @@
+package dev.hopmail.core.mail;
+
+import dev.hopmail.core.store.Name;
+import dev.hopmail.core.store.Slab;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of an agent's mailbox, outbox and lanes. They lie together in the agent's own object, since each further
+ * object would cost every message a cache miss. {@link Mailbox}, {@link Outbox} and {@link Lanes} are views of them,
+ * which the compiler does not allocate. Letters and lanes lie in the store's arena.
+ */
+public abstract class MailHeader {
+    public final String name;
+
+    final MailStore store;
+    final byte[] nameBytes;
+
+    // The mailbox is a list of blocks.
+    int oldestEntry;
+    int newestEntry;
+    /** The oldest entry that is not marked as sent. Not replicated. */
+    int oldestUnsent;
+
+    int mailboxSize;
+    int mailboxBytes;
+    long mailboxFootprint;
+    long numbered;
+    long taken;
+    boolean closed;
+
+    // The outbox is a short list of blocks, and queues for the receivers that need one.
+    int oldestListed;
+    /** A slot of the slab, with the one queue itself, or a map once there have been several. */
+    int queues;
+
+    int outboxSize;
+    long outboxFootprint;
+    /** Survives hops, so that no number is ever used twice whatever the clocks do. */
+    long issued;
+    /** By receiver. They end when the outbox is next empty. */
+    @Nullable
+    Map<String, Recall> recalls;
+
+    /** The table of each lane's last number. */
+    long lanes;
+    /** At least the last number of every forgotten lane. Unknown mail at or below it may be a repeat. */
+    long floor;
+    /** Rises whenever a lane is forgotten, which voids every earlier vouching. */
+    long sweeps;
+    /** For a known lane, the number up to which its sender has recalled what is unsaved. */
+    @Nullable
+    Map<String, Long> barred;
+
+    protected MailHeader(String name, MailStore store) {
+        this.name = name;
+        this.store = store;
+        this.nameBytes = name.getBytes(StandardCharsets.UTF_8);
+        this.queues = Slab.NONE;
+    }
+
+    protected final MailStore store() {
+        return store;
+    }
+
+    public final Mailbox mailbox() {
+        return new Mailbox(this);
+    }
+
+    public final Outbox outbox() {
+        return new Outbox(this);
+    }
+
+    public final Lanes lanes() {
+        return new Lanes(this);
+    }
+
+    public final Name name(Name into) {
+        return into.set(nameBytes, 0, nameBytes.length);
+    }
+
+    public final boolean isNamed(Name other) {
+        return other.is(nameBytes, 0, nameBytes.length);
+    }
+
+    /** Brings these fields into the cache. The result means nothing. */
+    public final long peekMailHeader() {
+        return issued + sweeps + oldestListed + (barred == null ? 0 : 1);
+    }
+
+    /** The same for its name. */
+    public final long peekName() {
+        return nameBytes[nameBytes.length - 1] + (long) nameBytes.length;
+    }
+}

@@ -1,0 +1,206 @@
+package dev.hopmail.core.mail;
+
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.In;
+import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.store.Arena;
+import dev.hopmail.core.store.Bytes;
+import dev.hopmail.core.store.Name;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.stream.Stream;
+
+/**
+ * A view of the block that holds an entry of a mailbox or a letter of an outbox. Never keep one: its block may be freed
+ * or moved once the present record, frame or tick is done. Keep a copy from {@link #toEntry} instead.
+ *
+ * <pre>
+ * block   next in its list (4), block's length (4), seq (8), sentMicros (8), bytes (4), footprint (4),
+ *         peer's length (4), flags (1), peer, content
+ * </pre>
+ *
+ * <p>Its peer is its sender in a mailbox, and its receiver in an outbox. A notice has none.
+ */
+public final class StoredEntry {
+    static final Codec<Content> CONTENTS = Codec.of(Content.class);
+
+    private static final Codec<Entry> ENTRIES = Codec.of(Entry.class);
+
+    private static final int NEXT = 0;
+    private static final int LENGTH = 4;
+    private static final int SEQ = 8;
+    private static final int SENT_MICROS = 16;
+    private static final int BYTES = 24;
+    private static final int FOOTPRINT = 28;
+    private static final int PEER_LENGTH = 32;
+    private static final int FLAGS = 36;
+    private static final int PEER = 37;
+
+    private static final int NOTICE = 1;
+    /** The leader has sent it to its agent's host. Not replicated. */
+    private static final int SENT = 2;
+
+    final int address;
+
+    private final byte[] array;
+
+    StoredEntry(Arena arena, int address) {
+        this.address = address;
+        this.array = arena.array(address);
+    }
+
+    /** Gives the address of a new block, which is in no list. */
+    static int store(Arena arena, Name peer, long seq, long sentMicros, EncodedContent content) {
+        int length = PEER + peer.length() + content.length;
+        int address = arena.allocate(length);
+        byte[] array = arena.array(address);
+        int at = Arena.offset(address);
+        Bytes.putInt(array, at + NEXT, Arena.NONE);
+        Bytes.putInt(array, at + LENGTH, length);
+        Bytes.putLong(array, at + SEQ, seq);
+        Bytes.putLong(array, at + SENT_MICROS, sentMicros);
+        Bytes.putInt(array, at + BYTES, content.bytes);
+        Bytes.putInt(array, at + FOOTPRINT, content.footprint);
+        Bytes.putInt(array, at + PEER_LENGTH, peer.length());
+        array[at + FLAGS] = 0;
+        peer.copyTo(array, at + PEER);
+        System.arraycopy(content.array, content.from, array, at + PEER + peer.length(), content.length);
+        return address;
+    }
+
+    static int store(Arena arena, Entry.Notice notice) {
+        int address = store(arena, Name.of(notice.sender()), notice.seq(), 0, EncodedContent.of(notice));
+        new StoredEntry(arena, address).flag(NOTICE, true);
+        return address;
+    }
+
+    static Stream<StoredEntry> list(Arena arena, int first) {
+        return Stream.iterate(
+                new StoredEntry(arena, first),
+                entry -> entry.address != Arena.NONE,
+                entry -> new StoredEntry(arena, entry.next()));
+    }
+
+    /** As {@link Arena#move}, for a whole list. Gives its new start. */
+    static int moveList(Arena arena, int first) {
+        int start = move(arena, first);
+        for (int at = start; at != Arena.NONE; at = new StoredEntry(arena, at).next()) {
+            StoredEntry entry = new StoredEntry(arena, at);
+            entry.link(move(arena, entry.next()));
+        }
+        return start;
+    }
+
+    static int move(Arena arena, int address) {
+        return arena.move(address, new StoredEntry(arena, address).length());
+    }
+
+    private int at(int field) {
+        return Arena.offset(address) + field;
+    }
+
+    int next() {
+        return Bytes.intAt(array, at(NEXT));
+    }
+
+    void link(int next) {
+        Bytes.putInt(array, at(NEXT), next);
+    }
+
+    int length() {
+        return Bytes.intAt(array, at(LENGTH));
+    }
+
+    public long seq() {
+        return Bytes.longAt(array, at(SEQ));
+    }
+
+    public long sentMicros() {
+        return Bytes.longAt(array, at(SENT_MICROS));
+    }
+
+    /** As {@link Entry#bytes}. */
+    public int bytes() {
+        return Bytes.intAt(array, at(BYTES));
+    }
+
+    /** As {@link Entry#footprint}. */
+    public int footprint() {
+        return Bytes.intAt(array, at(FOOTPRINT));
+    }
+
+    public boolean isLetter() {
+        return (array[at(FLAGS)] & NOTICE) == 0;
+    }
+
+    public boolean fromOutside() {
+        return peerLength() > 0 && array[at(PEER)] == '@';
+    }
+
+    boolean isSent() {
+        return (array[at(FLAGS)] & SENT) != 0;
+    }
+
+    void markSent(boolean sent) {
+        flag(SENT, sent);
+    }
+
+    private void flag(int flag, boolean set) {
+        array[at(FLAGS)] = (byte) (set ? array[at(FLAGS)] | flag : array[at(FLAGS)] & ~flag);
+    }
+
+    private int peerLength() {
+        return Bytes.intAt(array, at(PEER_LENGTH));
+    }
+
+    private int contentFrom() {
+        return at(PEER) + peerLength();
+    }
+
+    private int contentLength() {
+        return at(length()) - contentFrom();
+    }
+
+    public Name peer(Name into) {
+        return into.set(array, at(PEER), contentFrom());
+    }
+
+    public String peer() {
+        return new String(array, at(PEER), peerLength(), StandardCharsets.UTF_8);
+    }
+
+    public boolean hasPeer(Name name) {
+        return name.is(array, at(PEER), peerLength());
+    }
+
+    boolean hasPeerOf(StoredEntry other) {
+        return Arrays.equals(array, at(PEER), contentFrom(), other.array, other.at(PEER), other.contentFrom());
+    }
+
+    /** Writes a letter's {@link Content}. */
+    public void writeContent(Out out) {
+        out.writeRaw(array, contentFrom(), contentLength());
+    }
+
+    /** Writes an entry of a mailbox as its {@link Entry} would be. */
+    public void writeTo(Out out) {
+        if (isLetter()) {
+            out.writeByte(Entry.LETTER);
+            out.writeInt(peerLength());
+            out.writeRaw(array, at(PEER), peerLength());
+            out.writeLong(seq());
+            out.writeLong(sentMicros());
+        }
+        writeContent(out);
+    }
+
+    /** A copy of an entry of a mailbox. */
+    public Entry toEntry() {
+        return isLetter() ? toLetter(peer()) : ENTRIES.read(new In(array, contentFrom(), contentLength()));
+    }
+
+    Entry.Letter toLetter(String sender) {
+        Content content = CONTENTS.read(new In(array, contentFrom(), contentLength()));
+        return new Entry.Letter(sender, seq(), sentMicros(), content);
+    }
+}
