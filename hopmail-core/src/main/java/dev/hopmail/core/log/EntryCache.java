@@ -3,9 +3,10 @@ package dev.hopmail.core.log;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The log's newest entries, in a ring. */
+/** The log's newest entries, in a ring. What it gives out is valid until that entry is dropped. */
 final class EntryCache {
     private @Nullable LogEntry[] ring = new LogEntry[64];
+    private final EntryArrays arrays = new EntryArrays();
     private long first;
     private long end;
     private long bytes;
@@ -29,7 +30,8 @@ final class EntryCache {
 
     /** Gives its own copy. */
     LogEntry add(LogEntry borrowed) {
-        LogEntry entry = borrowed.with(borrowed.data().copy());
+        LogEntry entry =
+                borrowed.with(borrowed.data().copyTo(arrays.take(borrowed.data().length()), 0));
         if (end - first == ring.length) {
             @Nullable LogEntry[] larger = new LogEntry[ring.length * 2];
             for (long index = first; index < end; index++) {
@@ -38,12 +40,18 @@ final class EntryCache {
             ring = larger;
         }
         ring[slot(end++, ring)] = entry;
-        bytes += entry.bytes();
+        bytes += footprint(entry);
         return entry;
     }
 
+    /** Its bytes will be overwritten, so it must have been synced: until then the disk's thread may read them. */
     void dropFirst() {
+        arrays.giveBack(get(first).data().array());
         drop(first++);
+    }
+
+    void trim() {
+        arrays.trim();
     }
 
     /** Drops the entries from that index on, so that the next one added has it. */
@@ -56,8 +64,12 @@ final class EntryCache {
     }
 
     private void drop(long index) {
-        bytes -= get(index).bytes();
+        bytes -= footprint(get(index));
         ring[slot(index, ring)] = null;
+    }
+
+    private static int footprint(LogEntry entry) {
+        return entry.bytes() + entry.data().array().length - entry.data().length();
     }
 
     private static int slot(long index, @Nullable LogEntry[] ring) {

@@ -268,6 +268,11 @@ final class LocalLog {
         return entries;
     }
 
+    /** Gives back memory that a burst left behind. */
+    void trim() {
+        cache.trim();
+    }
+
     /** Lets go of synced entries that are no longer needed, and of needed ones past the limit. */
     void evict(long unneededThrough, int limitBytes) {
         while (cache.firstIndex() <= synced && (cache.firstIndex() <= unneededThrough || cache.bytes() > limitBytes)) {

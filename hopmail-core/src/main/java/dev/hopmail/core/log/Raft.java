@@ -26,6 +26,8 @@ public final class Raft implements ReplicatedLog {
             List<String> founders,
             LogTuning tuning) {}
 
+    private static final long TRIM_NANOS = 2_000_000_000;
+
     private final Setup setup;
     private MembershipGoal aim;
     private @Nullable Replica replica;
@@ -57,6 +59,7 @@ public final class Raft implements ReplicatedLog {
                 .every(
                         TimeUnit.MILLISECONDS.toNanos(setup.tuning().tickMillis()),
                         () -> replica().tick());
+        setup.env().every(TRIM_NANOS, () -> replica().log.trim());
     }
 
     private void boot(Storage.Recovered disk) {

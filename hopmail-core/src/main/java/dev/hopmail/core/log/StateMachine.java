@@ -5,7 +5,7 @@ import java.util.Iterator;
 
 /** What a replicated log drives. Every call is on the member's thread. */
 public interface StateMachine {
-    /** Applies a committed entry. Its bytes must not be changed. */
+    /** Applies a committed entry. Its bytes must not be changed, and are valid only during the call. */
     void apply(Slice entry);
 
     /**

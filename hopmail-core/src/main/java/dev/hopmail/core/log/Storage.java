@@ -51,7 +51,7 @@ public interface Storage {
 
     void save(Ballot ballot);
 
-    /** Writes an entry, which replaces any at or after its index. Its data must never change. */
+    /** Writes an entry, which replaces any at or after its index. Its data must not change until a later {@link #sync} has called back. */
     void append(long index, long previousTerm, LogEntry entry);
 
     /** Calls back, in order, once every ballot and entry given so far is durable. */
