@@ -116,6 +116,15 @@ public final class In {
         return (int) value;
     }
 
+    /** Reads the number of one of that many constants. */
+    public int readOrdinal(int constants) {
+        int ordinal = readInt();
+        if (ordinal < 0 || ordinal >= constants) {
+            throw new MalformedException("none of " + constants + " constants has number " + ordinal);
+        }
+        return ordinal;
+    }
+
     public long readLong() {
         int first = readByte();
         return first < 0x80 ? (first >>> 1) ^ -(first & 1) : readLongAfter(first);

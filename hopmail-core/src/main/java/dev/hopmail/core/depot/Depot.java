@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot;
 
+import dev.hopmail.core.node.FrameBytes;
+import dev.hopmail.core.depot.leader.Intake;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.codec.In;
@@ -36,9 +38,6 @@ public final class Depot implements Service<DepotRecord> {
     private final GroupContext<DepotRecord> context;
     private final Uplinks uplinks;
     private final Distributions distributions = new Distributions();
-    // Turns and envelopes wait for the end of their burst, so that their agents can be read ahead together.
-    private List<Frame> burst = new ArrayList<>();
-    private List<Uplinks.@Nullable Uplink> sources = new ArrayList<>();
     private final Hints hints;
     private DepotMachine machine;
     private @Nullable DepotLeader leader;
@@ -89,7 +88,7 @@ public final class Depot implements Service<DepotRecord> {
 
     @Override
     public void lead() {
-        leader = new DepotLeader(context, machine.rules.state, uplinks, hints, distributions);
+        leader = new DepotLeader(context, machine.rules.state, machine.lookahead, uplinks, hints, distributions);
         machine.rules.events = leader;
         leader.start();
     }
@@ -98,8 +97,7 @@ public final class Depot implements Service<DepotRecord> {
     public void follow() {
         Objects.requireNonNull(leader).stop();
         leader = null;
-        burst.clear();
-        sources.clear();
+        
         machine.rules.events = DepotEvents.NONE;
     }
 
@@ -108,52 +106,43 @@ public final class Depot implements Service<DepotRecord> {
         Objects.requireNonNull(leader).call(link, id, caller, request);
     }
 
+@Override
+    public boolean readsInPlace(int tag) {
+        return leader != null && (tag == HostFrame.TURNED || tag == Envelope.TAG);
+    }
+
     @Override
     public void receive(Link link, Frame frame) {
-        if (link.peer().role() == Identity.Role.SERVER) {
-            if (leader != null && frame instanceof Envelope) {
-                gather(frame, null);
-            } else if (leader != null) {
-                drain();
-                leader.fromGroup(link.peerGroup(), frame);
+        boolean fromServer = link.peer().role() == Identity.Role.SERVER;
+        if (frame instanceof FrameBytes bytes) {
+            Intake intake = Objects.requireNonNull(leader).intake();
+            if (fromServer && bytes.tag() == Envelope.TAG) {
+                intake.addEnvelope(bytes);
+            } else if (!fromServer && bytes.tag() == HostFrame.TURNED && uplinks.heard(link, frame) instanceof Uplinks.Uplink uplink) {
+                intake.addTurn(uplink, bytes);
             }
-        } else if (frame instanceof HostFrame hostFrame) {
-            Uplinks.Uplink uplink = uplinks.heard(link, hostFrame);
-            if (uplink != null && leader != null && frame instanceof HostFrame.Turned) {
-                gather(frame, uplink);
-            } else if (uplink != null && leader != null) {
-                drain();
-                leader.fromHost(uplink, hostFrame);
-            } else if (uplink != null && frame instanceof HostFrame.Beat && uplink.answerDue()) {
-                link.send(DepotFrame.Pulse.FOLLOWING);
-            }
+        } else if (fromServer && leader != null) {
+            drain();
+            leader.fromGroup(link.peerGroup(), frame);
+        } else if (!fromServer && frame instanceof HostFrame hostFrame) {
+            fromHost(link, hostFrame);
         }
     }
 
-    private void gather(Frame frame, Uplinks.@Nullable Uplink source) {
-        burst.add(frame);
-        sources.add(source);
-        if (burst.size() == Lookahead.WIDTH) {
+    private void fromHost(Link link, HostFrame frame) {
+        Uplinks.Uplink uplink = uplinks.heard(link, frame);
+        if (uplink != null && leader != null) {
             drain();
+            leader.fromHost(uplink, frame);
+        } else if (uplink != null && frame instanceof HostFrame.Beat && uplink.answerDue()) {
+            link.send(DepotFrame.Pulse.FOLLOWING);
         }
     }
 
     private void drain() {
-        if (leader == null || burst.isEmpty()) {
-            return;
+        if (leader != null) {
+            leader.intake().drain();
         }
-        machine.lookahead.read(burst);
-        for (int i = 0; i < burst.size(); i++) {
-            Uplinks.Uplink source = sources.get(i);
-            if (source != null) {
-                leader.fromHost(source, (HostFrame) burst.get(i));
-            } else {
-                leader.route((Envelope) burst.get(i));
-            }
-        }
-        // New lists, since each store into an old one would cost a memory fence.
-        burst = new ArrayList<>(burst.size());
-        sources = new ArrayList<>(sources.size());
     }
 
     @Override

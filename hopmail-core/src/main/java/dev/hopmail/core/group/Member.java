@@ -188,6 +188,11 @@ public final class Member<R> implements Node, GroupContext<R> {
         }
     }
 
+    @Override
+    public boolean readsInPlace(int tag) {
+        return service.readsInPlace(tag);
+    }
+
     private void fromMember(Peers.Peer peer, Link link, Frame frame) {
         switch (frame) {
             case LogFrame logFrame -> {

@@ -55,6 +55,11 @@ public interface Service<R> {
     /** Any frame other than the log's and clients' calls, whether leading or not. */
     default void receive(Link link, Frame frame) {}
 
+    /** As {@code Node.readsInPlace}. */
+    default boolean readsInPlace(int tag) {
+        return false;
+    }
+
     /** As {@code Node.arriving}, for a link that is not another member's. */
     default void arriving(Link link) {}
 

@@ -14,6 +14,10 @@ public final class FrameBytes implements Frame {
         return this;
     }
 
+    public int tag() {
+        return in.array()[in.position()] & 0xFF;
+    }
+
     /** The whole frame, from its tag on. */
     public In in() {
         return in;

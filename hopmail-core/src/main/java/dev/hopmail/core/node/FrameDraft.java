@@ -1,5 +1,6 @@
 package dev.hopmail.core.node;
 
+import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Preencoded;
 
@@ -21,6 +22,11 @@ public final class FrameDraft extends Preencoded implements Frame {
         bytes.clear();
         bytes.writeByte(tag);
         return bytes;
+    }
+
+    /** For rare paths. */
+    public Frame decode() {
+        return Codec.of(Frame.class).decode(bytes.toBytes());
     }
 
     @Override

@@ -9,13 +9,19 @@ import org.jspecify.annotations.Nullable;
 
 /** What an {@link Envelope} holds. */
 public sealed interface Body {
+// The tags of those that are written and read in place.
+int MAIL = 1;
+int RESPONSE = 2;
+int ASK_MARK = 3;
+int MARK = 4;
+
     /** What its sender keeps until it has been answered. */
     sealed interface Awaited extends Body {
         String sender();
 
         long seq();
 
-        int round();
+        long round();
 
         Place origin();
 
@@ -24,7 +30,7 @@ public sealed interface Body {
             return Envelope.hinted(
                     sender(),
                     origin(),
-                    new Response(receiver, place, verdict, seq(), verdict == Verdict.SAVED ? 0 : round()));
+                    new Response(receiver, place, verdict, seq(), round()));
         }
     }
 
@@ -35,12 +41,12 @@ public sealed interface Body {
      * @param round echoed in the answer, so that the sender goes back once for each loss and not once for each message
      * @param origin where the sender is
      */
-    @Tag(1)
+    @Tag(MAIL)
     record Mail(
             Entry.Letter letter,
             long prev,
             long vouched,
-            int round,
+            long round,
             Place origin,
             @Nullable Spawn spawn) implements Awaited {
         @Override
@@ -56,7 +62,7 @@ public sealed interface Body {
 
     /** What became of a transmission. The order is part of the disk format. */
     enum Verdict {
-        /** Everything up to {@code seq} is saved. */
+        /** Everything up to {@code seq} is saved. The detail is the round, or 0. */
         SAVED,
         /** Something before {@code seq} is missing. The detail is the round. */
         GAP,
@@ -72,14 +78,14 @@ public sealed interface Body {
     }
 
     /** The answer to mail, on its way to the sender. */
-    @Tag(2)
+    @Tag(RESPONSE)
     record Response(String receiver, Place place, Verdict verdict, long seq, long detail) implements Body {}
 
     /** A sweep's question to the sender of an idle lane. */
-    @Tag(3)
+    @Tag(ASK_MARK)
     record AskMark(String receiver, Place place) implements Body {}
 
-    @Tag(4)
+    @Tag(MARK)
     record Mark(String sender, long mark) implements Body {}
 
     /** A client's request. */
@@ -88,7 +94,7 @@ public sealed interface Body {
 
     /** Asks whether a sender's mail has been saved, through {@code seq}. */
     @Tag(6)
-    record Probe(String sender, long seq, int round, Place origin) implements Awaited {}
+    record Probe(String sender, long seq, long round, Place origin) implements Awaited {}
 
     /** Asks for a {@link RouteFrame.Room}, for that sender or, if it is empty, for any in the group. */
     @Tag(7)

@@ -10,10 +10,12 @@ import dev.hopmail.core.codec.Tag;
  * @param forwards pointers followed since the start or the home
  * @param missed whether it has failed to find the agent by pointers before
  */
-@Tag(42)
+@Tag(Envelope.TAG)
 public record Envelope(String to, long seek, Via via, int legs, int forwards, boolean missed, Body body)
         implements RouteFrame {
-    /** After this many it goes no further, and its sender tries again. */
+    public static final int TAG = 42;
+
+/** After this many it goes no further, and its sender tries again. */
     public static final int MAX_LEGS = 12;
 
     /** What sent it on its last leg. */

@@ -1,5 +1,6 @@
 package dev.hopmail.core.route;
 
+import dev.hopmail.core.store.Name;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -32,20 +33,21 @@ public final class Hints {
         this.agedAt = now;
     }
 
-    /** Its upper half, which picks the bucket, comes from the {@code hashCode} alone, so that {@link #peek} needs no more. */
-    private static long hash(String agent) {
+    /** Its upper half, which picks the bucket, comes from {@link Name#hash} alone, so that {@link #peek} needs no more. */
+private static long hash(Name agent) {
+        byte[] bytes = agent.array();
         long hash = 0;
-        for (int i = 0; i < agent.length(); i++) {
-            hash = (Long.rotateLeft(hash, 23) + agent.charAt(i)) * MIXER;
+        for (int at = agent.from(); at < agent.end(); at++) {
+            hash = (Long.rotateLeft(hash, 23) + bytes[at]) * MIXER;
         }
-        return upperHalf(agent.hashCode()) | hash >>> 32;
+        return upperHalf(agent.hash()) | hash >>> 32;
     }
 
     private static long upperHalf(int hashCode) {
         return (hashCode * MIXER) >>> 32 << 32;
     }
 
-    /** Brings the bucket of the name with that {@code hashCode} into the cache. The result means nothing. */
+    /** Brings the bucket of the name with that hash into the cache. The result means nothing. */
     public long peek(int nameHash) {
         int bucket = bucket(upperHalf(nameHash));
         return table[bucket] + table[bucket + BUCKET_LONGS - 1];
@@ -60,16 +62,18 @@ public final class Hints {
         return entry == 0 ? Integer.MAX_VALUE : (int) (period - entry) & 0xFF;
     }
 
-    public @Nullable Place get(String agent) {
+    public @Nullable Place get(String agent) { return get(Name.of(agent)); }
+
+public @Nullable Place get(Name agent) {
         return get(agent, FRESH_AGE);
     }
 
     /** Also gives a hint that has just lapsed, for what is in no hurry. */
-    public @Nullable Place getEvenIfLapsed(String agent) {
+    public @Nullable Place getEvenIfLapsed(Name agent) {
         return get(agent, KEPT_AGE);
     }
 
-    private @Nullable Place get(String agent, int mostAge) {
+    private @Nullable Place get(Name agent, int mostAge) {
         long hash = hash(agent);
         for (int i = bucket(hash), end = i + BUCKET_LONGS; i < end; i += 2) {
             if (table[i] == hash && age(table[i + 1]) <= mostAge) {
@@ -79,7 +83,9 @@ public final class Hints {
         return null;
     }
 
-    public void learn(String agent, int depot, long incarnation) {
+    public void learn(String agent, int depot, long incarnation) { learn(Name.of(agent), depot, incarnation); }
+
+public void learn(Name agent, int depot, long incarnation) {
         if (incarnation != 0) {
             store(hash(agent), incarnation << 24 | (long) (depot & 0xFFFF) << 8 | (period & 0xFF));
         }

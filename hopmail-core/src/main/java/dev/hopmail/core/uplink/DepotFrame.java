@@ -8,6 +8,9 @@ import java.util.List;
 
 /** From a member of a depot to a host. */
 public sealed interface DepotFrame extends Frame {
+/** The tag of the one that is written in place. */
+int DELIVER = 85;
+
     /**
      * A sign of life. From the leader it also paces the host.
      *
@@ -50,7 +53,7 @@ public sealed interface DepotFrame extends Frame {
         }
     }
 
-    @Tag(85)
+    @Tag(DELIVER)
     record Deliver(long attachment, Entry entry) implements DepotFrame {
         @Override
         public long orderKey() {

@@ -9,6 +9,9 @@ import java.util.Map;
 
 /** From a host to a member of its depot. */
 public sealed interface HostFrame extends Frame {
+/** The tag of the one that is read in place. */
+int TURNED = 72;
+
     /** A sign of life, to every member, with the host's clock, the version of its map and its certificate's end. */
     @Tag(70)
     record Beat(long micros, long version, long certificateExpiry) implements HostFrame, Control {
@@ -20,7 +23,7 @@ public sealed interface HostFrame extends Frame {
     record Offer(long term, Map<Long, Long> turns) implements HostFrame, Barrier {}
 
     /** A turn to commit: the agent's {@code turn}-th, which ran on the state that the one before left. A hop is its last action. */
-    @Tag(72)
+    @Tag(TURNED)
     record Turned(long attachment, long turn, Input input, Actions actions) implements HostFrame {
         public Turned(long attachment, long turn, Input input, List<Action> actions) {
             this(attachment, turn, input, Actions.of(actions));

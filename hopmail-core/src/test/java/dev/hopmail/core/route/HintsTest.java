@@ -2,6 +2,7 @@ package dev.hopmail.core.route;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.core.store.Name;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -27,9 +28,9 @@ class HintsTest {
         assertThat(hints.get("idle")).isNull();
         assertThat(hints.get("busy")).isEqualTo(new Place(4, 1));
 
-        assertThat(hints.getEvenIfLapsed("idle")).isEqualTo(new Place(4, 1));
+        assertThat(hints.getEvenIfLapsed(Name.of("idle"))).isEqualTo(new Place(4, 1));
         hints.tick(303);
-        assertThat(hints.getEvenIfLapsed("idle")).isNull();
+        assertThat(hints.getEvenIfLapsed(Name.of("idle"))).isNull();
     }
 
     @Test

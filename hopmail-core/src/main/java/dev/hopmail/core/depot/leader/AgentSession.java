@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.leader;
 
+import dev.hopmail.core.depot.leader.mail.EnvelopePool;
+import dev.hopmail.core.depot.leader.mail.PooledEnvelope;
 import dev.hopmail.core.depot.leader.hop.HopDelay;
 import dev.hopmail.core.depot.leader.host.HeldTurns;
 import dev.hopmail.core.depot.leader.host.HostSession;
@@ -19,13 +21,19 @@ import org.jspecify.annotations.Nullable;
 public final class AgentSession implements Resident.LeaderData {
     /** The first incarnation of its stay in this depot, or the one that this leader found. */
     public final long firstIncarnation;
-    /** Unsaved mail that its host has been handed, oldest first. */
-    public final SlabQueue<EarlyDelivery.Handed> handed;
+    /** How much unsaved mail its host has been handed. */
+ public int handed;
+ // The slots of the oldest and the newest of that.
+ public int firstHanded;
+ public int lastHanded;
+ /** The round of the last letter that it sent alone. */
+ public long lastLoneRound;
+ // While empty, as they nearly always are, the next two are one shared list, which is in the cache.
     /** Outside mail that its host has been sent early, oldest first. */
-    public final SlabQueue<EarlyPosts.Preview> previews;
+    public List<EarlyPosts.Preview> previews = List.of();
 
     /** Clients that wait for one of its turns, or for its move. */
-    public final List<Inquiries.Waiter> waiters = new ArrayList<>();
+    public List<Inquiries.Waiter> waiters = List.of();
     /** Null until it has an effect. */
     public Releases.@Nullable Progress effects;
 
@@ -61,10 +69,11 @@ public final class AgentSession implements Resident.LeaderData {
     /** No lane is forgotten before this time, so that a vouching can land. */
     public long doubtUntil;
 
-    AgentSession(long firstIncarnation, long now, Slab slab) {
+private final EnvelopePool pool;
 
-        this.handed = new SlabQueue<>(slab);
-        this.previews = new SlabQueue<>(slab);
+    AgentSession(long firstIncarnation, long now, EnvelopePool pool) {
+
+        this.pool = pool;
         this.firstIncarnation = firstIncarnation;
         this.doubtUntil = now;
     }
@@ -80,9 +89,8 @@ public final class AgentSession implements Resident.LeaderData {
 
     @Override
     public long peekQueues() {
-        EarlyDelivery.Handed first = handed.peek();
-        return (long) previews.size() + waiters.size() + (first == null ? 0 : first.peek());
-    }
+PooledEnvelope first = pool.find(firstHanded);
+ return first == null ? 0 : first.slot +  first.peek() + first.peer().hash(); }
 
     public boolean timersWait() {
         return timersHeld || (hold != null && hold.timer());

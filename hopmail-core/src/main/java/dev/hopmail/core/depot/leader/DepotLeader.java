@@ -1,5 +1,10 @@
 package dev.hopmail.core.depot.leader;
 
+import dev.hopmail.core.route.EnvelopeBytes;
+import dev.hopmail.core.depot.leader.mail.EnvelopePool;
+import dev.hopmail.core.depot.state.Lookahead;
+import dev.hopmail.core.depot.leader.mail.PooledEnvelope;
+import dev.hopmail.core.uplink.TurnBytes;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
@@ -87,6 +92,8 @@ public final class DepotLeader implements DepotEvents {
     private final OutboxSender outboxes;
     private final EarlyDelivery earlyDelivery;
     private final Mailroom mailroom;
+private final EnvelopePool pool = new EnvelopePool();
+private final Intake intake;
     private final RoomRequests roomRequests;
     private final Admission admission;
     private final MemoryGuard memory;
@@ -102,15 +109,14 @@ public final class DepotLeader implements DepotEvents {
     private final Inquiries inquiries;
     private final Sweeper sweeper;
     private final Recalls recalls;
-    private final Slab slab = new Slab();
+    
     private final AgentScan rounds;
     private final AlertEvents alertEvents;
     private long ticks;
 
     public DepotLeader(
             GroupContext<DepotRecord> context,
-            DepotState state,
-            Uplinks uplinks,
+            DepotState state, Lookahead lookahead, Uplinks uplinks,
             Hints hints,
             Distributions distributions) {
         this.context = context;
@@ -124,8 +130,9 @@ public final class DepotLeader implements DepotEvents {
         heldTurns = new HeldTurns(context, state, memory);
         roomRequests = new RoomRequests(context, router, memory);
         admission = new Admission(context, state);
-        outboxes = new OutboxSender(context, router);
-        earlyDelivery = new EarlyDelivery(context);
+        outboxes = new OutboxSender(context, state, router);
+        earlyDelivery = new EarlyDelivery(context, state, pool);
+intake = new Intake(lookahead, pool, this::takeTurn, this::takeEnvelope);
         mailroom = new Mailroom(context, router, earlyDelivery, memory);
         hosts = new HostSessions(context, state, earlyDelivery, outboxes::loaded);
         windDown = new WindDown(context, hosts, admission);
@@ -199,9 +206,7 @@ public final class DepotLeader implements DepotEvents {
         }
     }
 
-    public void route(Envelope envelope) {
-        router.route(envelope);
-    }
+    public Intake intake() { return intake; }
 
     public void fromGroup(int group, Frame frame) {
         switch (frame) {
@@ -241,17 +246,47 @@ public final class DepotLeader implements DepotEvents {
                 lost ? new ParcelFrame.Missing(probe.number(), have) : new ParcelFrame.Have(probe.number(), have));
     }
 
-    private void deliver(Resident agent, Envelope envelope) {
-        if (envelope.missed() && !agent.ended) {
+private void takeEnvelope(PooledEnvelope envelope) {
+        Resident agent = switch (envelope.kind()) {
+            case MAIL, ASK_MARK, MARK -> state.agent(envelope.to());
+            case SAVED, OTHER -> null;
+        };
+        if (agent != null) {
+            ensureReport(agent, envelope.missed());
+            deliverInPlace(agent, envelope);
+        } else if (envelope.kind() != EnvelopeBytes.Kind.SAVED || !outboxes.savedAlone(envelope)) {
+            router.route(envelope.decode());
+        }
+    }
+
+    private void ensureReport(Resident agent, boolean missed) {
+        if (missed && !agent.ended) {
             reports.ensure(agent);
         }
+    }
+
+    private void deliverInPlace(Resident agent, PooledEnvelope envelope) {
+        switch (envelope.kind()) {
+            case MAIL -> mailroom.mail(agent, envelope);
+            case ASK_MARK -> mailroom.askMark(agent, envelope);
+            case MARK -> mailroom.mark(agent, envelope);
+            case SAVED, OTHER -> throw new IllegalStateException(envelope.kind() + " is delivered decoded");
+        }
+    }
+
+    private void deliver(Resident agent, Envelope envelope) {
+        ensureReport(agent, envelope.missed());
         switch (envelope.body()) {
-            case Body.Mail mail -> mailroom.mail(agent, envelope, mail);
+            case Body.Mail _, Body.AskMark _, Body.Mark _ -> {
+                pool.spare().copy(envelope);
+                PooledEnvelope encoded = pool.take();
+                deliverInPlace(agent, encoded);
+                pool.giveBackUnlessHanded(encoded);
+            }
             case Body.Response response -> outboxes.respond(agent, envelope, response);
             case Body.Probe probe -> mailroom.probe(agent, envelope, probe);
             case Body.RoomRequest request -> roomRequests.take(agent, envelope, request);
-            case Body.AskMark ask -> mailroom.askMark(agent, ask);
-            case Body.Mark mark -> mailroom.mark(agent, envelope, mark);
+            
             case Body.Bar _, Body.Barred _ -> context.propose(new DepotRecord.Accept(envelope));
             case Body.Query query -> {
                 if (query.op() instanceof AgentRequest.Post post && inquiries.hasMemoryFor(agent, post)) {
@@ -264,8 +299,11 @@ public final class DepotLeader implements DepotEvents {
 
     /** A host speaks only for the agents that are seated on it. */
     public void fromHost(Uplinks.Uplink uplink, HostFrame frame) {
-        HostSession session = hosts.welcome(uplink);
-        switch (HostFrameGuard.screen(frame)) {
+        obey(uplink, HostFrameGuard.screen(frame));
+}
+
+private void obey(Uplinks.Uplink uplink, @Nullable HostFrame screened) {
+HostSession session = hosts.welcome(uplink); switch (screened) {
             case null -> {}
             case HostFrame.Beat _ -> uplink.link.send(admission.pulse(session), Frame.PATIENCE_NANOS);
             case HostFrame.Offer offer -> {
@@ -273,7 +311,7 @@ public final class DepotLeader implements DepotEvents {
                     context.afterCommit(() -> hosts.offered(session, uplink, offer, releases::restart));
                 }
             }
-            case HostFrame.Turned turn -> takeTurn(session, turn);
+            case HostFrame.Turned _ -> throw new IllegalStateException("a turn is read in place");
             case HostFrame.Failed failure -> {
                 if (hosts.seatedAt(session, failure.attachment()) != null) {
                     context.propose(new DepotRecord.Fail(failure));
@@ -299,12 +337,20 @@ public final class DepotLeader implements DepotEvents {
         }
     }
 
-    private void takeTurn(HostSession session, HostFrame.Turned turn) {
+private void takeTurn(Uplinks.Uplink uplink, TurnBytes turn) {
+        if (!turn.plainAndSmall()) {
+            HostFrame screened = HostFrameGuard.screen(turn.decode());
+            if (!(screened instanceof HostFrame.Turned)) {
+                obey(uplink, screened);
+                return;
+            }
+        }
+        HostSession session = hosts.welcome(uplink);
         Resident agent = hosts.seatedAt(session, turn.attachment());
         if (agent == null) {
             turnFenced();
         } else if (heldTurns.admit(agent, turn)) {
-            context.propose(earlyDelivery.recordFor(agent, turn));
+            earlyDelivery.propose(agent, turn);
             departures.turnProposed(agent, turn);
         }
         if (session.ready) {
@@ -411,7 +457,7 @@ public final class DepotLeader implements DepotEvents {
 
     @Override
     public void landed(Resident agent) {
-        agent.session = new AgentSession(agent.incarnation, context.env().nanos(), slab);
+        agent.session = new AgentSession(agent.incarnation, context.env().nanos(), pool);
     }
 
     @Override
@@ -503,28 +549,27 @@ public final class DepotLeader implements DepotEvents {
     @Override
     public void turned(Resident agent, Input.Kind kind, Name key, long seq, @Nullable StoredEntry consumed) {
         context.count(Counter.TURNS);
-        EarlyDelivery.Handed handed = earlyDelivery.settle(agent, new Input(kind, key.toString(), seq));
+EnvelopeBytes handed = kind == Input.Kind.ENTRY ? earlyDelivery.settle(agent, key, seq) : null;
         if (consumed != null) {
+            if (consumed.isLetter()) { applied(consumed.sentMicros()); }
             hosts.consumed(agent, consumed);
             roomRequests.review(agent);
         } else if (handed != null) {
-            context.count(Counter.MESSAGES_EXPRESS);
-            judged(agent, handed.envelope, handed.mail, Body.Verdict.SAVED);
-        }
-        if (handed != null || (consumed != null && consumed.isLetter())) {
-            long sentMicros = handed != null
-                    ? handed.mail.letter().sentMicros()
-                    : Objects.requireNonNull(consumed).sentMicros();
-            context.count(Counter.MESSAGES_APPLIED);
-            distributions.applied(context.env().micros() - sentMicros);
+            applied(handed.sentMicros());
+            distributions.landed(handed.legs());
+            mailroom.savedByTurn(agent, handed);
         }
         releases.turned(agent);
         departures.review(agent);
         inquiries.review(agent);
     }
 
-    @Override
-    public void turnFenced() {
+    private void applied(long sentMicros) {
+        context.count(Counter.MESSAGES_APPLIED);
+        distributions.applied(context.env().micros() - sentMicros);
+    }
+
+    @Override public void turnFenced() {
         context.count(Counter.TURNS_FENCED);
     }
 
@@ -542,7 +587,7 @@ public final class DepotLeader implements DepotEvents {
 
     @Override
     public void sentAlone(Resident sender, StoredEntry letter) {
-        outboxes.changed(sender, Objects.requireNonNull(sender.outbox().queueWith(letter.seq())));
+        outboxes.sentAlone(sender, letter);
     }
 
     @Override

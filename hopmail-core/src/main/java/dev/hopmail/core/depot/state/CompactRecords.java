@@ -1,5 +1,9 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.route.EnvelopeBytes;
+import dev.hopmail.core.store.Name;
+import dev.hopmail.core.group.OpenEntry;
+import dev.hopmail.core.uplink.TurnBytes;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
@@ -34,54 +38,29 @@ public final class CompactRecords implements RecordLayout<DepotRecord> {
     private static final int FORGET = 133;
 
     private static final Codec<DepotRecord> DECLARED = Codec.of(DepotRecord.class);
-    private static final Codec<Actions> ACTIONS = Codec.of(Actions.class);
 
     private final ActionReader reader = new ActionReader();
 
+    private record Target(Out out, long micros) implements OpenEntry {}
+
+    /** A leader writes the short forms without making these records. */
     @Override
     public void write(Out out, DepotRecord record, long micros) {
-        if (record instanceof DepotRecord.Settle(long attachment, long seq)) {
-            out.writeByte(SETTLE);
-            out.writeLong(attachment);
-            out.writeLong(micros - seq);
-        } else if (record instanceof DepotRecord.SaveAndCommit(HostFrame.Turned turn, long prev, long vouched)
-                && turn.input().kind() == Input.Kind.ENTRY) {
-            boolean lone = prev == Lanes.NONE && vouched == Lanes.UNVOUCHED;
-            writeMail(out, lone ? LONE_MAIL : OTHER_MAIL, turn.input(), micros);
-            if (!lone) {
-                out.writeLong(turn.input().seq() - prev);
-                out.writeLong(vouched);
-            }
-            writeTurn(out, turn);
-        } else if (record instanceof DepotRecord.Commit(HostFrame.Turned turn)
-                && turn.input().kind() == Input.Kind.ENTRY) {
-            writeMail(out, SAVED_MAIL, turn.input(), micros);
-            writeTurn(out, turn);
-        } else if (record instanceof DepotRecord.Commit(HostFrame.Turned turn)
-                && turn.input().equals(Input.timer(turn.input().key()))) {
-            out.writeByte(TIMER);
-            out.writeString(turn.input().key());
-            writeTurn(out, turn);
-        } else if (record instanceof DepotRecord.Forget(long attachment, String sender, long mark)) {
-            out.writeByte(FORGET);
-            out.writeLong(attachment);
-            out.writeString(sender);
-            out.writeLong(micros - mark);
-        } else {
-            DECLARED.write(out, record);
+        OpenEntry entry = new Target(out, micros);
+        switch (record) {
+            case DepotRecord.Commit commit -> writeCommit(entry, bytesOf(commit.turn()));
+            case DepotRecord.SaveAndCommit(HostFrame.Turned turn, long prev, long vouched)
+                when turn.input().kind() == Input.Kind.ENTRY -> writeSaveAndCommit(entry, bytesOf(turn), prev, vouched);
+            case DepotRecord.Settle settle -> writeSettle(entry, settle.attachment(), settle.seq());
+            case DepotRecord.Forget forget -> writeForget(entry, forget.attachment(), Name.of(forget.sender()), forget.mark());
+            default -> DECLARED.write(out, record);
         }
     }
 
-    private static void writeMail(Out out, int tag, Input input, long micros) {
-        out.writeByte(tag);
-        out.writeString(input.key());
-        out.writeLong(micros - input.seq());
-    }
-
-    private static void writeTurn(Out out, HostFrame.Turned turn) {
-        out.writeLong(turn.attachment());
-        out.writeLong(turn.turn());
-        ACTIONS.write(out, turn.actions());
+    private TurnBytes bytesOf(HostFrame.Turned turn) {
+        TurnBytes bytes = new TurnBytes(reader);
+        bytes.copy(turn);
+        return bytes;
     }
 
     /**
@@ -141,4 +120,67 @@ public final class CompactRecords implements RecordLayout<DepotRecord> {
     private HostFrame.Turned readTurn(In in, Input input) {
         return new HostFrame.Turned(in.readLong(), in.readLong(), input, Actions.borrow(in, reader));
     }
+
+
+    /** Writes a {@link DepotRecord.Commit}. */
+    public static void writeCommit(OpenEntry entry, TurnBytes turn) {
+        if (turn.kind() == Input.Kind.ENTRY) {
+            writeTurn(writeMail(entry, SAVED_MAIL, turn), turn);
+        } else if (turn.kind() == Input.Kind.TIMER && turn.seq() == 0) {
+            entry.out().writeByte(TIMER);
+            turn.key().writeTo(entry.out());
+            writeTurn(entry.out(), turn);
+        } else {
+            DECLARED.write(entry.out(), new DepotRecord.Commit(turn.decode()));
+        }
+    }
+
+    /** Writes a {@link DepotRecord.SaveAndCommit}, whose input is mail. */
+    public static void writeSaveAndCommit(OpenEntry entry, TurnBytes turn, long prev, long vouched) {
+        boolean lone = prev == Lanes.NONE && vouched == Lanes.UNVOUCHED;
+        Out out = writeMail(entry, lone ? LONE_MAIL : OTHER_MAIL, turn);
+        if (!lone) {
+            out.writeLong(turn.seq() - prev);
+            out.writeLong(vouched);
+        }
+        writeTurn(out, turn);
+    }
+
+    private static Out writeMail(OpenEntry entry, int tag, TurnBytes turn) {
+        Out out = entry.out();
+        out.writeByte(tag);
+        turn.key().writeTo(out);
+        out.writeLong(entry.micros() - turn.seq());
+        return out;
+    }
+
+    private static void writeTurn(Out out, TurnBytes turn) {
+        out.writeLong(turn.attachment());
+        out.writeLong(turn.number());
+        turn.writeActions(out);
+    }
+
+    /** Writes a {@link DepotRecord.Settle}. */
+    public static void writeSettle(OpenEntry entry, long attachment, long seq) {
+        Out out = entry.out();
+        out.writeByte(SETTLE);
+        out.writeLong(attachment);
+        out.writeLong(entry.micros() - seq);
+    }
+
+    /** Writes a {@link DepotRecord.Forget}. */
+    public static void writeForget(OpenEntry entry, long attachment, Name sender, long mark) {
+        Out out = entry.out();
+        out.writeByte(FORGET);
+        out.writeLong(attachment);
+        sender.writeTo(out);
+        out.writeLong(entry.micros() - mark);
+    }
+
+    /** Writes a {@link DepotRecord.Accept}, as it is declared. */
+    public static void writeAccept(OpenEntry entry, EnvelopeBytes envelope) {
+        entry.out().writeByte(DepotRecord.ACCEPT);
+        envelope.writeTo(entry.out());
+    }
+
 }

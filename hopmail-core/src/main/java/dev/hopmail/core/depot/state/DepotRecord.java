@@ -12,6 +12,9 @@ import dev.hopmail.core.uplink.HostFrame;
 
 /** What a depot logs. Each is checked again when it is applied, since others may have come between. */
 public sealed interface DepotRecord {
+/** The tag of the one that is written in place as it is declared. */
+int ACCEPT = 5;
+
     @Tag(1)
     record Commit(HostFrame.Turned turn) implements DepotRecord {}
 
@@ -26,7 +29,7 @@ public sealed interface DepotRecord {
     record Attach(String agent, long incarnation, long replaces, boolean hostLost) implements DepotRecord {}
 
     /** Whatever an envelope asks: saving mail, settling it, vouching, forgetting a lane, or a client's operation. */
-    @Tag(5)
+    @Tag(ACCEPT)
     record Accept(Envelope envelope) implements DepotRecord {}
 
     /**

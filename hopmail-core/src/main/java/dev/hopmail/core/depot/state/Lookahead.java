@@ -90,18 +90,6 @@ public final class Lookahead {
         hints = 0;
     }
 
-    /** Takes at most {@link #WIDTH} frames that a leader is about to handle. */
-    public void read(List<?> frames) {
-        for (Object frame : frames) {
-            if (frame instanceof HostFrame.Turned turn) {
-                visit(turn.attachment(), SESSION, 0);
-            } else if (frame instanceof Envelope envelope) {
-                planEnvelope(envelope);
-            }
-        }
-        read();
-    }
-
     /** An entry has left the cache while it waited for its commit, and parsing skips too much of it to be foreseen. */
     void readBytes(byte[] bytes, int from, int length) {
         int sum = 0;

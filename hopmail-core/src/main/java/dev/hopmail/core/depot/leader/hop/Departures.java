@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.hop;
 
+import dev.hopmail.core.uplink.TurnBytes;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.client.AgentInfo;
@@ -71,13 +72,9 @@ public final class Departures {
     }
 
     /** Deciding just behind the turn that asks puts both in one commit. */
-    public void turnProposed(Resident agent, HostFrame.Turned turn) {
-        if (!turn.actions().encoded().hops()) {
-            return;
-        }
-        List<Action> actions = turn.actions().list();
+    public void turnProposed(Resident agent, TurnBytes turn) { if (!turn.hops()) { return; } List<Action> actions = turn.decode().actions().list();
         Action.Hop hop = (Action.Hop) actions.getLast();
-        AgentSession.of(agent).hopDelay.asked(turn.input().kind());
+        AgentSession.of(agent).hopDelay.asked(turn.kind());
         if (!AgentSession.of(agent).leaving
                 && actions.stream()
                         .noneMatch(action -> action instanceof Action.Act act

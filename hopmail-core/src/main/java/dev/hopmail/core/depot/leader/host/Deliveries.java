@@ -1,5 +1,9 @@
 package dev.hopmail.core.depot.leader.host;
 
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.route.EnvelopeBytes;
+import dev.hopmail.core.node.FrameDraft;
+import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.mail.StoredEntry;
@@ -19,12 +23,14 @@ public final class Deliveries {
     private static final int LINK_BYTES = 256 << 10;
 
     private final HostSession host;
+/** Shared with the other hosts'. */
+private final FrameDraft delivery;
     /** Agents that have nothing, and whose next message is too large for now. */
     private final SequencedSet<Resident> hungry = new LinkedHashSet<>();
     /** Sent, and not yet consumed by a committed turn. */
     private long bytes;
 
-    Deliveries(HostSession host) {
+    Deliveries(HostSession host, FrameDraft delivery) { this.delivery = delivery;
         this.host = host;
     }
 
@@ -50,6 +56,21 @@ public final class Deliveries {
         if (!hungry.isEmpty()) {
             hungry.remove(agent);
         }
+    }
+
+    /** Sends mail that is not saved yet, and so is in none of these windows. */
+    public void sendEarly(Resident agent, EnvelopeBytes mail) {
+        Out out = beginDelivery(agent);
+        out.writeByte(Entry.LETTER);
+        mail.writeLetter(out);
+        host.send(delivery);
+    }
+
+    /** Writes a {@link DepotFrame.Deliver} up to its entry. */
+    private Out beginDelivery(Resident agent) {
+        Out out = delivery.begin(DepotFrame.DELIVER, agent.attachment);
+        out.writeLong(agent.attachment);
+        return out;
     }
 
     /** Counts an entry that the host has. */
@@ -96,7 +117,8 @@ public final class Deliveries {
                 return;
             }
             sent(agent, next);
-            host.send(new DepotFrame.Deliver(agent.attachment, next.toEntry()));
+            next.writeTo(beginDelivery(agent));
+host.send(delivery);
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.host;
 
+import dev.hopmail.core.uplink.TurnBytes;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.MemoryGuard;
 import dev.hopmail.core.depot.state.DepotRecord;
@@ -61,27 +62,27 @@ public final class HeldTurns {
     }
 
     /** Says whether the turn may be proposed, and otherwise holds it. */
-    public boolean admit(Resident agent, HostFrame.Turned turn) {
+    public boolean admit(Resident agent, TurnBytes turn) {
         AgentSession stay = AgentSession.of(agent);
         if (stay.hold != null && stay.hold.attachment() == turn.attachment()) {
             return false;
         }
-        if (turn.actions().encoded().count() <= FEW_ACTIONS && !memory.isShort()) {
+        if (turn.actions() <= FEW_ACTIONS && !memory.isShort()) {
             return true;
         }
-        long growth = growth(agent, turn);
+        long growth = growth(agent, turn.decode());
         if (growth <= 0) {
             return true;
         }
-        Resident receiver = fullNeighbour(turn);
+        Resident receiver = fullNeighbour(turn.decode());
         if (receiver == null && fits(agent, growth, 0)) {
-            if (turn.actions().encoded().count() > FEW_ACTIONS) {
+            if (turn.actions() > FEW_ACTIONS) {
                 uncommittedGrowth += growth;
                 context.afterCommit(() -> uncommittedGrowth -= growth);
             }
             return true;
         }
-        boolean timer = turn.input().kind() == Input.Kind.TIMER;
+        boolean timer = turn.kind() == Input.Kind.TIMER;
         stay.hold = new Hold(agent, turn.attachment(), growth, receiver, timer, bundle());
         holds.add(stay.hold);
         context.propose(
@@ -166,7 +167,7 @@ public final class HeldTurns {
     /** New code may do something smaller. Without the margin, each flicker of room would reload every held agent. */
     private boolean mayRun(Hold hold) {
         Resident receiver = hold.receiver();
-        long margin = context.headroom().budget() / 32;
+        long margin = memory.margin();
         boolean receiverHasRoom = receiver == null
                 || receiver.session == null
                 || context.headroom().spare() > margin

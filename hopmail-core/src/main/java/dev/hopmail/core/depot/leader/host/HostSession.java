@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.leader.host;
 
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.FrameDraft;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -25,7 +27,7 @@ public final class HostSession {
     /** Not heard since this member started. It may only be booting, so its agents wait, but no more are sent. */
     public boolean missing;
 
-    public final Deliveries deliveries = new Deliveries(this);
+    public final Deliveries deliveries;
 
     // This session's turns, by weight.
     long turnsReceived;
@@ -33,8 +35,7 @@ public final class HostSession {
     long turnsApplied;
     int timerBytesTold;
 
-    HostSession(String host) {
-        this.host = host;
+    HostSession(String host, FrameDraft delivery) { this.host = host; this.deliveries = new Deliveries(this, delivery);
     }
 
     public boolean shunned() {
@@ -49,7 +50,7 @@ public final class HostSession {
         return uplink == null ? 0 : uplink.link.backlogBytes();
     }
 
-    void send(DepotFrame frame) {
+    void send(Frame frame) {
         if (uplink != null && inSession()) {
             uplink.link.send(frame);
         }

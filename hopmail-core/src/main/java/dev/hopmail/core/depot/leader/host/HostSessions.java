@@ -1,5 +1,8 @@
 package dev.hopmail.core.depot.leader.host;
 
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.FrameDraft;
+import dev.hopmail.core.store.Name;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.mail.EarlyDelivery;
@@ -44,7 +47,9 @@ public final class HostSessions {
     private final Parking parking;
     private final Map<String, HostSession> sessions = new LinkedHashMap<>();
     private final ArrayDeque<IntSupplier> offers = new ArrayDeque<>();
-    private int reconciledSincePause;
+    private final Name sender = new Name();
+private final FrameDraft delivery = new FrameDraft(Frame.Priority.ORDINARY, false);
+private int reconciledSincePause;
 
     public HostSessions(
             GroupContext<DepotRecord> context,
@@ -63,7 +68,7 @@ public final class HostSessions {
     }
 
     public HostSession session(String host) {
-        return sessions.computeIfAbsent(host, HostSession::new);
+        return sessions.computeIfAbsent(host, _ -> new HostSession(host, delivery));
     }
 
     public Collection<HostSession> sessions() {
@@ -265,8 +270,7 @@ public final class HostSessions {
         if (!stay.loaded || stay.host == null) {
             return;
         }
-        if ((!stay.handed.isEmpty()
-                        && earlyDelivery.settle(agent, new Input(Input.Kind.ENTRY, entry.peer(), entry.seq())) != null)
+        if ((stay.handed > 0 && earlyDelivery.settle(agent, entry.peer(sender), entry.seq()) != null)
                 || (!stay.previews.isEmpty() && entry.fromOutside() && EarlyPosts.shown(agent, entry.toEntry()))) {
             stay.host.deliveries.sent(agent, entry);
         } else {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.host;
 
+import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.depot.state.DepotRecord;
@@ -62,7 +63,7 @@ public final class Uplinks {
     }
 
     /** Notes a frame. Null if its link is not a current one from a host of this district. */
-    public @Nullable Uplink heard(Link link, HostFrame frame) {
+    public @Nullable Uplink heard(Link link, Frame frame) {
         String name = link.peer().name();
         Uplink uplink = byHost.get(name);
         if (uplink == null || !uplink.link.equals(link)) {

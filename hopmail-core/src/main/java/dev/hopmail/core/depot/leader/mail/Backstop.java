@@ -41,9 +41,13 @@ final class Backstop {
         alertUntil = now + ALERT_NANOS;
     }
 
+    boolean alert(long now) {
+        return now - alertUntil < 0;
+    }
+
     /** {@code reroute} looks again at where waiting mail should go. */
     void tick(List<Channel> channels, long now, Consumer<Transmission> reroute) {
-        boolean alert = now - alertUntil < 0;
+        boolean alert = alert(now);
         budget = alert ? ALERT_CHECKS_PER_TICK : CHECKS_PER_TICK;
         firstChannel = (firstChannel + 1) % Math.max(1, channels.size());
         for (int i = 0; i < channels.size(); i++) {
@@ -94,7 +98,7 @@ final class Backstop {
             long seq = Math.max(transmission.sentSeq, queue.seq(first));
             Body probe = new Body.Probe(sender.name, seq, transmission.round, router.placeOf(sender));
             if (channel == null || parked) {
-                router.send(queue.receiver(), probe, false);
+                router.send(queue.receiver(), probe);
             } else if (channel.connected()) {
                 router.send(channel.group, queue.receiver(), transmission.place, probe);
             } else if (router.homeReachable(queue.receiver())) {

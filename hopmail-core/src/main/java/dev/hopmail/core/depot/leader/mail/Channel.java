@@ -18,7 +18,8 @@ final class Channel {
     private static final int RESTART_BYTES = 256 << 10;
     private static final long MOST_LOOKUP_GAP_NANOS = 15_000_000_000L;
 
-    final int group;
+    final int number;
+final int group;
     /** Large letters have a window of their own, or one of them would shut out all small mail. */
     final boolean bulk;
 
@@ -35,7 +36,8 @@ final class Channel {
     private final Set<String> lookedUp = new HashSet<>();
     private long lookedUpSince;
 
-    Channel(int group, boolean bulk, GroupContext<?> context) {
+    Channel(int number, int group, boolean bulk, GroupContext<?> context) {
+this.number = number;
         this.group = group;
         this.bulk = bulk;
         long now = context.env().nanos();

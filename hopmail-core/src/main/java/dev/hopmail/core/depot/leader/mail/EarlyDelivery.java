@@ -1,88 +1,80 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.leader.AgentSession;
-import dev.hopmail.core.depot.leader.host.HostSessions;
-import dev.hopmail.core.depot.state.DepotRecord;
-import dev.hopmail.core.depot.state.Resident;
-import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.mail.Entry;
-import dev.hopmail.core.mail.Lanes;
-import dev.hopmail.core.route.Body;
-import dev.hopmail.core.route.Envelope;
+import java.util.Arrays;
+import dev.hopmail.core.depot.state.CompactRecords;
+import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.uplink.DepotFrame;
-import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.route.EnvelopeBytes;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.FrameDraft;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.uplink.Input;
-import java.util.ArrayDeque;
+import dev.hopmail.core.mail.Lanes;
+import java.util.List;
+import dev.hopmail.core.store.Name;
 import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.uplink.TurnBytes;
 
 /**
  * The two-commit path: hands mail to a seated agent's host before it is saved, so that the commit of the turn both
  * saves and applies it. Nothing is acknowledged before that commit, which runs the lane check again. If no turn comes
  * back soon, or the agent leaves its host, the mail is saved by itself after all.
+ *
+ * <p>Handed mail stays in the envelopes that it came in, on a list from its agent's session, oldest first.
  */
 public final class EarlyDelivery {
     private static final int WINDOW = 64;
     private static final int WINDOW_BYTES = 64 << 10;
     private static final int PATIENCE_TICKS = 4;
-
-    /** Mail that a host has and the mailbox does not. */
-    public static final class Handed {
-        final Resident agent;
-        public final Envelope envelope;
-        public final Body.Mail mail;
-        private final long tick;
-        /** A record that would save it has been proposed: its turn, or the mail itself. */
-        private boolean proposed;
-
-        private Handed(Resident agent, Envelope envelope, Body.Mail mail, long tick) {
-            this.agent = agent;
-            this.envelope = envelope;
-            this.mail = mail;
-            this.tick = tick;
-        }
-
-        /** Brings its letter into the cache. The result means nothing. */
-        public long peek() {
-            return mail.letter().sender().length() + envelope.seek();
-        }
-    }
+    private static final long NEVER = 0;
 
     private final GroupContext<DepotRecord> context;
-    private final ArrayDeque<Handed> byAge = new ArrayDeque<>();
+    private final DepotState state;
+    private final EnvelopePool pool;
+    
+    /** By slot, the tick at which mail is saved if its turn has not come. Apart from it, so that a tick reads no mail. */
+    private long[] dueAt = {};
+
     private long ticks;
 
-    public EarlyDelivery(GroupContext<DepotRecord> context) {
+    public EarlyDelivery(GroupContext<DepotRecord> context, DepotState state, EnvelopePool pool) {
         this.context = context;
+        this.state = state;
+        this.pool = pool;
     }
 
-    /** Hands over mail that its lane has not saved, or says that it must be logged. */
-    boolean hand(Resident agent, Envelope envelope, Body.Mail mail) {
+    /** Hands over mail that its lane has not saved, or says that it must be logged. {@code byLane} is that lane's verdict. */
+    boolean hand(Resident agent, PooledEnvelope mail, Lanes.Verdict byLane) {
         AgentSession stay = AgentSession.of(agent);
-        Entry.Letter letter = mail.letter();
-        long ahead = Lanes.NONE;
-        for (Handed other : stay.handed) {
-            Entry.Letter earlier = other.mail.letter();
-            if (earlier.sender().equals(letter.sender())) {
-                if (earlier.seq() == letter.seq()) {
-                    return true;
+        if (!mail.missed() && receptive(agent, mail.payloadBytes())) {
+            PooledEnvelope ahead = null;
+            for (PooledEnvelope other = first(stay); other != null; other = after(other)) {
+                if (other.peer().is(mail.peer())) {
+                    if (other.seq() == mail.seq()) {
+                        return true;
+                    }
+                    ahead = other;
                 }
-                ahead = earlier.seq();
+            }
+            if (ahead == null ? byLane == Lanes.Verdict.NEXT : mail.seq() > ahead.seq() && mail.prev() <= ahead.seq()) {
+                append(agent, mail);
+                Objects.requireNonNull(stay.host).deliveries.sendEarly(agent, mail);
+                return true;
             }
         }
-        boolean next = ahead == Lanes.NONE
-                ? agent.lanes().judge(letter.sender(), letter.seq(), mail.prev(), mail.vouched()) == Lanes.Verdict.NEXT
-                : letter.seq() > ahead && mail.prev() <= ahead;
-        if (!next || envelope.missed() || !receptive(agent, letter.bytes())) {
-            // In their order, or this one would be judged early.
-            stay.handed.forEach(this::save);
-            return false;
+        // In their order, or this one would be judged early.
+        if (stay.handed > 0 && !pool.get(stay.lastHanded).proposed) {
+            saveThrough(stay, stay.lastHanded);
         }
-        Handed handed = new Handed(agent, envelope, mail, ticks);
-        stay.handed.add(handed);
-        byAge.add(handed);
-        HostSessions.tell(agent, new DepotFrame.Deliver(agent.attachment, letter));
-        return true;
+        return false;
     }
 
     /** Whether its host may be sent a message of that size ahead of its saving. */
@@ -94,66 +86,133 @@ public final class EarlyDelivery {
                 && stay.host != null
                 && stay.host.inSession()
                 && !agent.mailbox().hasUnsent()
-                && (stay.delivered + stay.handed.size() == 0 || stay.host.deliveries.hasRoom())
-                && stay.delivered + stay.handed.size() + stay.previews.size() < WINDOW
+                && (stay.delivered + stay.handed == 0 || stay.host.deliveries.hasRoom())
+                && stay.delivered + stay.handed + stay.previews.size() < WINDOW
                 && agent.wantedHost.isEmpty()
                 && !agent.mailbox().closed()
                 && !agent.health.careful();
     }
 
-    static boolean hasMailFrom(Resident agent, String sender) {
-        return AgentSession.of(agent).handed.find(handed -> handed.mail.sender().equals(sender)) != null;
-    }
-
-    /** The record for a turn. Only what this leader handed over may be consumed unsaved, whatever a host claims. */
-    public DepotRecord recordFor(Resident agent, HostFrame.Turned turn) {
-        Handed handed = find(agent, turn.input());
-        if (handed == null) {
-            DepotRecord previewed = EarlyPosts.recordFor(agent, turn);
-            return previewed != null ? previewed : new DepotRecord.Commit(turn);
+    private void append(Resident agent, PooledEnvelope mail) {
+        AgentSession stay = AgentSession.of(agent);
+        mail.attachment = agent.attachment;
+        mail.next = EnvelopePool.NONE;
+        mail.proposed = false;
+        if (stay.handed++ == 0) {
+            stay.firstHanded = mail.slot;
+        } else {
+            pool.get(stay.lastHanded).next = mail.slot;
         }
-        handed.proposed = true;
-        return new DepotRecord.SaveAndCommit(turn, handed.mail.prev(), handed.mail.vouched());
-    }
-
-    /** Stops tracking mail that has been saved, one way or the other. Null if it was not handed over. */
-    public @Nullable Handed settle(Resident agent, Input input) {
-        Handed handed = find(agent, input);
-        if (handed != null) {
-            AgentSession.of(agent).handed.remove(handed);
-            handed.proposed = true;
+        stay.lastHanded = mail.slot;
+        if (mail.slot >= dueAt.length) {
+            dueAt = Arrays.copyOf(dueAt, 2 * mail.slot);
         }
-        return handed;
+        dueAt[mail.slot] = ticks + PATIENCE_TICKS;
     }
 
-    private static @Nullable Handed find(Resident agent, Input input) {
-        return input.kind() != Input.Kind.ENTRY
-                ? null
-                : AgentSession.of(agent).handed.find(handed -> input.is(handed.mail.letter()));
+    private @Nullable PooledEnvelope first(AgentSession stay) {
+        return pool.find(stay.firstHanded);
+    }
+
+    private @Nullable PooledEnvelope after(PooledEnvelope mail) {
+        return pool.find(mail.next);
+    }
+
+    boolean hasMailFrom(Resident agent, Name sender) {
+        PooledEnvelope mail = first(AgentSession.of(agent));
+        while (mail != null && !mail.peer().is(sender)) {
+            mail = after(mail);
+        }
+        return mail != null;
+    }
+
+    /** Proposes a turn. Only what this leader handed over may be consumed unsaved, whatever a host claims. */
+    public void propose(Resident agent, TurnBytes turn) {
+        PooledEnvelope mail = turn.kind() == Input.Kind.ENTRY ? first(AgentSession.of(agent)) : null;
+        while (mail != null && !is(mail, turn.key(), turn.seq())) {
+            mail = after(mail);
+        }
+        DepotRecord previewed = mail == null ? EarlyPosts.recordFor(agent, turn) : null;
+        if (mail != null) {
+            markProposed(mail);
+            CompactRecords.writeSaveAndCommit(context.proposeInPlace(true), turn, mail.prev(), mail.vouched());
+        } else if (previewed != null) {
+            context.propose(previewed);
+        } else {
+            CompactRecords.writeCommit(context.proposeInPlace(true), turn);
+        }
+    }
+
+    private static boolean is(PooledEnvelope mail, Name sender, long seq) {
+        return mail.seq() == seq && mail.peer().is(sender);
+    }
+
+    /**
+     * Stops tracking mail that has been saved, one way or the other. Null if it was not handed over. What it gives is back
+     * in the pool, and so good only until another envelope arrives.
+     */
+    public @Nullable EnvelopeBytes settle(Resident agent, Name sender, long seq) {
+        AgentSession stay = AgentSession.of(agent);
+        PooledEnvelope before = null;
+        for (PooledEnvelope mail = first(stay); mail != null; before = mail, mail = after(mail)) {
+            if (is(mail, sender, seq)) {
+                remove(stay, before, mail);
+                return mail;
+            }
+        }
+        return null;
+    }
+
+    private void remove(AgentSession stay, @Nullable PooledEnvelope before, PooledEnvelope mail) {
+        if (before == null) {
+            stay.firstHanded = mail.next;
+        } else {
+            before.next = mail.next;
+        }
+        if (stay.lastHanded == mail.slot) {
+            stay.lastHanded = before == null ? EnvelopePool.NONE : before.slot;
+        }
+        stay.handed--;
+        markProposed(mail);
+        pool.giveBack(mail);
     }
 
     /** The host has lost what it was handed, and any turn on its way will be fenced. */
     public void recall(Resident agent) {
-        for (Handed handed : AgentSession.of(agent).handed) {
-            handed.proposed = false;
-            save(handed);
+        AgentSession stay = AgentSession.of(agent);
+        for (PooledEnvelope mail = first(stay); mail != null; mail = first(stay)) {
+            save(mail);
+            remove(stay, null, mail);
         }
-        AgentSession.of(agent).handed.clear();
-        AgentSession.of(agent).previews.clear();
+        stay.previews = List.of();
     }
 
-    private void save(Handed handed) {
-        if (!handed.proposed) {
-            handed.proposed = true;
-            context.count(Counter.MESSAGES_EXPRESS_LOGGED);
-            context.propose(new DepotRecord.Accept(handed.envelope));
+    private void saveThrough(AgentSession stay, int slot) {
+        for (PooledEnvelope mail = first(stay); mail != null; mail = mail.slot == slot ? null : after(mail)) {
+            if (!mail.proposed) {
+                save(mail);
+            }
         }
+    }
+
+    private void save(PooledEnvelope mail) {
+        markProposed(mail);
+        context.count(Counter.MESSAGES_EXPRESS_LOGGED);
+        CompactRecords.writeAccept(context.proposeInPlace(true), mail);
+    }
+
+    private void markProposed(PooledEnvelope mail) {
+        mail.proposed = true;
+        dueAt[mail.slot] = NEVER;
     }
 
     public void tick() {
         ticks++;
-        while (!byAge.isEmpty() && (byAge.getFirst().proposed || ticks - byAge.getFirst().tick >= PATIENCE_TICKS)) {
-            save(byAge.remove());
+        for (int slot = 0; slot < dueAt.length; slot++) {
+            if (dueAt[slot] == ticks) {
+                Resident agent = Objects.requireNonNull(state.attached(pool.get(slot).attachment));
+                saveThrough(AgentSession.of(agent), slot);
+            }
         }
     }
 }

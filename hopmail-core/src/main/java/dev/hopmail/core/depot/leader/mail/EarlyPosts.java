@@ -1,5 +1,9 @@
 package dev.hopmail.core.depot.leader.mail;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import dev.hopmail.core.uplink.TurnBytes;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.leader.AgentSession;
@@ -55,7 +59,9 @@ public final class EarlyPosts {
         if (post.number() == next) {
             context.count(Counter.MESSAGES_PREVIEWED);
             Preview preview = new Preview(post, context.env().micros());
-            AgentSession.of(agent).previews.add(preview);
+            AgentSession stay = AgentSession.of(agent);
+ stay.previews = stay.previews.isEmpty() ? new ArrayList<>() : stay.previews;
+ stay.previews.add(preview);
             HostSessions.tell(agent, new DepotFrame.Deliver(agent.attachment, preview.letter));
         }
     }
@@ -67,9 +73,7 @@ public final class EarlyPosts {
             return false;
         }
         OutsideLane lane = agent.outside.get(letter.sender().substring(1));
-        Preview preview = AgentSession.of(agent)
-                .previews
-                .find(each -> !each.saved
+        Preview preview = find(agent, each -> !each.saved
                         && each.letter.sender().equals(letter.sender())
                         && lane != null
                         && each.post.epoch() == lane.epoch()
@@ -83,22 +87,24 @@ public final class EarlyPosts {
     }
 
     /** The record for a turn, if it ran on a preview. */
-    static @Nullable DepotRecord recordFor(Resident agent, HostFrame.Turned turn) {
-        Input input = turn.input();
-        Preview preview = input.seq() < 0
-                ? AgentSession.of(agent).previews.find(each -> !each.turned && input.is(each.letter))
-                : null;
+static @Nullable DepotRecord recordFor(Resident agent, TurnBytes turn) {
+ Preview preview = turn.seq() < 0 ? find(agent, each -> !each.turned && turn.decode().input().is(each.letter)) : null;
         if (preview == null) {
             return null;
         }
         preview.turned = true;
         forgetIfDone(agent, preview);
-        return new DepotRecord.CommitPreviewed(turn, preview.post.epoch(), OutsideLane.digest(preview.post.payload()));
+        return new DepotRecord.CommitPreviewed(turn.decode(), preview.post.epoch(), OutsideLane.digest(preview.post.payload()));
     }
 
-    private static void forgetIfDone(Resident agent, Preview preview) {
+    private static @Nullable Preview find(Resident agent, Predicate<Preview> wanted) {
+ return AgentSession.of(agent).previews.stream().filter(wanted).findFirst().orElse(null); }
+
+private static void forgetIfDone(Resident agent, Preview preview) {
         if (preview.saved && preview.turned) {
-            AgentSession.of(agent).previews.remove(preview);
+            AgentSession stay = AgentSession.of(agent);
+ stay.previews.remove(preview);
+ stay.previews = stay.previews.isEmpty() ? List.of() : stay.previews;
         }
     }
 }

@@ -1,5 +1,9 @@
 package dev.hopmail.core.depot.leader.mail;
 
+import dev.hopmail.core.depot.state.CompactRecords;
+import dev.hopmail.core.route.EnvelopeBytes;
+import dev.hopmail.core.store.Name;
+import dev.hopmail.core.group.OpenEntry;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.MemoryGuard;
@@ -26,17 +30,25 @@ public final class Mailroom {
         this.router = router;
     }
 
-    public void mail(Resident agent, Envelope envelope, Body.Mail mail) {
+public void mail(Resident agent, PooledEnvelope mail) {
         // A reply is likely, and this spares it a lookup.
-        router.learn(mail.letter().sender(), mail.origin());
-        if (mail.letter().seq() <= agent.lanes().last(mail.letter().sender())) {
+        router.learn(mail);
+        Lanes.Verdict byLane = agent.lanes().judge(mail.peer(), mail.seq(), mail.prev(), mail.vouched());
+        boolean tight = memory.isShort() || agent.mailbox().halfFull();
+        if (byLane == Lanes.Verdict.REPEAT) {
             context.count(Counter.MESSAGES_DUPLICATE);
-            respond(agent, mail, Body.Verdict.SAVED);
-        } else if (refuses(agent, mail)) {
-            respond(agent, mail, Body.Verdict.FULL);
-        } else if (!earlyDelivery.hand(agent, envelope, mail)) {
-            context.propose(new DepotRecord.Accept(envelope));
+            router.answerSaved(agent, mail);
+        } else if (tight && mail.decode().body() instanceof Body.Mail decoded && refuses(agent, decoded)) {
+            respond(agent, decoded, Body.Verdict.FULL);
+        } else if (!earlyDelivery.hand(agent, mail, byLane)) {
+            CompactRecords.writeAccept(context.proposeInPlace(true), mail);
         }
+    }
+
+    /** The turn on mail that was handed over has committed, and so saved it. */
+    public void savedByTurn(Resident agent, EnvelopeBytes mail) {
+        context.count(Counter.MESSAGES_EXPRESS);
+        router.answerSaved(agent, mail);
     }
 
     /** A closed mailbox returns mail even when full, or retiring could not end two agents' deadlock. */
@@ -77,30 +89,26 @@ public final class Mailroom {
             if (saved != Lanes.NONE) {
                 respond(agent, probe, Body.Verdict.SAVED, saved, 0);
             }
-            if (saved < probe.seq() && !EarlyDelivery.hasMailFrom(agent, probe.sender())) {
+            if (saved < probe.seq() && !earlyDelivery.hasMailFrom(agent, Name.of(probe.sender()))) {
                 router.answer(agent, probe, refuses(agent, probe) ? Body.Verdict.FULL : Body.Verdict.GAP);
             }
         });
     }
 
-    public void askMark(Resident sender, Body.AskMark ask) {
-        long mark = sender.ended ? Long.MAX_VALUE : sender.outbox().mark(ask.receiver());
-        router.reply(ask.receiver(), ask.place(), new Body.Mark(sender.name, mark));
+public void askMark(Resident sender, EnvelopeBytes ask) {
+        router.answerMark(ask, sender.ended ? Long.MAX_VALUE : sender.outbox().mark(ask.peer()));
     }
 
-    public void mark(Resident agent, Envelope envelope, Body.Mark mark) {
-        long last = agent.lanes().last(mark.sender());
+    public void mark(Resident agent, EnvelopeBytes mark) {
+        long last = agent.lanes().last(mark.peer());
         // A lane that has been used since the question would raise the floor to the present, and put fresh mail in
         // doubt.
         boolean idle = last < Sweeper.idleBefore(context) || agent.ended;
         if (last != Lanes.NONE
-                && last <= mark.mark()
-                && idle
+                && last <= mark.seq() && idle
                 && context.env().nanos() - AgentSession.of(agent).doubtUntil >= 0) {
-            context.proposeLazily(
-                    agent.attachment == 0
-                            ? new DepotRecord.Accept(envelope)
-                            : new DepotRecord.Forget(agent.attachment, mark.sender(), last));
+            OpenEntry entry = context.proposeInPlace(false);
+ if (agent.attachment == 0) { CompactRecords.writeAccept(entry, mark); } else { CompactRecords.writeForget(entry, agent.attachment, mark.peer(), last); }
         }
     }
 }

@@ -1,5 +1,11 @@
 package dev.hopmail.core.depot.leader.mail;
 
+import dev.hopmail.core.depot.state.CompactRecords;
+import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.route.EnvelopeBytes;
+import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.store.Name;
+import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.depot.leader.AgentSession;
@@ -33,9 +39,15 @@ public final class OutboxSender {
     private static final long OUTAGE_NANOS = 300_000_000;
     private static final long ALERT_NANOS = 1_000_000_000;
     private static final int ALERTS = 20;
+    // After that a lone letter becomes a transmission, in time for the backstop to ask after it.
+    private static final long LONE_NANOS = 400_000_000;
+    private static final long ALERT_LONE_NANOS = 100_000_000;
 
     private final GroupContext<DepotRecord> context;
-    private final Router router;
+    private final DepotState state;
+private final Router router;
+private final LoneLetters lone;
+private final Name receiverName = new Name();
     private final Waitlists waitlists;
     private final Backstop backstop;
     private final SenderShares shares;
@@ -43,7 +55,9 @@ public final class OutboxSender {
     private final List<Channel> channels = new ArrayList<>();
     private int rounds;
 
-    public OutboxSender(GroupContext<DepotRecord> context, Router router) {
+    public OutboxSender(GroupContext<DepotRecord> context, DepotState state, Router router) {
+this.state = state;
+this.lone = new LoneLetters(context.env().random());
         this.context = context;
         this.router = router;
         this.waitlists = new Waitlists(context.env(), new Parked());
@@ -72,12 +86,94 @@ public final class OutboxSender {
         }
     }
 
+/** A letter has been sent to a receiver for whom no other waits. */
+    public void sentAlone(Resident sender, StoredEntry letter) {
+        if (!transmitAlone(sender, letter.peer(receiverName), letter)) {
+            changed(sender, Objects.requireNonNull(sender.outbox().queueWith(letter.seq())));
+        }
+    }
+
+    /** False if it must wait, or has anything else unusual about it. */
+    private boolean transmitAlone(Resident sender, Name receiver, StoredEntry letter) {
+        if (letter.bytes() >= BULK_BYTES || sender.outbox().size() > FEW_LETTERS || waitlists.bars(receiver)) {
+            return false;
+        }
+        Place place = router.bestPlace(receiver, Place.UNKNOWN);
+        int group = place.incarnation() == 0 ? context.topology().homeOf(receiver.toString()) : place.depot();
+        Channel channel = channel(group, false);
+        if (group == context.group() || !channel.hasCredit() || channel.waiting.size() > 0) {
+            return false;
+        }
+        LoneLetters.Sent sent = lone.add(AgentSession.of(sender), letter.seq());
+        sent.attachment = sender.attachment;
+        sent.sentAt = context.env().nanos();
+        sent.depot = place.depot();
+        sent.incarnation = place.incarnation();
+        sent.channel = channel.number;
+        sent.charge = (int) Transmission.cost(letter.bytes());
+        channel.charge(sent.charge);
+        router.sendMail(group, receiver, place, sender, letter, Lanes.NONE, Lanes.UNVOUCHED, sent.round);
+        return true;
+    }
+
+    /** Whether mail of that round was sent as a lone letter. */
+    public static boolean wentAlone(long round) {
+        return round >= LoneLetters.LEAST_ROUND;
+    }
+
+    /** Takes an acknowledgment if it is for a lone letter, which needs no look at its sender. */
+    public boolean savedAlone(EnvelopeBytes answer) {
+        LoneLetters.Sent sent = lone.inRound(answer.round());
+        if (sent == null || !sent.unanswered() || sent.seq != answer.seq()) {
+            return false;
+        }
+        router.learn(answer);
+        sent.saved = true;
+        CompactRecords.writeSettle(context.proposeInPlace(false), sent.attachment, sent.seq);
+        Channel channel = returnCredit(sent);
+        channel.answeredAfter(context.env().nanos() - sent.sentAt);
+        serve(channel);
+        return true;
+    }
+
+    private Channel returnCredit(LoneLetters.Sent sent) {
+        Channel channel = channels.get(sent.channel);
+        channel.charge(-sent.charge);
+        sent.charge = 0;
+        return channel;
+    }
+
+    /** Gives an unanswered lone letter a transmission, unless it has been recalled. */
+    private void track(LoneLetters.Sent sent) {
+        Resident sender = state.attached(sent.attachment);
+        ReceiverQueue queue = sender == null ? null : sender.outbox().queueWith(sent.seq);
+        if (sender != null && queue != null) {
+            tracked(sender, queue);
+        }
+        returnCredit(sent);
+    }
+
+    /** The transmission of a queue that is not empty. */
+    private Transmission tracked(Resident sender, ReceiverQueue queue) {
+        if (Transmission.of(queue) == null) {
+            changed(sender, queue);
+        }
+        return Objects.requireNonNull(Transmission.of(queue));
+    }
+
     /** A queue has grown or shrunk. */
     public void changed(Resident sender, ReceiverQueue queue) {
         Transmission transmission = Transmission.of(queue);
+        if (transmission == null && queue.size() == 0) {
+            return;
+        }
         if (transmission == null) {
             transmission = new Transmission(sender, queue, ++rounds);
             queue.tracker = transmission;
+            LoneLetters.Sent sent = lone.find(AgentSession.of(sender), queue.seq(0));
+            if (sent != null) {
+                transmission.takeOver(sent, channels.get(sent.channel));
+            }
         }
         if (transmission.backlogged || queue.backlogged()) {
             transmission.backlogged = queue.backlogged();
@@ -149,17 +245,21 @@ public final class OutboxSender {
 
     private Channel channelFor(Transmission transmission, int next) {
         String receiver = transmission.queue.receiver();
-        transmission.place = router.bestPlace(receiver, transmission.place);
+        transmission.place = router.bestPlace(transmission.queue.entry(next).peer(receiverName), transmission.place);
         int group = transmission.queue.spawn(next) != null || transmission.place.incarnation() == 0
                 ? context.topology().homeOf(receiver)
                 : transmission.place.depot();
         // Small letters behind a large one are as slow as it is.
         boolean bulk = transmission.queue.bytes(next) >= BULK_BYTES
                 || (transmission.unansweredLetters > 0 && Objects.requireNonNull(transmission.channel).bulk);
-        int key = 2 * group + (bulk ? 1 : 0);
+        return channel(group, bulk);
+}
+
+private Channel channel(int group, boolean bulk) {
+int key = 2 * group + (bulk ? 1 : 0);
         Channel channel = channelsByKey.get(key);
         if (channel == null) {
-            channel = new Channel(group, bulk, context);
+            channel = new Channel(channels.size(), group, bulk, context);
             channelsByKey.put(key, channel);
             channels.add(channel);
         }
@@ -176,7 +276,6 @@ public final class OutboxSender {
             channel.unanswered.addLast(transmission);
         }
         long most = channel.waiting.size() == 0 ? Long.MAX_VALUE : transmission.unansweredBytes + TURN_BYTES;
-        Place origin = router.placeOf(transmission.sender);
         for (int index = from; index < queue.size() && transmission.unansweredLetters < WINDOW_LETTERS; index++) {
             boolean creates = queue.spawn(index) != null;
             if (index > from && (creates || (queue.bytes(index) >= BULK_BYTES && !channel.bulk))) {
@@ -192,11 +291,22 @@ public final class OutboxSender {
                 transmission.timedSeq = transmission.sentSeq;
                 transmission.timedAt = now;
             }
-            router.send(channel.group, queue.receiver(), transmission.place, transmission.mail(index, origin));
+            send(transmission, channel, index);
             boolean allowanceSpent = transmission.allowance > 0 && --transmission.allowance == 0;
             if (allowanceSpent || creates || !channel.hasCredit() || transmission.unansweredBytes >= most) {
                 break;
             }
+        }
+    }
+
+    private void send(Transmission transmission, Channel channel, int index) {
+        ReceiverQueue queue = transmission.queue;
+        Resident sender = transmission.sender;
+        if (queue.spawn(index) != null) {
+            router.send(channel.group, queue.receiver(), transmission.place, transmission.mail(index, router.placeOf(sender)));
+        } else {
+            StoredEntry letter = queue.entry(index);
+            router.sendMail(channel.group, letter.peer(receiverName), transmission.place, sender, letter, transmission.prev(index), transmission.vouched(index), transmission.round);
         }
     }
 
@@ -255,7 +365,7 @@ public final class OutboxSender {
     public void respond(Resident sender, Envelope envelope, Body.Response response) {
         router.learn(response.receiver(), response.place());
         ReceiverQueue queue = sender.outbox().queueFor(response.receiver());
-        Transmission transmission = queue == null ? null : Transmission.of(queue);
+        Transmission transmission = queue == null ? null : tracked(sender, queue);
         if (transmission == null || response.seq() < transmission.queue.seq(0)) {
             return;
         }
@@ -279,7 +389,7 @@ public final class OutboxSender {
         if (!transmission.acknowledge(seq, now)) {
             return;
         }
-        context.proposeLazily(settlement(transmission, envelope, seq));
+        settle(transmission, envelope, seq);
         TransmissionList list = transmission.list;
         if (transmission.unansweredLetters > 0 && list != null) {
             list.remove(transmission);
@@ -290,21 +400,20 @@ public final class OutboxSender {
     }
 
     /** The short record names no receiver, so its letter must still be there when it is applied, and be quick to find. */
-    private static DepotRecord settlement(Transmission transmission, Envelope answer, long seq) {
+    private void settle(Transmission transmission, Envelope answer, long seq) {
         Resident sender = transmission.sender;
         boolean findable = transmission.disputedSeq == 0
                 && sender.outbox().size() - transmission.queue.size() <= FEW_LETTERS
                 && transmission.queue.indexOf(seq) >= 0;
-        return findable && sender.attachment != 0
-                ? new DepotRecord.Settle(sender.attachment, seq)
-                : new DepotRecord.Accept(answer);
+        if (findable && sender.attachment != 0) {
+ CompactRecords.writeSettle(context.proposeInPlace(false), sender.attachment, seq);
+} else { context.proposeLazily(new DepotRecord.Accept(answer)); }
     }
 
     /** Its attachment ends, and with it any {@link DepotRecord.Settle} that is on its way. Nothing else would repeat those. */
     public void detaching(Resident sender) {
         for (ReceiverQueue queue : sender.outbox().queues()) {
-            Transmission transmission = Transmission.of(queue);
-            if (transmission != null && transmission.acknowledgedSeq >= queue.seq(0)) {
+            Transmission transmission = tracked(sender, queue); if (transmission.acknowledgedSeq >= queue.seq(0)) {
                 Body saved = new Body.Response(
                         queue.receiver(), transmission.place, Body.Verdict.SAVED, transmission.acknowledgedSeq, 0);
                 context.proposeLazily(new DepotRecord.Accept(Envelope.of(sender.name, sender.incarnation, saved)));
@@ -369,6 +478,7 @@ public final class OutboxSender {
     public void channelEnded(int group) {
         long now = context.env().nanos();
         backstop.leaderChanged(now);
+lone.forEachUnanswered(this::track);
         for (Channel channel : List.copyOf(channels)) {
             if (channel.group == group) {
                 channel.review(context, now);
@@ -386,8 +496,8 @@ public final class OutboxSender {
 
     public void tick() {
         long now = context.env().nanos();
-        for (int i = 0; i < channels.size(); i++) {
-            channels.get(i).review(context, now);
+        lone.expire(now - (backstop.alert(now) ? ALERT_LONE_NANOS : LONE_NANOS), this::track);
+for (int i = 0; i < channels.size(); i++) { channels.get(i).review(context, now);
             serve(channels.get(i));
         }
         backstop.tick(channels, now, transmission -> proceed(transmission, false));
@@ -423,7 +533,7 @@ public final class OutboxSender {
         @Override
         public void requestRoom(String receiver, String sender) {
             context.count(Counter.ROOM_REQUESTS);
-            router.send(receiver, new Body.RoomRequest(context.group(), sender), false);
+            router.send(receiver, new Body.RoomRequest(context.group(), sender));
         }
 
         @Override

@@ -1,5 +1,10 @@
 package dev.hopmail.core.depot.leader.mail;
 
+import dev.hopmail.core.route.EnvelopeBytes;
+import dev.hopmail.core.route.EnvelopeWriter;
+import dev.hopmail.core.node.FrameDraft;
+import dev.hopmail.core.store.Name;
+import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.state.DepotItem;
@@ -27,6 +32,8 @@ public final class Router {
     private final Hints hints;
     private final Holding awaitingParcels = new Holding();
     private final Forwarding forwarding;
+private final EnvelopeWriter writer;
+private final Name ownName = new Name();
     private final BiConsumer<Integer, RouteFrame> own;
     private boolean stopped;
 
@@ -43,6 +50,7 @@ public final class Router {
         this.own = own;
         this.forwarding = new Forwarding(context, this::route);
         this.hints = hints;
+this.writer = new EnvelopeWriter(context.group());
     }
 
     public Place placeOf(Resident agent) {
@@ -50,7 +58,11 @@ public final class Router {
     }
 
     public void learn(String agent, Place place) {
-        hints.learn(agent, place.depot(), place.incarnation());
+        hints.learn(agent, place.depot(), place.incarnation()); }
+
+    /** Notes where mail or an answer came from. */
+    void learn(EnvelopeBytes envelope) {
+        hints.learn(envelope.peer(), envelope.depot(), envelope.incarnation());
     }
 
     /** As {@link Hints#peek}. */
@@ -63,7 +75,7 @@ public final class Router {
     }
 
     /** The newest place known of an agent, or {@link Place#UNKNOWN} if its home must be asked. */
-    Place bestPlace(String agent, Place known) {
+    Place bestPlace(Name agent, Place known) {
         Place hint = hints.get(agent);
         Place best = hint != null && hint.incarnation() > known.incarnation() ? hint : known;
         if (best.incarnation() != 0 && best.depot() != context.group()) {
@@ -73,7 +85,7 @@ public final class Router {
         if (resident != null) {
             return placeOf(resident);
         }
-        DepotItem.Pointer pointer = state.pointers.get(agent);
+        DepotItem.Pointer pointer = state.pointers.get(agent.toString());
         if (pointer == null) {
             return Place.UNKNOWN;
         }
@@ -84,12 +96,7 @@ public final class Router {
     /** Starts an envelope from this depot, toward that group: the place's depot, or else the agent's home. */
     void send(int group, String agent, Place place, Body body) {
         if (group == context.group()) {
-            // Later, since the answer could come at once and find its sender in the middle of sending.
-            context.env().execute(() -> {
-                if (!stopped) {
-                    route(Envelope.of(agent, place.incarnation(), body));
-                }
-            });
+routeLater(Envelope.of(agent, place.incarnation(), body));
         } else if (group == place.depot() && place.incarnation() != 0) {
             context.send(group, Envelope.hinted(agent, place, body));
         } else {
@@ -97,23 +104,65 @@ public final class Router {
         }
     }
 
-    /** Starts an envelope that needs no credit. {@code distrustHint} sends it by way of the home, if that is in reach. */
-    void send(String agent, Body body, boolean distrustHint) {
-        send(agent, Place.UNKNOWN, body, distrustHint);
+/** Later, since the answer could come at once and find its sender in the middle of sending. */
+    private void routeLater(Envelope envelope) {
+        context.env().execute(() -> {
+            if (!stopped) {
+                route(envelope);
+            }
+        });
+    }
+
+/** The same for a letter that creates no agent, straight from its sender's outbox. */
+    void sendMail(int group, Name receiver, Place place, Resident sender, StoredEntry letter, long prev, long vouched, long round) {
+        start(group, writer.mail(receiver, place.incarnation(), sender.name(ownName), sender.incarnation, letter, prev, vouched, round));
+    }
+
+    private void start(int group, FrameDraft envelope) {
+        if (group != context.group()) {
+            context.send(group, envelope);
+        } else if (envelope.decode() instanceof Envelope own) {
+            routeLater(Envelope.of(own.to(), own.seek(), own.body()));
+        }
+    }
+
+    /** Starts an envelope that needs no credit. */
+    void send(String agent, Body body) {
+        Name name = Name.of(agent);
+        Place place = bestPlace(name, Place.UNKNOWN);
+        send(byHome(name, place, false) ? context.topology().homeOf(agent) : place.depot(), agent, place, body);
     }
 
     /** A lane is swept just after its sender's hint has lapsed, so otherwise each stranger would cost its home a lookup. */
-    void sendUnhurried(String agent, Body body, boolean distrustHint) {
-        send(agent, Objects.requireNonNullElse(hints.getEvenIfLapsed(agent), Place.UNKNOWN), body, distrustHint);
+    void askMark(Resident receiver, Name sender) {
+        Place place = bestPlace(sender, Objects.requireNonNullElse(hints.getEvenIfLapsed(sender), Place.UNKNOWN));
+        boolean byHome = byHome(sender, place, receiver.ended);
+        int group = byHome ? context.topology().homeOf(sender.toString()) : place.depot();
+        start(group, writer.askMark(sender, byHome ? 0 : place.incarnation(), receiver.name(ownName), receiver.incarnation));
     }
 
-    private void send(String agent, Place known, Body body, boolean distrustHint) {
-        Place place = bestPlace(agent, known);
-        boolean byHome = place.incarnation() == 0
+    /** {@code distrustHint} prefers the home, if that is in reach. */
+    private boolean byHome(Name agent, Place place, boolean distrustHint) {
+        return place.incarnation() == 0
                 || (place.depot() != context.group()
                         && (distrustHint || !context.reachable(place.depot()))
-                        && homeReachable(agent));
-        send(byHome ? context.topology().homeOf(agent) : place.depot(), agent, place, body);
+                        && homeReachable(agent.toString()));
+    }
+
+    void answerSaved(Resident receiver, EnvelopeBytes mail) {
+        reply(mail.depot(), writer.saved(mail, receiver.incarnation));
+    }
+
+    void answerMark(EnvelopeBytes ask, long mark) {
+        reply(ask.depot(), writer.mark(ask, mark));
+    }
+
+    private void reply(int depot, FrameDraft answer) {
+        if (depot == context.group()) {
+            route((Envelope) answer.decode());
+        } else {
+            context.send(depot, answer);
+        }
     }
 
     void tell(int group, RouteFrame frame) {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.mail;
 
+import dev.hopmail.core.store.Name;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
@@ -12,7 +13,8 @@ import java.util.function.Consumer;
 public final class Sweeper {
     private static final int QUESTIONS_PER_TICK = 1_024;
 
-    private record Question(Resident agent, String sender) {}
+    /** One that is over its tick's budget. */
+private record Question(Resident agent, String sender) {}
 
     private final GroupContext<DepotRecord> context;
     private final DepotState state;
@@ -20,7 +22,8 @@ public final class Sweeper {
     private final Consumer<Resident> onSweptClean;
     private final ArrayDeque<Resident> round = new ArrayDeque<>();
     private final ArrayDeque<Question> questions = new ArrayDeque<>();
-    private int visitsPerTick;
+    private int budget;
+private int visitsPerTick;
     private long nanosPerVisit;
     private long nextRound;
 
@@ -47,18 +50,24 @@ public final class Sweeper {
             visitsPerTick = (int) (round.size() * GroupContext.TICK_NANOS / roundNanos) + 1;
             nanosPerVisit = roundNanos / Math.max(1, round.size());
         }
-        for (int visits = 0;
-                visits < visitsPerTick && visitIsDue(now) && questions.size() < QUESTIONS_PER_TICK;
-                visits++) {
+budget = QUESTIONS_PER_TICK;
+        while (budget > 0 && !questions.isEmpty()) {
+            Question question = questions.remove();
+            if (question.agent().session != null) {
+                ask(question.agent(), Name.of(question.sender()));
+            }
+        }
+        for (int visits = 0; visits < visitsPerTick && visitIsDue(now) && budget > 0; visits++) {
             visit(round.remove());
         }
-        for (int asked = 0; asked < QUESTIONS_PER_TICK && !questions.isEmpty(); asked++) {
-            Question question = questions.remove();
-            Resident agent = question.agent();
-            if (agent.session != null) {
-                router.sendUnhurried(
-                        question.sender(), new Body.AskMark(agent.name, router.placeOf(agent)), agent.ended);
-            }
+    }
+
+    private void ask(Resident agent, Name sender) {
+        if (budget > 0) {
+            budget--;
+            router.askMark(agent, sender);
+        } else {
+            questions.add(new Question(agent, sender.toString()));
         }
     }
 
@@ -85,6 +94,6 @@ public final class Sweeper {
         agent.lanes()
                 .forEachIdle(
                         agent.ended ? Long.MAX_VALUE : idleBefore(context),
-                        sender -> questions.add(new Question(agent, sender.toString())));
+                        sender -> ask(agent, sender));
     }
 }

@@ -35,7 +35,7 @@ public final class Transmission implements ReceiverQueue.Tracker {
     Channel channel;
 
     /** Rises whenever it goes back, so that it does so once for each loss and not once for each letter. */
-    int round;
+    long round;
     /** The newest place known of the receiver. A hint would expire during a long wait. */
     Place place = Place.UNKNOWN;
 
@@ -74,7 +74,7 @@ public final class Transmission implements ReceiverQueue.Tracker {
     @Nullable
     Transmission after;
 
-    Transmission(Resident sender, ReceiverQueue queue, int round) {
+    Transmission(Resident sender, ReceiverQueue queue, long round) {
         this.sender = sender;
         this.queue = queue;
         this.round = round;
@@ -92,8 +92,8 @@ public final class Transmission implements ReceiverQueue.Tracker {
     /** Why that queue's mail is still in its outbox. */
     public static String reason(ReceiverQueue queue) {
         Transmission transmission = of(queue);
-        return transmission == null || transmission.list == null
-                ? "saved, and about to be removed"
+        if (transmission == null) { return "sent a moment ago"; }
+ return transmission.list == null ? "saved, and about to be removed"
                 : transmission.list.reason.get();
     }
 
@@ -101,6 +101,27 @@ public final class Transmission implements ReceiverQueue.Tracker {
     public static boolean awaitsUnknownName(ReceiverQueue queue) {
         Transmission transmission = of(queue);
         return transmission != null && transmission.waitlist != null && transmission.waitlist.awaitsUnknownName();
+    }
+
+    /** Carries on from where the first letter of its queue got by itself. */
+    void takeOver(LoneLetters.Sent sent, Channel used) {
+        place = new Place(sent.depot, sent.incarnation);
+        highestSentSeq = sent.seq;
+        if (sent.saved) {
+            acknowledgedSeq = sent.seq;
+            sentSeq = sent.seq;
+        } else if (sent.unanswered()) {
+            round = sent.round;
+            sentSeq = sent.seq;
+            channel = used;
+            unansweredLetters = 1;
+            unansweredBytes = sent.charge;
+            sent.charge = 0;
+            timedSeq = sent.seq;
+            timedAt = sent.sentAt;
+            checkedAt = sent.sentAt;
+            used.unanswered.addLast(this);
+        }
     }
 
     /** Adds unanswered letters, or takes them away. */
@@ -146,7 +167,7 @@ public final class Transmission implements ReceiverQueue.Tracker {
     }
 
     /** Gives up on all that is unanswered, so that it is sent again. */
-    void rewind(int newRound) {
+    void rewind(long newRound) {
         charge(-unansweredLetters, -unansweredBytes);
         sentSeq = acknowledgedSeq;
         timedSeq = 0;
@@ -167,7 +188,11 @@ public final class Transmission implements ReceiverQueue.Tracker {
         return mail(index, origin, fits ? new Spawn(spawn.type(), spawn.host(), waiting) : spawn);
     }
 
-    Body.Mail mail(int index, Place origin) {
+    long prev(int index) { return index == 0 ? Lanes.NONE : queue.seq(index - 1); }
+
+long vouched(int index) { return queue.seq(index) == vouchedSeq ? vouchedSweeps : Lanes.UNVOUCHED; }
+
+Body.Mail mail(int index, Place origin) {
         return mail(index, origin, queue.spawn(index));
     }
 
@@ -175,8 +200,7 @@ public final class Transmission implements ReceiverQueue.Tracker {
         Outbox.Outgoing outgoing = queue.get(index);
         return new Body.Mail(
                 outgoing.letter(),
-                index == 0 ? Lanes.NONE : queue.seq(index - 1),
-                outgoing.letter().seq() == vouchedSeq ? vouchedSweeps : Lanes.UNVOUCHED,
+                prev(index), vouched(index),
                 round,
                 origin,
                 spawn);

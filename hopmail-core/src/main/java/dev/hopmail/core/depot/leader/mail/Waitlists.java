@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.mail;
 
+import dev.hopmail.core.store.Name;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.node.Env;
@@ -93,6 +94,11 @@ final class Waitlists {
         return !lists.isEmpty()
                 && (lists.containsKey(new Key(transmission.queue.receiver(), ""))
                         || lists.containsKey(key(transmission)));
+    }
+
+    /** The same, for a letter that is alone in its queue. */
+    boolean bars(Name receiver) {
+        return !lists.isEmpty() && lists.containsKey(new Key(receiver.toString(), ""));
     }
 
     boolean isRightlyParked(Transmission transmission) {

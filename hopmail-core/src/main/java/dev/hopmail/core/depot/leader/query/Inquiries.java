@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.query;
 
+import java.util.ArrayList;
 import dev.hopmail.client.Location;
 import dev.hopmail.client.OpenLane;
 import dev.hopmail.client.Problem;
@@ -150,8 +151,10 @@ public final class Inquiries {
                 (Body.Query) envelope.body(),
                 agent.mailbox().taken() + agent.mailbox().size());
         if (!settle(agent, waiter)) {
-            List<Waiter> waiters = AgentSession.of(agent).waiters;
-            // A repeat keeps the first call's place, or a read would never catch up with a busy mailbox.
+            AgentSession stay = AgentSession.of(agent);
+ stay.waiters = stay.waiters.isEmpty() ? new ArrayList<>() : stay.waiters;
+ List<Waiter> waiters = stay.waiters;
+ // A repeat keeps the first call's place, or a read would never catch up with a busy mailbox.
             Ticket ticket = waiter.query().ticket();
             if (waiters.stream().noneMatch(other -> other.query().ticket().sameCall(ticket))) {
                 waiters.add(waiter);
@@ -167,9 +170,7 @@ public final class Inquiries {
 
     public void review(Resident agent) {
         List<Waiter> waiters = AgentSession.of(agent).waiters;
-        if (!waiters.isEmpty()) {
-            waiters.removeIf(waiter -> settle(agent, waiter));
-        }
+        if (!waiters.isEmpty() && waiters.removeIf(waiter -> settle(agent, waiter)) && waiters.isEmpty()) { AgentSession.of(agent).waiters = List.of(); }
     }
 
     /** Sends an agent's waiters after it. */

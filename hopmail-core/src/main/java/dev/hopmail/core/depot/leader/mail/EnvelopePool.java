@@ -1,0 +1,62 @@
+package dev.hopmail.core.depot.leader.mail;
+
+import java.util.Arrays;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+
+/**
+ * The envelopes that a leader uses again and again. Others refer to them by slot, since storing a reference into a
+ * long-lived object costs a memory fence.
+ */
+public final class EnvelopePool {
+    /** The slot of no envelope. */
+    public static final int NONE = 0;
+
+    private static final int MOST_SPARE = 4_096;
+
+    private @Nullable PooledEnvelope[] envelopes = new PooledEnvelope[64];
+    private int slots = NONE + 1;
+    // A stack, since the last one used is still in the cache.
+    private final IntArrayList free = new IntArrayList();
+
+    /** One that stays in the pool until it is {@linkplain #take taken}, so that filling it may fail. */
+    public PooledEnvelope spare() {
+        if (free.isEmpty()) {
+            envelopes = slots < envelopes.length ? envelopes : Arrays.copyOf(envelopes, 2 * slots);
+            free.addInt(slots++);
+        }
+        int slot = free.getInt(free.size() - 1);
+        PooledEnvelope spare = envelopes[slot];
+        if (spare == null) {
+            spare = new PooledEnvelope(slot);
+            envelopes[slot] = spare;
+        }
+        return spare;
+    }
+
+    /** Takes the {@link #spare}. */
+    public PooledEnvelope take() {
+        return get(free.removeAt(free.size() - 1));
+    }
+
+    public void giveBackUnlessHanded(PooledEnvelope envelope) {
+ if (envelope.attachment == 0) { giveBack(envelope); } }
+
+ void giveBack(PooledEnvelope envelope) {
+        envelope.attachment = 0;
+        if (envelope.oversized() || free.size() > MOST_SPARE) {
+            envelopes[envelope.slot] = null;
+        }
+        free.addInt(envelope.slot);
+    }
+
+    public PooledEnvelope get(int slot) {
+        return Objects.requireNonNull(envelopes[slot]);
+    }
+
+    /** Null for {@link #NONE}. */
+    public @Nullable PooledEnvelope find(int slot) {
+        return envelopes[slot];
+    }
+}
