@@ -1,32 +1,30 @@
 package dev.hopmail.core.depot;
 
-import dev.hopmail.core.node.FrameBytes;
-import dev.hopmail.core.depot.leader.Intake;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.depot.leader.DepotLeader;
 import dev.hopmail.core.depot.leader.Distributions;
+import dev.hopmail.core.depot.leader.Intake;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotEvents;
 import dev.hopmail.core.depot.state.DepotItem;
 import dev.hopmail.core.depot.state.DepotMachine;
 import dev.hopmail.core.depot.state.DepotRecord;
-import dev.hopmail.core.depot.state.Lookahead;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -97,7 +95,7 @@ public final class Depot implements Service<DepotRecord> {
     public void follow() {
         Objects.requireNonNull(leader).stop();
         leader = null;
-        
+
         machine.rules.events = DepotEvents.NONE;
     }
 
@@ -106,7 +104,7 @@ public final class Depot implements Service<DepotRecord> {
         Objects.requireNonNull(leader).call(link, id, caller, request);
     }
 
-@Override
+    @Override
     public boolean readsInPlace(int tag) {
         return leader != null && (tag == HostFrame.TURNED || tag == Envelope.TAG);
     }
@@ -118,7 +116,9 @@ public final class Depot implements Service<DepotRecord> {
             Intake intake = Objects.requireNonNull(leader).intake();
             if (fromServer && bytes.tag() == Envelope.TAG) {
                 intake.addEnvelope(bytes);
-            } else if (!fromServer && bytes.tag() == HostFrame.TURNED && uplinks.heard(link, frame) instanceof Uplinks.Uplink uplink) {
+            } else if (!fromServer
+                    && bytes.tag() == HostFrame.TURNED
+                    && uplinks.heard(link, frame) instanceof Uplinks.Uplink uplink) {
                 intake.addTurn(uplink, bytes);
             }
         } else if (fromServer && leader != null) {

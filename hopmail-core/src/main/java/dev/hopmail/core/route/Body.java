@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What an {@link Envelope} holds. */
 public sealed interface Body {
-// The tags of those that are written and read in place.
-int MAIL = 1;
-int RESPONSE = 2;
-int ASK_MARK = 3;
-int MARK = 4;
+    // The tags of those that are written and read in place.
+    int MAIL = 1;
+    int RESPONSE = 2;
+    int ASK_MARK = 3;
+    int MARK = 4;
 
     /** What its sender keeps until it has been answered. */
     sealed interface Awaited extends Body {
@@ -27,10 +27,7 @@ int MARK = 4;
 
         /** An answer that echoes the round, on its way to the sender. */
         default Envelope answer(String receiver, Place place, Verdict verdict) {
-            return Envelope.hinted(
-                    sender(),
-                    origin(),
-                    new Response(receiver, place, verdict, seq(), round()));
+            return Envelope.hinted(sender(), origin(), new Response(receiver, place, verdict, seq(), round()));
         }
     }
 

@@ -15,7 +15,7 @@ public record Envelope(String to, long seek, Via via, int legs, int forwards, bo
         implements RouteFrame {
     public static final int TAG = 42;
 
-/** After this many it goes no further, and its sender tries again. */
+    /** After this many it goes no further, and its sender tries again. */
     public static final int MAX_LEGS = 12;
 
     /** What sent it on its last leg. */

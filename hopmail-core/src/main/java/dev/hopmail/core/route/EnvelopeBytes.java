@@ -1,11 +1,11 @@
 package dev.hopmail.core.route;
 
 import dev.hopmail.core.codec.Codec;
-import dev.hopmail.core.store.FrameCopy;
 import dev.hopmail.core.codec.In;
-import dev.hopmail.core.store.Name;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.mail.Spawn;
+import dev.hopmail.core.store.FrameCopy;
+import dev.hopmail.core.store.Name;
 
 /**
  * An {@link Envelope}, read in place. What every message and every sweep needs is at hand, and the rest must be decoded.
@@ -53,7 +53,6 @@ public class EnvelopeBytes extends FrameCopy {
     private int letterEnd;
     private long prev;
     private long vouched;
-    
 
     @Override
     protected final void parse(In in) {
@@ -64,14 +63,13 @@ public class EnvelopeBytes extends FrameCopy {
         in.readInt();
         missed = in.readBoolean();
         bodyFrom = offset(in);
-        Kind found =
-                switch (in.readByte()) {
-                    case Body.MAIL -> parseMail(in);
-                    case Body.RESPONSE -> parseResponse(in);
-                    case Body.ASK_MARK -> parseAskMark(in);
-                    case Body.MARK -> parseMark(in);
-                    default -> parseOther(in);
-                };
+        Kind found = switch (in.readByte()) {
+            case Body.MAIL -> parseMail(in);
+            case Body.RESPONSE -> parseResponse(in);
+            case Body.ASK_MARK -> parseAskMark(in);
+            case Body.MARK -> parseMark(in);
+            default -> parseOther(in);
+        };
         kind = found.ordinal();
     }
 

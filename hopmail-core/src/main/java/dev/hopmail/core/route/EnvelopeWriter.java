@@ -1,11 +1,10 @@
 package dev.hopmail.core.route;
 
-import dev.hopmail.core.node.Frame;
-import dev.hopmail.core.node.FrameDraft;
-import dev.hopmail.core.mail.Lanes;
-import dev.hopmail.core.store.Name;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.mail.StoredEntry;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.FrameDraft;
+import dev.hopmail.core.store.Name;
 
 /**
  * Writes the envelopes that every message and every sweep needs, as their declarations lay them out. Each is on its
@@ -22,8 +21,16 @@ public final class EnvelopeWriter {
         this.depot = depot;
     }
 
-/** A letter that creates no agent. The other parts are {@link Body.Mail}'s. */
-    public FrameDraft mail(Name to, long seek, Name sender, long incarnation, StoredEntry letter, long prev, long vouched, long round) {
+    /** A letter that creates no agent. The other parts are {@link Body.Mail}'s. */
+    public FrameDraft mail(
+            Name to,
+            long seek,
+            Name sender,
+            long incarnation,
+            StoredEntry letter,
+            long prev,
+            long vouched,
+            long round) {
         Out out = begin(urgent, to, seek, Body.MAIL);
         sender.writeTo(out);
         out.writeLong(letter.seq());

@@ -34,7 +34,7 @@ public final class Hints {
     }
 
     /** Its upper half, which picks the bucket, comes from {@link Name#hash} alone, so that {@link #peek} needs no more. */
-private static long hash(Name agent) {
+    private static long hash(Name agent) {
         byte[] bytes = agent.array();
         long hash = 0;
         for (int at = agent.from(); at < agent.end(); at++) {
@@ -62,9 +62,11 @@ private static long hash(Name agent) {
         return entry == 0 ? Integer.MAX_VALUE : (int) (period - entry) & 0xFF;
     }
 
-    public @Nullable Place get(String agent) { return get(Name.of(agent)); }
+    public @Nullable Place get(String agent) {
+        return get(Name.of(agent));
+    }
 
-public @Nullable Place get(Name agent) {
+    public @Nullable Place get(Name agent) {
         return get(agent, FRESH_AGE);
     }
 
@@ -83,9 +85,11 @@ public @Nullable Place get(Name agent) {
         return null;
     }
 
-    public void learn(String agent, int depot, long incarnation) { learn(Name.of(agent), depot, incarnation); }
+    public void learn(String agent, int depot, long incarnation) {
+        learn(Name.of(agent), depot, incarnation);
+    }
 
-public void learn(Name agent, int depot, long incarnation) {
+    public void learn(Name agent, int depot, long incarnation) {
         if (incarnation != 0) {
             store(hash(agent), incarnation << 24 | (long) (depot & 0xFFFF) << 8 | (period & 0xFF));
         }

@@ -1,5 +1,7 @@
 package dev.hopmail.core.store;
 
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.MalformedException;

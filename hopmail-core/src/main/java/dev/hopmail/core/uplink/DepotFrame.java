@@ -8,8 +8,8 @@ import java.util.List;
 
 /** From a member of a depot to a host. */
 public sealed interface DepotFrame extends Frame {
-/** The tag of the one that is written in place. */
-int DELIVER = 85;
+    /** The tag of the one that is written in place. */
+    int DELIVER = 85;
 
     /**
      * A sign of life. From the leader it also paces the host.

@@ -9,8 +9,8 @@ import java.util.Map;
 
 /** From a host to a member of its depot. */
 public sealed interface HostFrame extends Frame {
-/** The tag of the one that is read in place. */
-int TURNED = 72;
+    /** The tag of the one that is read in place. */
+    int TURNED = 72;
 
     /** A sign of life, to every member, with the host's clock, the version of its map and its certificate's end. */
     @Tag(70)

@@ -1,11 +1,11 @@
 package dev.hopmail.core.uplink;
 
-import dev.hopmail.core.store.FrameCopy;
-import dev.hopmail.core.codec.In;
 import dev.hopmail.api.Limits;
+import dev.hopmail.core.codec.In;
+import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.store.FrameCopy;
 import dev.hopmail.core.store.Name;
 import org.jspecify.annotations.Nullable;
-import dev.hopmail.core.codec.Out;
 
 /** A {@link HostFrame.Turned}, read in place. */
 public final class TurnBytes extends FrameCopy {

@@ -1,18 +1,14 @@
 package dev.hopmail.core.depot.leader;
 
-import dev.hopmail.core.depot.leader.mail.EnvelopePool;
-import dev.hopmail.core.depot.leader.mail.PooledEnvelope;
 import dev.hopmail.core.depot.leader.hop.HopDelay;
 import dev.hopmail.core.depot.leader.host.HeldTurns;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.Releases;
-import dev.hopmail.core.depot.leader.mail.EarlyDelivery;
 import dev.hopmail.core.depot.leader.mail.EarlyPosts;
+import dev.hopmail.core.depot.leader.mail.EnvelopePool;
+import dev.hopmail.core.depot.leader.mail.PooledEnvelope;
 import dev.hopmail.core.depot.leader.query.Inquiries;
 import dev.hopmail.core.depot.state.Resident;
-import dev.hopmail.core.store.Slab;
-import dev.hopmail.core.store.SlabQueue;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,13 +18,13 @@ public final class AgentSession implements Resident.LeaderData {
     /** The first incarnation of its stay in this depot, or the one that this leader found. */
     public final long firstIncarnation;
     /** How much unsaved mail its host has been handed. */
- public int handed;
- // The slots of the oldest and the newest of that.
- public int firstHanded;
- public int lastHanded;
- /** The round of the last letter that it sent alone. */
- public long lastLoneRound;
- // While empty, as they nearly always are, the next two are one shared list, which is in the cache.
+    public int handed;
+    // The slots of the oldest and the newest of that.
+    public int firstHanded;
+    public int lastHanded;
+    /** The round of the last letter that it sent alone. */
+    public long lastLoneRound;
+    // While empty, as they nearly always are, the next two are one shared list, which is in the cache.
     /** Outside mail that its host has been sent early, oldest first. */
     public List<EarlyPosts.Preview> previews = List.of();
 
@@ -69,7 +65,7 @@ public final class AgentSession implements Resident.LeaderData {
     /** No lane is forgotten before this time, so that a vouching can land. */
     public long doubtUntil;
 
-private final EnvelopePool pool;
+    private final EnvelopePool pool;
 
     AgentSession(long firstIncarnation, long now, EnvelopePool pool) {
 
@@ -89,8 +85,9 @@ private final EnvelopePool pool;
 
     @Override
     public long peekQueues() {
-PooledEnvelope first = pool.find(firstHanded);
- return first == null ? 0 : first.slot +  first.peek() + first.peer().hash(); }
+        PooledEnvelope first = pool.find(firstHanded);
+        return first == null ? 0 : first.slot + first.peek() + first.peer().hash();
+    }
 
     public boolean timersWait() {
         return timersHeld || (hold != null && hold.timer());

@@ -1,10 +1,5 @@
 package dev.hopmail.core.depot.leader;
 
-import dev.hopmail.core.route.EnvelopeBytes;
-import dev.hopmail.core.depot.leader.mail.EnvelopePool;
-import dev.hopmail.core.depot.state.Lookahead;
-import dev.hopmail.core.depot.leader.mail.PooledEnvelope;
-import dev.hopmail.core.uplink.TurnBytes;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
@@ -30,8 +25,10 @@ import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.leader.host.WindDown;
 import dev.hopmail.core.depot.leader.mail.EarlyDelivery;
 import dev.hopmail.core.depot.leader.mail.EarlyPosts;
+import dev.hopmail.core.depot.leader.mail.EnvelopePool;
 import dev.hopmail.core.depot.leader.mail.Mailroom;
 import dev.hopmail.core.depot.leader.mail.OutboxSender;
+import dev.hopmail.core.depot.leader.mail.PooledEnvelope;
 import dev.hopmail.core.depot.leader.mail.Recalls;
 import dev.hopmail.core.depot.leader.mail.RoomRequests;
 import dev.hopmail.core.depot.leader.mail.Router;
@@ -45,6 +42,7 @@ import dev.hopmail.core.depot.state.DepotEvents;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Effects;
+import dev.hopmail.core.depot.state.Lookahead;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
@@ -61,19 +59,19 @@ import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.EnvelopeBytes;
 import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.route.Ticket;
 import dev.hopmail.core.store.Name;
-import dev.hopmail.core.store.Slab;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
+import dev.hopmail.core.uplink.TurnBytes;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +80,7 @@ import org.jspecify.annotations.Nullable;
 public final class DepotLeader implements DepotEvents {
     private static final int POINTER_REVIEW_TICKS = 10;
     private static final int POINTERS_PER_REVIEW = 1_024;
+private static final int TRIM_TICKS = 500;
 
     private final GroupContext<DepotRecord> context;
     private final DepotState state;
@@ -92,8 +91,8 @@ public final class DepotLeader implements DepotEvents {
     private final OutboxSender outboxes;
     private final EarlyDelivery earlyDelivery;
     private final Mailroom mailroom;
-private final EnvelopePool pool = new EnvelopePool();
-private final Intake intake;
+    private final EnvelopePool pool = new EnvelopePool();
+    private final Intake intake;
     private final RoomRequests roomRequests;
     private final Admission admission;
     private final MemoryGuard memory;
@@ -109,14 +108,16 @@ private final Intake intake;
     private final Inquiries inquiries;
     private final Sweeper sweeper;
     private final Recalls recalls;
-    
+
     private final AgentScan rounds;
     private final AlertEvents alertEvents;
     private long ticks;
 
     public DepotLeader(
             GroupContext<DepotRecord> context,
-            DepotState state, Lookahead lookahead, Uplinks uplinks,
+            DepotState state,
+            Lookahead lookahead,
+            Uplinks uplinks,
             Hints hints,
             Distributions distributions) {
         this.context = context;
@@ -132,7 +133,7 @@ private final Intake intake;
         admission = new Admission(context, state);
         outboxes = new OutboxSender(context, state, router);
         earlyDelivery = new EarlyDelivery(context, state, pool);
-intake = new Intake(lookahead, pool, this::takeTurn, this::takeEnvelope);
+        intake = new Intake(lookahead, pool, this::takeTurn, this::takeEnvelope);
         mailroom = new Mailroom(context, router, earlyDelivery, memory);
         hosts = new HostSessions(context, state, earlyDelivery, outboxes::loaded);
         windDown = new WindDown(context, hosts, admission);
@@ -206,7 +207,9 @@ intake = new Intake(lookahead, pool, this::takeTurn, this::takeEnvelope);
         }
     }
 
-    public Intake intake() { return intake; }
+    public Intake intake() {
+        return intake;
+    }
 
     public void fromGroup(int group, Frame frame) {
         switch (frame) {
@@ -246,7 +249,7 @@ intake = new Intake(lookahead, pool, this::takeTurn, this::takeEnvelope);
                 lost ? new ParcelFrame.Missing(probe.number(), have) : new ParcelFrame.Have(probe.number(), have));
     }
 
-private void takeEnvelope(PooledEnvelope envelope) {
+    private void takeEnvelope(PooledEnvelope envelope) {
         Resident agent = switch (envelope.kind()) {
             case MAIL, ASK_MARK, MARK -> state.agent(envelope.to());
             case SAVED, OTHER -> null;
@@ -286,7 +289,7 @@ private void takeEnvelope(PooledEnvelope envelope) {
             case Body.Response response -> outboxes.respond(agent, envelope, response);
             case Body.Probe probe -> mailroom.probe(agent, envelope, probe);
             case Body.RoomRequest request -> roomRequests.take(agent, envelope, request);
-            
+
             case Body.Bar _, Body.Barred _ -> context.propose(new DepotRecord.Accept(envelope));
             case Body.Query query -> {
                 if (query.op() instanceof AgentRequest.Post post && inquiries.hasMemoryFor(agent, post)) {
@@ -300,10 +303,11 @@ private void takeEnvelope(PooledEnvelope envelope) {
     /** A host speaks only for the agents that are seated on it. */
     public void fromHost(Uplinks.Uplink uplink, HostFrame frame) {
         obey(uplink, HostFrameGuard.screen(frame));
-}
+    }
 
-private void obey(Uplinks.Uplink uplink, @Nullable HostFrame screened) {
-HostSession session = hosts.welcome(uplink); switch (screened) {
+    private void obey(Uplinks.Uplink uplink, @Nullable HostFrame screened) {
+        HostSession session = hosts.welcome(uplink);
+        switch (screened) {
             case null -> {}
             case HostFrame.Beat _ -> uplink.link.send(admission.pulse(session), Frame.PATIENCE_NANOS);
             case HostFrame.Offer offer -> {
@@ -337,7 +341,7 @@ HostSession session = hosts.welcome(uplink); switch (screened) {
         }
     }
 
-private void takeTurn(Uplinks.Uplink uplink, TurnBytes turn) {
+    private void takeTurn(Uplinks.Uplink uplink, TurnBytes turn) {
         if (!turn.plainAndSmall()) {
             HostFrame screened = HostFrameGuard.screen(turn.decode());
             if (!(screened instanceof HostFrame.Turned)) {
@@ -401,7 +405,8 @@ private void takeTurn(Uplinks.Uplink uplink, TurnBytes turn) {
         if (++ticks % POINTER_REVIEW_TICKS == 0) {
             reports.reviewPointers(POINTERS_PER_REVIEW);
         }
-        if (ticks % AlertEvents.INTERVAL_TICKS == 0) {
+        if (ticks % TRIM_TICKS == 0) { pool.trim(); }
+if (ticks % AlertEvents.INTERVAL_TICKS == 0) {
             status(_ -> {});
         }
     }
@@ -549,9 +554,11 @@ private void takeTurn(Uplinks.Uplink uplink, TurnBytes turn) {
     @Override
     public void turned(Resident agent, Input.Kind kind, Name key, long seq, @Nullable StoredEntry consumed) {
         context.count(Counter.TURNS);
-EnvelopeBytes handed = kind == Input.Kind.ENTRY ? earlyDelivery.settle(agent, key, seq) : null;
+        EnvelopeBytes handed = kind == Input.Kind.ENTRY ? earlyDelivery.settle(agent, key, seq) : null;
         if (consumed != null) {
-            if (consumed.isLetter()) { applied(consumed.sentMicros()); }
+            if (consumed.isLetter()) {
+                applied(consumed.sentMicros());
+            }
             hosts.consumed(agent, consumed);
             roomRequests.review(agent);
         } else if (handed != null) {
@@ -569,7 +576,8 @@ EnvelopeBytes handed = kind == Input.Kind.ENTRY ? earlyDelivery.settle(agent, ke
         distributions.applied(context.env().micros() - sentMicros);
     }
 
-    @Override public void turnFenced() {
+    @Override
+    public void turnFenced() {
         context.count(Counter.TURNS_FENCED);
     }
 

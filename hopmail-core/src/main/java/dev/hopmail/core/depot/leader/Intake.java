@@ -1,17 +1,17 @@
 package dev.hopmail.core.depot.leader;
 
+import dev.hopmail.core.depot.leader.host.Uplinks;
+import dev.hopmail.core.depot.leader.mail.EnvelopePool;
+import dev.hopmail.core.depot.leader.mail.OutboxSender;
+import dev.hopmail.core.depot.leader.mail.PooledEnvelope;
+import dev.hopmail.core.depot.state.Lookahead;
+import dev.hopmail.core.node.FrameBytes;
+import dev.hopmail.core.route.EnvelopeBytes;
 import dev.hopmail.core.uplink.ActionReader;
+import dev.hopmail.core.uplink.TurnBytes;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import dev.hopmail.core.route.EnvelopeBytes;
-import dev.hopmail.core.depot.leader.mail.EnvelopePool;
-import dev.hopmail.core.node.FrameBytes;
-import dev.hopmail.core.depot.state.Lookahead;
-import dev.hopmail.core.depot.leader.mail.OutboxSender;
-import dev.hopmail.core.depot.leader.mail.PooledEnvelope;
-import dev.hopmail.core.uplink.TurnBytes;
-import dev.hopmail.core.depot.leader.host.Uplinks;
 
 /** Turns and envelopes wait here for the end of their burst, so that their agents can be read ahead together. */
 public final class Intake {
@@ -107,6 +107,7 @@ public final class Intake {
     }
 
     private void visit(EnvelopeBytes envelope, int parts) {
-        lookahead.visit(envelope.to().hash(), Lookahead.NAME | parts, envelope.peer().hash());
+        lookahead.visit(
+                envelope.to().hash(), Lookahead.NAME | parts, envelope.peer().hash());
     }
 }

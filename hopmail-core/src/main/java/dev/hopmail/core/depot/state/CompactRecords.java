@@ -1,18 +1,18 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.route.EnvelopeBytes;
-import dev.hopmail.core.store.Name;
-import dev.hopmail.core.group.OpenEntry;
-import dev.hopmail.core.uplink.TurnBytes;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.group.OpenEntry;
 import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.route.EnvelopeBytes;
+import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.ActionReader;
 import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
+import dev.hopmail.core.uplink.TurnBytes;
 
 /**
  * Short forms of the records that every message needs. Any other record is written as it is declared.
@@ -50,9 +50,10 @@ public final class CompactRecords implements RecordLayout<DepotRecord> {
         switch (record) {
             case DepotRecord.Commit commit -> writeCommit(entry, bytesOf(commit.turn()));
             case DepotRecord.SaveAndCommit(HostFrame.Turned turn, long prev, long vouched)
-                when turn.input().kind() == Input.Kind.ENTRY -> writeSaveAndCommit(entry, bytesOf(turn), prev, vouched);
+            when turn.input().kind() == Input.Kind.ENTRY -> writeSaveAndCommit(entry, bytesOf(turn), prev, vouched);
             case DepotRecord.Settle settle -> writeSettle(entry, settle.attachment(), settle.seq());
-            case DepotRecord.Forget forget -> writeForget(entry, forget.attachment(), Name.of(forget.sender()), forget.mark());
+            case DepotRecord.Forget forget ->
+                writeForget(entry, forget.attachment(), Name.of(forget.sender()), forget.mark());
             default -> DECLARED.write(out, record);
         }
     }
@@ -121,7 +122,6 @@ public final class CompactRecords implements RecordLayout<DepotRecord> {
         return new HostFrame.Turned(in.readLong(), in.readLong(), input, Actions.borrow(in, reader));
     }
 
-
     /** Writes a {@link DepotRecord.Commit}. */
     public static void writeCommit(OpenEntry entry, TurnBytes turn) {
         if (turn.kind() == Input.Kind.ENTRY) {
@@ -182,5 +182,4 @@ public final class CompactRecords implements RecordLayout<DepotRecord> {
         entry.out().writeByte(DepotRecord.ACCEPT);
         envelope.writeTo(entry.out());
     }
-
 }

@@ -12,8 +12,8 @@ import dev.hopmail.core.uplink.HostFrame;
 
 /** What a depot logs. Each is checked again when it is applied, since others may have come between. */
 public sealed interface DepotRecord {
-/** The tag of the one that is written in place as it is declared. */
-int ACCEPT = 5;
+    /** The tag of the one that is written in place as it is declared. */
+    int ACCEPT = 5;
 
     @Tag(1)
     record Commit(HostFrame.Turned turn) implements DepotRecord {}

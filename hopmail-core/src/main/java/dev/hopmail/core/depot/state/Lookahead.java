@@ -5,10 +5,8 @@ import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.store.Arena;
 import dev.hopmail.core.uplink.ActionReader;
-import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.ParsedAction;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.hop;
 
-import dev.hopmail.core.uplink.TurnBytes;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.client.AgentInfo;
@@ -18,7 +17,7 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.uplink.Action;
-import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.TurnBytes;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +71,11 @@ public final class Departures {
     }
 
     /** Deciding just behind the turn that asks puts both in one commit. */
-    public void turnProposed(Resident agent, TurnBytes turn) { if (!turn.hops()) { return; } List<Action> actions = turn.decode().actions().list();
+    public void turnProposed(Resident agent, TurnBytes turn) {
+        if (!turn.hops()) {
+            return;
+        }
+        List<Action> actions = turn.decode().actions().list();
         Action.Hop hop = (Action.Hop) actions.getLast();
         AgentSession.of(agent).hopDelay.asked(turn.kind());
         if (!AgentSession.of(agent).leaving

@@ -1,13 +1,13 @@
 package dev.hopmail.core.depot.leader.host;
 
-import dev.hopmail.core.mail.Entry;
-import dev.hopmail.core.route.EnvelopeBytes;
-import dev.hopmail.core.node.FrameDraft;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.FrameDraft;
+import dev.hopmail.core.route.EnvelopeBytes;
 import dev.hopmail.core.uplink.DepotFrame;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -23,14 +23,15 @@ public final class Deliveries {
     private static final int LINK_BYTES = 256 << 10;
 
     private final HostSession host;
-/** Shared with the other hosts'. */
-private final FrameDraft delivery;
+    /** Shared with the other hosts'. */
+    private final FrameDraft delivery;
     /** Agents that have nothing, and whose next message is too large for now. */
     private final SequencedSet<Resident> hungry = new LinkedHashSet<>();
     /** Sent, and not yet consumed by a committed turn. */
     private long bytes;
 
-    Deliveries(HostSession host, FrameDraft delivery) { this.delivery = delivery;
+    Deliveries(HostSession host, FrameDraft delivery) {
+        this.delivery = delivery;
         this.host = host;
     }
 
@@ -118,7 +119,7 @@ private final FrameDraft delivery;
             }
             sent(agent, next);
             next.writeTo(beginDelivery(agent));
-host.send(delivery);
+            host.send(delivery);
         }
     }
 }

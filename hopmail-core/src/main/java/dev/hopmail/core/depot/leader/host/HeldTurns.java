@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.host;
 
-import dev.hopmail.core.uplink.TurnBytes;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.MemoryGuard;
 import dev.hopmail.core.depot.state.DepotRecord;
@@ -13,6 +12,7 @@ import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
+import dev.hopmail.core.uplink.TurnBytes;
 import dev.hopmail.core.uplink.TurnLimits;
 import java.util.ArrayDeque;
 import java.util.HashSet;

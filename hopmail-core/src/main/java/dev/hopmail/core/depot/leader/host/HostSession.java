@@ -1,10 +1,9 @@
 package dev.hopmail.core.depot.leader.host;
 
-import dev.hopmail.core.node.Frame;
-import dev.hopmail.core.node.FrameDraft;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
-import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.FrameDraft;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -35,7 +34,9 @@ public final class HostSession {
     long turnsApplied;
     int timerBytesTold;
 
-    HostSession(String host, FrameDraft delivery) { this.host = host; this.deliveries = new Deliveries(this, delivery);
+    HostSession(String host, FrameDraft delivery) {
+        this.host = host;
+        this.deliveries = new Deliveries(this, delivery);
     }
 
     public boolean shunned() {

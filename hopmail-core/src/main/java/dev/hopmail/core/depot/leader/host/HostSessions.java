@@ -1,8 +1,5 @@
 package dev.hopmail.core.depot.leader.host;
 
-import dev.hopmail.core.node.Frame;
-import dev.hopmail.core.node.FrameDraft;
-import dev.hopmail.core.store.Name;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.mail.EarlyDelivery;
@@ -12,10 +9,12 @@ import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.StoredEntry;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.FrameDraft;
 import dev.hopmail.core.parcel.Pieces;
+import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
-import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.WorkingCopy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,8 +47,8 @@ public final class HostSessions {
     private final Map<String, HostSession> sessions = new LinkedHashMap<>();
     private final ArrayDeque<IntSupplier> offers = new ArrayDeque<>();
     private final Name sender = new Name();
-private final FrameDraft delivery = new FrameDraft(Frame.Priority.ORDINARY, false);
-private int reconciledSincePause;
+    private final FrameDraft delivery = new FrameDraft(Frame.Priority.ORDINARY, false);
+    private int reconciledSincePause;
 
     public HostSessions(
             GroupContext<DepotRecord> context,
@@ -92,8 +91,7 @@ private int reconciledSincePause;
 
     /** The host's session. A link that this leader has not met before starts a new one. */
     public HostSession welcome(Uplinks.Uplink uplink) {
-        HostSession session = session(uplink.host);
-        if (session.uplink != uplink) {
+        HostSession session = sessions.get(uplink.host); if (session == null || session.uplink != uplink) { session = session(uplink.host);
             session.uplink = uplink;
             session.ready = false;
             session.reloads.clear();

@@ -1,10 +1,10 @@
 package dev.hopmail.core.depot.leader.host;
 
-import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;

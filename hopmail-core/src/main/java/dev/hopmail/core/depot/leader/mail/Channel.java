@@ -19,7 +19,7 @@ final class Channel {
     private static final long MOST_LOOKUP_GAP_NANOS = 15_000_000_000L;
 
     final int number;
-final int group;
+    final int group;
     /** Large letters have a window of their own, or one of them would shut out all small mail. */
     final boolean bulk;
 
@@ -37,7 +37,7 @@ final int group;
     private long lookedUpSince;
 
     Channel(int number, int group, boolean bulk, GroupContext<?> context) {
-this.number = number;
+        this.number = number;
         this.group = group;
         this.bulk = bulk;
         long now = context.env().nanos();

@@ -1,27 +1,21 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import dev.hopmail.core.depot.leader.AgentSession;
-import java.util.Arrays;
-import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.call.Counter;
-import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
-import dev.hopmail.core.mail.Entry;
-import dev.hopmail.core.route.EnvelopeBytes;
-import dev.hopmail.core.node.Frame;
-import dev.hopmail.core.node.FrameDraft;
-import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.depot.leader.host.HostSessions;
-import dev.hopmail.core.uplink.Input;
-import dev.hopmail.core.mail.Lanes;
-import java.util.List;
-import dev.hopmail.core.store.Name;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.route.EnvelopeBytes;
+import dev.hopmail.core.store.Name;
+import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.TurnBytes;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The two-commit path: hands mail to a seated agent's host before it is saved, so that the commit of the turn both
@@ -39,7 +33,7 @@ public final class EarlyDelivery {
     private final GroupContext<DepotRecord> context;
     private final DepotState state;
     private final EnvelopePool pool;
-    
+
     /** By slot, the tick at which mail is saved if its turn has not come. Apart from it, so that a tick reads no mail. */
     private long[] dueAt = {};
 

@@ -1,9 +1,5 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Predicate;
-import dev.hopmail.core.uplink.TurnBytes;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.leader.AgentSession;
@@ -14,8 +10,10 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.uplink.DepotFrame;
-import dev.hopmail.core.uplink.HostFrame;
-import dev.hopmail.core.uplink.Input;
+import dev.hopmail.core.uplink.TurnBytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,8 +58,8 @@ public final class EarlyPosts {
             context.count(Counter.MESSAGES_PREVIEWED);
             Preview preview = new Preview(post, context.env().micros());
             AgentSession stay = AgentSession.of(agent);
- stay.previews = stay.previews.isEmpty() ? new ArrayList<>() : stay.previews;
- stay.previews.add(preview);
+            stay.previews = stay.previews.isEmpty() ? new ArrayList<>() : stay.previews;
+            stay.previews.add(preview);
             HostSessions.tell(agent, new DepotFrame.Deliver(agent.attachment, preview.letter));
         }
     }
@@ -73,7 +71,9 @@ public final class EarlyPosts {
             return false;
         }
         OutsideLane lane = agent.outside.get(letter.sender().substring(1));
-        Preview preview = find(agent, each -> !each.saved
+        Preview preview = find(
+                agent,
+                each -> !each.saved
                         && each.letter.sender().equals(letter.sender())
                         && lane != null
                         && each.post.epoch() == lane.epoch()
@@ -87,24 +87,31 @@ public final class EarlyPosts {
     }
 
     /** The record for a turn, if it ran on a preview. */
-static @Nullable DepotRecord recordFor(Resident agent, TurnBytes turn) {
- Preview preview = turn.seq() < 0 ? find(agent, each -> !each.turned && turn.decode().input().is(each.letter)) : null;
+    static @Nullable DepotRecord recordFor(Resident agent, TurnBytes turn) {
+        Preview preview = turn.seq() < 0
+                ? find(agent, each -> !each.turned && turn.decode().input().is(each.letter))
+                : null;
         if (preview == null) {
             return null;
         }
         preview.turned = true;
         forgetIfDone(agent, preview);
-        return new DepotRecord.CommitPreviewed(turn.decode(), preview.post.epoch(), OutsideLane.digest(preview.post.payload()));
+        return new DepotRecord.CommitPreviewed(
+                turn.decode(), preview.post.epoch(), OutsideLane.digest(preview.post.payload()));
     }
 
     private static @Nullable Preview find(Resident agent, Predicate<Preview> wanted) {
- return AgentSession.of(agent).previews.stream().filter(wanted).findFirst().orElse(null); }
+        return AgentSession.of(agent).previews.stream()
+                .filter(wanted)
+                .findFirst()
+                .orElse(null);
+    }
 
-private static void forgetIfDone(Resident agent, Preview preview) {
+    private static void forgetIfDone(Resident agent, Preview preview) {
         if (preview.saved && preview.turned) {
             AgentSession stay = AgentSession.of(agent);
- stay.previews.remove(preview);
- stay.previews = stay.previews.isEmpty() ? List.of() : stay.previews;
+            stay.previews.remove(preview);
+            stay.previews = stay.previews.isEmpty() ? List.of() : stay.previews;
         }
     }
 }

@@ -1,9 +1,9 @@
 package dev.hopmail.core.depot.leader.mail;
 
 import java.util.Arrays;
+import java.util.Objects;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 
 /**
  * The envelopes that a leader uses again and again. Others refer to them by slot, since storing a reference into a
@@ -13,12 +13,14 @@ public final class EnvelopePool {
     /** The slot of no envelope. */
     public static final int NONE = 0;
 
-    private static final int MOST_SPARE = 4_096;
+    
 
     private @Nullable PooledEnvelope[] envelopes = new PooledEnvelope[64];
     private int slots = NONE + 1;
     // A stack, since the last one used is still in the cache.
     private final IntArrayList free = new IntArrayList();
+/** The stack's least height since it was last trimmed. */
+private int unused;
 
     /** One that stays in the pool until it is {@linkplain #take taken}, so that filling it may fail. */
     public PooledEnvelope spare() {
@@ -37,21 +39,31 @@ public final class EnvelopePool {
 
     /** Takes the {@link #spare}. */
     public PooledEnvelope take() {
-        return get(free.removeAt(free.size() - 1));
+        unused = Math.min(unused, free.size() - 1);
+return get(free.removeAt(free.size() - 1));
     }
 
     public void giveBackUnlessHanded(PooledEnvelope envelope) {
- if (envelope.attachment == 0) { giveBack(envelope); } }
+        if (envelope.attachment == 0) {
+            giveBack(envelope);
+        }
+    }
 
- void giveBack(PooledEnvelope envelope) {
+    void giveBack(PooledEnvelope envelope) {
         envelope.attachment = 0;
-        if (envelope.oversized() || free.size() > MOST_SPARE) {
+        if (envelope.oversized() ) {
             envelopes[envelope.slot] = null;
         }
         free.addInt(envelope.slot);
     }
 
-    public PooledEnvelope get(int slot) {
+    /** Lets go of those that have not been needed since the last call. */
+public void trim() {
+ for (int i = 0; i < unused; i++) { envelopes[free.getInt(i)] = null; }
+ unused = free.size();
+}
+
+public PooledEnvelope get(int slot) {
         return Objects.requireNonNull(envelopes[slot]);
     }
 

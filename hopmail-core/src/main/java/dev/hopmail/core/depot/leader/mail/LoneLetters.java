@@ -2,8 +2,8 @@ package dev.hopmail.core.depot.leader.mail;
 
 import dev.hopmail.core.depot.leader.AgentSession;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The letters that were lately sent while alone in their queues, which nearly all are. Each stands for a {@link Transmission}
@@ -26,17 +26,17 @@ final class LoneLetters {
         // Its receiver's place.
         int depot;
         long incarnation;
- boolean saved;
+        boolean saved;
 
- boolean unanswered() {
+        boolean unanswered() {
             return charge != 0;
         }
     }
 
     /** Above all rounds that transmissions start. */
-static final long LEAST_ROUND = 1L << 32;
+    static final long LEAST_ROUND = 1L << 32;
 
-private Sent[] ring = {new Sent()};
+    private Sent[] ring = {new Sent()};
     private long oldest;
     private long next;
 
@@ -54,7 +54,7 @@ private Sent[] ring = {new Sent()};
         Sent sent = at(next);
         sent.round = next++;
         sent.seq = seq;
-sent.saved = false;
+        sent.saved = false;
         sent.earlier = sender.lastLoneRound;
         sender.lastLoneRound = sent.round;
         return sent;

@@ -1,18 +1,18 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import dev.hopmail.core.depot.state.CompactRecords;
-import dev.hopmail.core.route.EnvelopeBytes;
-import dev.hopmail.core.store.Name;
-import dev.hopmail.core.group.OpenEntry;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.MemoryGuard;
+import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.group.OpenEntry;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.EnvelopeBytes;
+import dev.hopmail.core.store.Name;
 
 /** Takes envelopes for residents: answers what committed state already can, and proposes the rest. */
 public final class Mailroom {
@@ -30,7 +30,7 @@ public final class Mailroom {
         this.router = router;
     }
 
-public void mail(Resident agent, PooledEnvelope mail) {
+    public void mail(Resident agent, PooledEnvelope mail) {
         // A reply is likely, and this spares it a lookup.
         router.learn(mail);
         Lanes.Verdict byLane = agent.lanes().judge(mail.peer(), mail.seq(), mail.prev(), mail.vouched());
@@ -95,7 +95,7 @@ public void mail(Resident agent, PooledEnvelope mail) {
         });
     }
 
-public void askMark(Resident sender, EnvelopeBytes ask) {
+    public void askMark(Resident sender, EnvelopeBytes ask) {
         router.answerMark(ask, sender.ended ? Long.MAX_VALUE : sender.outbox().mark(ask.peer()));
     }
 
@@ -105,10 +105,15 @@ public void askMark(Resident sender, EnvelopeBytes ask) {
         // doubt.
         boolean idle = last < Sweeper.idleBefore(context) || agent.ended;
         if (last != Lanes.NONE
-                && last <= mark.seq() && idle
+                && last <= mark.seq()
+                && idle
                 && context.env().nanos() - AgentSession.of(agent).doubtUntil >= 0) {
             OpenEntry entry = context.proposeInPlace(false);
- if (agent.attachment == 0) { CompactRecords.writeAccept(entry, mark); } else { CompactRecords.writeForget(entry, agent.attachment, mark.peer(), last); }
+            if (agent.attachment == 0) {
+                CompactRecords.writeAccept(entry, mark);
+            } else {
+                CompactRecords.writeForget(entry, agent.attachment, mark.peer(), last);
+            }
         }
     }
 }

@@ -1,23 +1,23 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import dev.hopmail.core.depot.state.CompactRecords;
-import dev.hopmail.core.depot.state.DepotState;
-import dev.hopmail.core.route.EnvelopeBytes;
-import dev.hopmail.core.mail.Lanes;
-import dev.hopmail.core.store.Name;
-import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
+import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.EnvelopeBytes;
 import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
+import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.DepotFrame;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,9 +45,9 @@ public final class OutboxSender {
 
     private final GroupContext<DepotRecord> context;
     private final DepotState state;
-private final Router router;
-private final LoneLetters lone;
-private final Name receiverName = new Name();
+    private final Router router;
+    private final LoneLetters lone;
+    private final Name receiverName = new Name();
     private final Waitlists waitlists;
     private final Backstop backstop;
     private final SenderShares shares;
@@ -56,8 +56,8 @@ private final Name receiverName = new Name();
     private int rounds;
 
     public OutboxSender(GroupContext<DepotRecord> context, DepotState state, Router router) {
-this.state = state;
-this.lone = new LoneLetters(context.env().random());
+        this.state = state;
+        this.lone = new LoneLetters(context.env().random());
         this.context = context;
         this.router = router;
         this.waitlists = new Waitlists(context.env(), new Parked());
@@ -86,7 +86,7 @@ this.lone = new LoneLetters(context.env().random());
         }
     }
 
-/** A letter has been sent to a receiver for whom no other waits. */
+    /** A letter has been sent to a receiver for whom no other waits. */
     public void sentAlone(Resident sender, StoredEntry letter) {
         if (!transmitAlone(sender, letter.peer(receiverName), letter)) {
             changed(sender, Objects.requireNonNull(sender.outbox().queueWith(letter.seq())));
@@ -253,10 +253,10 @@ this.lone = new LoneLetters(context.env().random());
         boolean bulk = transmission.queue.bytes(next) >= BULK_BYTES
                 || (transmission.unansweredLetters > 0 && Objects.requireNonNull(transmission.channel).bulk);
         return channel(group, bulk);
-}
+    }
 
-private Channel channel(int group, boolean bulk) {
-int key = 2 * group + (bulk ? 1 : 0);
+    private Channel channel(int group, boolean bulk) {
+        int key = 2 * group + (bulk ? 1 : 0);
         Channel channel = channelsByKey.get(key);
         if (channel == null) {
             channel = new Channel(channels.size(), group, bulk, context);
@@ -303,10 +303,22 @@ int key = 2 * group + (bulk ? 1 : 0);
         ReceiverQueue queue = transmission.queue;
         Resident sender = transmission.sender;
         if (queue.spawn(index) != null) {
-            router.send(channel.group, queue.receiver(), transmission.place, transmission.mail(index, router.placeOf(sender)));
+            router.send(
+                    channel.group,
+                    queue.receiver(),
+                    transmission.place,
+                    transmission.mail(index, router.placeOf(sender)));
         } else {
             StoredEntry letter = queue.entry(index);
-            router.sendMail(channel.group, letter.peer(receiverName), transmission.place, sender, letter, transmission.prev(index), transmission.vouched(index), transmission.round);
+            router.sendMail(
+                    channel.group,
+                    letter.peer(receiverName),
+                    transmission.place,
+                    sender,
+                    letter,
+                    transmission.prev(index),
+                    transmission.vouched(index),
+                    transmission.round);
         }
     }
 
@@ -406,14 +418,17 @@ int key = 2 * group + (bulk ? 1 : 0);
                 && sender.outbox().size() - transmission.queue.size() <= FEW_LETTERS
                 && transmission.queue.indexOf(seq) >= 0;
         if (findable && sender.attachment != 0) {
- CompactRecords.writeSettle(context.proposeInPlace(false), sender.attachment, seq);
-} else { context.proposeLazily(new DepotRecord.Accept(answer)); }
+            CompactRecords.writeSettle(context.proposeInPlace(false), sender.attachment, seq);
+        } else {
+            context.proposeLazily(new DepotRecord.Accept(answer));
+        }
     }
 
     /** Its attachment ends, and with it any {@link DepotRecord.Settle} that is on its way. Nothing else would repeat those. */
     public void detaching(Resident sender) {
         for (ReceiverQueue queue : sender.outbox().queues()) {
-            Transmission transmission = tracked(sender, queue); if (transmission.acknowledgedSeq >= queue.seq(0)) {
+            Transmission transmission = tracked(sender, queue);
+            if (transmission.acknowledgedSeq >= queue.seq(0)) {
                 Body saved = new Body.Response(
                         queue.receiver(), transmission.place, Body.Verdict.SAVED, transmission.acknowledgedSeq, 0);
                 context.proposeLazily(new DepotRecord.Accept(Envelope.of(sender.name, sender.incarnation, saved)));
@@ -478,7 +493,7 @@ int key = 2 * group + (bulk ? 1 : 0);
     public void channelEnded(int group) {
         long now = context.env().nanos();
         backstop.leaderChanged(now);
-lone.forEachUnanswered(this::track);
+        lone.forEachUnanswered(this::track);
         for (Channel channel : List.copyOf(channels)) {
             if (channel.group == group) {
                 channel.review(context, now);
@@ -497,7 +512,8 @@ lone.forEachUnanswered(this::track);
     public void tick() {
         long now = context.env().nanos();
         lone.expire(now - (backstop.alert(now) ? ALERT_LONE_NANOS : LONE_NANOS), this::track);
-for (int i = 0; i < channels.size(); i++) { channels.get(i).review(context, now);
+        for (int i = 0; i < channels.size(); i++) {
+            channels.get(i).review(context, now);
             serve(channels.get(i));
         }
         backstop.tick(channels, now, transmission -> proceed(transmission, false));

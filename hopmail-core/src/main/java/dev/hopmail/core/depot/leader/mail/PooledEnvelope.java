@@ -8,7 +8,7 @@ public final class PooledEnvelope extends EnvelopeBytes {
     public final int slot;
 
     /** Its agent's while it is handed, and otherwise 0. */
-long attachment;
+    long attachment;
     /** The slot of the mail that its agent was handed next. */
     int next;
     /** A record that would save it has been proposed: its turn, or the mail itself. */
@@ -17,5 +17,4 @@ long attachment;
     PooledEnvelope(int slot) {
         this.slot = slot;
     }
-
 }

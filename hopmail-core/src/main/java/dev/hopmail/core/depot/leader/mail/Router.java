@@ -1,10 +1,5 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import dev.hopmail.core.route.EnvelopeBytes;
-import dev.hopmail.core.route.EnvelopeWriter;
-import dev.hopmail.core.node.FrameDraft;
-import dev.hopmail.core.store.Name;
-import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.state.DepotItem;
@@ -12,13 +7,18 @@ import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.StoredEntry;
+import dev.hopmail.core.node.FrameDraft;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.EnvelopeBytes;
+import dev.hopmail.core.route.EnvelopeWriter;
 import dev.hopmail.core.route.Forwarding;
 import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.route.Holding;
 import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
+import dev.hopmail.core.store.Name;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 
@@ -32,8 +32,8 @@ public final class Router {
     private final Hints hints;
     private final Holding awaitingParcels = new Holding();
     private final Forwarding forwarding;
-private final EnvelopeWriter writer;
-private final Name ownName = new Name();
+    private final EnvelopeWriter writer;
+    private final Name ownName = new Name();
     private final BiConsumer<Integer, RouteFrame> own;
     private boolean stopped;
 
@@ -50,7 +50,7 @@ private final Name ownName = new Name();
         this.own = own;
         this.forwarding = new Forwarding(context, this::route);
         this.hints = hints;
-this.writer = new EnvelopeWriter(context.group());
+        this.writer = new EnvelopeWriter(context.group());
     }
 
     public Place placeOf(Resident agent) {
@@ -58,7 +58,8 @@ this.writer = new EnvelopeWriter(context.group());
     }
 
     public void learn(String agent, Place place) {
-        hints.learn(agent, place.depot(), place.incarnation()); }
+        hints.learn(agent, place.depot(), place.incarnation());
+    }
 
     /** Notes where mail or an answer came from. */
     void learn(EnvelopeBytes envelope) {
@@ -96,7 +97,7 @@ this.writer = new EnvelopeWriter(context.group());
     /** Starts an envelope from this depot, toward that group: the place's depot, or else the agent's home. */
     void send(int group, String agent, Place place, Body body) {
         if (group == context.group()) {
-routeLater(Envelope.of(agent, place.incarnation(), body));
+            routeLater(Envelope.of(agent, place.incarnation(), body));
         } else if (group == place.depot() && place.incarnation() != 0) {
             context.send(group, Envelope.hinted(agent, place, body));
         } else {
@@ -104,7 +105,7 @@ routeLater(Envelope.of(agent, place.incarnation(), body));
         }
     }
 
-/** Later, since the answer could come at once and find its sender in the middle of sending. */
+    /** Later, since the answer could come at once and find its sender in the middle of sending. */
     private void routeLater(Envelope envelope) {
         context.env().execute(() -> {
             if (!stopped) {
@@ -113,9 +114,27 @@ routeLater(Envelope.of(agent, place.incarnation(), body));
         });
     }
 
-/** The same for a letter that creates no agent, straight from its sender's outbox. */
-    void sendMail(int group, Name receiver, Place place, Resident sender, StoredEntry letter, long prev, long vouched, long round) {
-        start(group, writer.mail(receiver, place.incarnation(), sender.name(ownName), sender.incarnation, letter, prev, vouched, round));
+    /** The same for a letter that creates no agent, straight from its sender's outbox. */
+    void sendMail(
+            int group,
+            Name receiver,
+            Place place,
+            Resident sender,
+            StoredEntry letter,
+            long prev,
+            long vouched,
+            long round) {
+        start(
+                group,
+                writer.mail(
+                        receiver,
+                        place.incarnation(),
+                        sender.name(ownName),
+                        sender.incarnation,
+                        letter,
+                        prev,
+                        vouched,
+                        round));
     }
 
     private void start(int group, FrameDraft envelope) {
@@ -138,7 +157,9 @@ routeLater(Envelope.of(agent, place.incarnation(), body));
         Place place = bestPlace(sender, Objects.requireNonNullElse(hints.getEvenIfLapsed(sender), Place.UNKNOWN));
         boolean byHome = byHome(sender, place, receiver.ended);
         int group = byHome ? context.topology().homeOf(sender.toString()) : place.depot();
-        start(group, writer.askMark(sender, byHome ? 0 : place.incarnation(), receiver.name(ownName), receiver.incarnation));
+        start(
+                group,
+                writer.askMark(sender, byHome ? 0 : place.incarnation(), receiver.name(ownName), receiver.incarnation));
     }
 
     /** {@code distrustHint} prefers the home, if that is in reach. */

@@ -1,11 +1,10 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import dev.hopmail.core.store.Name;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.route.Body;
+import dev.hopmail.core.store.Name;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
@@ -14,7 +13,7 @@ public final class Sweeper {
     private static final int QUESTIONS_PER_TICK = 1_024;
 
     /** One that is over its tick's budget. */
-private record Question(Resident agent, String sender) {}
+    private record Question(Resident agent, String sender) {}
 
     private final GroupContext<DepotRecord> context;
     private final DepotState state;
@@ -23,7 +22,7 @@ private record Question(Resident agent, String sender) {}
     private final ArrayDeque<Resident> round = new ArrayDeque<>();
     private final ArrayDeque<Question> questions = new ArrayDeque<>();
     private int budget;
-private int visitsPerTick;
+    private int visitsPerTick;
     private long nanosPerVisit;
     private long nextRound;
 
@@ -50,7 +49,7 @@ private int visitsPerTick;
             visitsPerTick = (int) (round.size() * GroupContext.TICK_NANOS / roundNanos) + 1;
             nanosPerVisit = roundNanos / Math.max(1, round.size());
         }
-budget = QUESTIONS_PER_TICK;
+        budget = QUESTIONS_PER_TICK;
         while (budget > 0 && !questions.isEmpty()) {
             Question question = questions.remove();
             if (question.agent().session != null) {
@@ -91,9 +90,6 @@ budget = QUESTIONS_PER_TICK;
         if (agent.ended && agent.lanes().size() == 0) {
             onSweptClean.accept(agent);
         }
-        agent.lanes()
-                .forEachIdle(
-                        agent.ended ? Long.MAX_VALUE : idleBefore(context),
-                        sender -> ask(agent, sender));
+        agent.lanes().forEachIdle(agent.ended ? Long.MAX_VALUE : idleBefore(context), sender -> ask(agent, sender));
     }
 }

@@ -92,9 +92,10 @@ public final class Transmission implements ReceiverQueue.Tracker {
     /** Why that queue's mail is still in its outbox. */
     public static String reason(ReceiverQueue queue) {
         Transmission transmission = of(queue);
-        if (transmission == null) { return "sent a moment ago"; }
- return transmission.list == null ? "saved, and about to be removed"
-                : transmission.list.reason.get();
+        if (transmission == null) {
+            return "sent a moment ago";
+        }
+        return transmission.list == null ? "saved, and about to be removed" : transmission.list.reason.get();
     }
 
     /** Whether the queue's mail has for some time found no agent of that name. */
@@ -188,22 +189,21 @@ public final class Transmission implements ReceiverQueue.Tracker {
         return mail(index, origin, fits ? new Spawn(spawn.type(), spawn.host(), waiting) : spawn);
     }
 
-    long prev(int index) { return index == 0 ? Lanes.NONE : queue.seq(index - 1); }
+    long prev(int index) {
+        return index == 0 ? Lanes.NONE : queue.seq(index - 1);
+    }
 
-long vouched(int index) { return queue.seq(index) == vouchedSeq ? vouchedSweeps : Lanes.UNVOUCHED; }
+    long vouched(int index) {
+        return queue.seq(index) == vouchedSeq ? vouchedSweeps : Lanes.UNVOUCHED;
+    }
 
-Body.Mail mail(int index, Place origin) {
+    Body.Mail mail(int index, Place origin) {
         return mail(index, origin, queue.spawn(index));
     }
 
     private Body.Mail mail(int index, Place origin, @Nullable Spawn spawn) {
         Outbox.Outgoing outgoing = queue.get(index);
-        return new Body.Mail(
-                outgoing.letter(),
-                prev(index), vouched(index),
-                round,
-                origin,
-                spawn);
+        return new Body.Mail(outgoing.letter(), prev(index), vouched(index), round, origin, spawn);
     }
 
     /** The position of the first unacknowledged letter that creates the receiver, or -1. */

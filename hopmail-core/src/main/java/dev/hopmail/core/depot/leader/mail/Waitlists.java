@@ -1,11 +1,11 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import dev.hopmail.core.store.Name;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.route.Holding;
 import dev.hopmail.core.route.RouteFrame;
+import dev.hopmail.core.store.Name;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.query;
 
-import java.util.ArrayList;
 import dev.hopmail.client.Location;
 import dev.hopmail.client.OpenLane;
 import dev.hopmail.client.Problem;
@@ -24,6 +23,7 @@ import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.Ticket;
 import dev.hopmail.core.store.Footprint;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -152,9 +152,9 @@ public final class Inquiries {
                 agent.mailbox().taken() + agent.mailbox().size());
         if (!settle(agent, waiter)) {
             AgentSession stay = AgentSession.of(agent);
- stay.waiters = stay.waiters.isEmpty() ? new ArrayList<>() : stay.waiters;
- List<Waiter> waiters = stay.waiters;
- // A repeat keeps the first call's place, or a read would never catch up with a busy mailbox.
+            stay.waiters = stay.waiters.isEmpty() ? new ArrayList<>() : stay.waiters;
+            List<Waiter> waiters = stay.waiters;
+            // A repeat keeps the first call's place, or a read would never catch up with a busy mailbox.
             Ticket ticket = waiter.query().ticket();
             if (waiters.stream().noneMatch(other -> other.query().ticket().sameCall(ticket))) {
                 waiters.add(waiter);
@@ -170,7 +170,9 @@ public final class Inquiries {
 
     public void review(Resident agent) {
         List<Waiter> waiters = AgentSession.of(agent).waiters;
-        if (!waiters.isEmpty() && waiters.removeIf(waiter -> settle(agent, waiter)) && waiters.isEmpty()) { AgentSession.of(agent).waiters = List.of(); }
+        if (!waiters.isEmpty() && waiters.removeIf(waiter -> settle(agent, waiter)) && waiters.isEmpty()) {
+            AgentSession.of(agent).waiters = List.of();
+        }
     }
 
     /** Sends an agent's waiters after it. */
