@@ -1,11 +1,11 @@
 package dev.hopmail.core.store;
 
-import dev.hopmail.core.node.Frame;
-import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.FrameBytes;
 
 /** A checked copy of a frame, whose parts are read where they lie. It holds one frame after another. */
 public abstract class FrameCopy {

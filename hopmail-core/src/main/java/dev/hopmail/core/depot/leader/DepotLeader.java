@@ -80,7 +80,7 @@ import org.jspecify.annotations.Nullable;
 public final class DepotLeader implements DepotEvents {
     private static final int POINTER_REVIEW_TICKS = 10;
     private static final int POINTERS_PER_REVIEW = 1_024;
-private static final int TRIM_TICKS = 500;
+    private static final int TRIM_TICKS = 500;
 
     private final GroupContext<DepotRecord> context;
     private final DepotState state;
@@ -405,8 +405,10 @@ private static final int TRIM_TICKS = 500;
         if (++ticks % POINTER_REVIEW_TICKS == 0) {
             reports.reviewPointers(POINTERS_PER_REVIEW);
         }
-        if (ticks % TRIM_TICKS == 0) { pool.trim(); }
-if (ticks % AlertEvents.INTERVAL_TICKS == 0) {
+        if (ticks % TRIM_TICKS == 0) {
+            pool.trim();
+        }
+        if (ticks % AlertEvents.INTERVAL_TICKS == 0) {
             status(_ -> {});
         }
     }

@@ -91,7 +91,9 @@ public final class HostSessions {
 
     /** The host's session. A link that this leader has not met before starts a new one. */
     public HostSession welcome(Uplinks.Uplink uplink) {
-        HostSession session = sessions.get(uplink.host); if (session == null || session.uplink != uplink) { session = session(uplink.host);
+        HostSession session = sessions.get(uplink.host);
+        if (session == null || session.uplink != uplink) {
+            session = session(uplink.host);
             session.uplink = uplink;
             session.ready = false;
             session.reloads.clear();

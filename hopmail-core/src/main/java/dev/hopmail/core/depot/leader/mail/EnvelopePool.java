@@ -13,14 +13,12 @@ public final class EnvelopePool {
     /** The slot of no envelope. */
     public static final int NONE = 0;
 
-    
-
     private @Nullable PooledEnvelope[] envelopes = new PooledEnvelope[64];
     private int slots = NONE + 1;
     // A stack, since the last one used is still in the cache.
     private final IntArrayList free = new IntArrayList();
-/** The stack's least height since it was last trimmed. */
-private int unused;
+    /** The stack's least height since it was last trimmed. */
+    private int unused;
 
     /** One that stays in the pool until it is {@linkplain #take taken}, so that filling it may fail. */
     public PooledEnvelope spare() {
@@ -40,7 +38,7 @@ private int unused;
     /** Takes the {@link #spare}. */
     public PooledEnvelope take() {
         unused = Math.min(unused, free.size() - 1);
-return get(free.removeAt(free.size() - 1));
+        return get(free.removeAt(free.size() - 1));
     }
 
     public void giveBackUnlessHanded(PooledEnvelope envelope) {
@@ -51,19 +49,21 @@ return get(free.removeAt(free.size() - 1));
 
     void giveBack(PooledEnvelope envelope) {
         envelope.attachment = 0;
-        if (envelope.oversized() ) {
+        if (envelope.oversized()) {
             envelopes[envelope.slot] = null;
         }
         free.addInt(envelope.slot);
     }
 
     /** Lets go of those that have not been needed since the last call. */
-public void trim() {
- for (int i = 0; i < unused; i++) { envelopes[free.getInt(i)] = null; }
- unused = free.size();
-}
+    public void trim() {
+        for (int i = 0; i < unused; i++) {
+            envelopes[free.getInt(i)] = null;
+        }
+        unused = free.size();
+    }
 
-public PooledEnvelope get(int slot) {
+    public PooledEnvelope get(int slot) {
         return Objects.requireNonNull(envelopes[slot]);
     }
 
