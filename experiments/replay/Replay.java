@@ -36,8 +36,7 @@ public final class Replay {
         LEADER.rules.format = Codec.FORMAT;
         // Every third agent lives here.
         for (int i = 0; i < AGENTS; i++) {
-            byte[] cargo = Codec.of(Cargo.class).encode(new Newborn(name(3 * i), "T", "host-0", "@bench", null, null));
-            add(new DepotRecord.Receive(1, new ParcelFrame.Piece(i + 1, 0, 1, cargo, null, Codec.FORMAT)));
+            add(Version.create(i + 1, name(3 * i)));
             if (i % 50 == 49) cut();
         }
         for (int i = 0; i < AGENTS; i++) {
@@ -75,8 +74,8 @@ public final class Replay {
                     if (steady && Math.abs(from - self) > 8) lanes.add(new Due(entry + 6000, agent, input.key(), input.seq()));
                     add(new DepotRecord.SaveAndCommit(new HostFrame.Turned(agent.attachment, agent.turns + 1, input, actions), 0, -1));
                 }
-                if (to >= 0 && to % 3 == 0) local.add(new Due(entry + 3, LEADER.rules.state.agent(name(to)), agent.name, agent.outbox.issued()));
-                else if (to >= 0) settles.add(new Due(entry + 10, agent, name(to), agent.outbox.issued()));
+                if (to >= 0 && to % 3 == 0) local.add(new Due(entry + 3, LEADER.rules.state.agent(name(to)), agent.name, Version.issued(agent)));
+                else if (to >= 0) settles.add(new Due(entry + 10, agent, name(to), Version.issued(agent)));
             }
             while (!settles.isEmpty() && settles.peek().entry <= entry) { Due due = settles.remove(); add(Version.settle(due.agent, due.other, due.seq)); }
             while (!lanes.isEmpty() && lanes.peek().entry <= entry) { Due due = lanes.remove(); add(Version.forget(due.agent, due.other, due.seq)); }
@@ -108,13 +107,6 @@ public final class Replay {
         In in = new In(entry);
         machine.rules.format = in.readFormat();
         long stamp = in.readLong();
-        List<DepotRecord> some = new ArrayList<>(64);
-        while (in.hasMore()) {
-            while (in.hasMore() && some.size() < 64) some.add(Version.read(in, stamp));
-            machine.lookahead.read(some);
-            for (DepotRecord record : some) machine.apply(record, stamp);
-            some.clear();
-        }
-        Version.applied(machine, entry.length);
+        Version.apply(machine, in, stamp, entry.length);
     }
 }

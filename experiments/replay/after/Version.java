@@ -1,6 +1,8 @@
 package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.codec.*;
+import dev.hopmail.core.parcel.*;
+import java.util.*;
 import dev.hopmail.core.route.*;
 
 final class Version {
@@ -11,4 +13,19 @@ final class Version {
     static DepotRecord settle(Resident agent, String receiver, long seq) { return new DepotRecord.Settle(agent.attachment, seq); }
     static DepotRecord forget(Resident agent, String sender, long seq) { return new DepotRecord.Forget(agent.attachment, sender, seq); }
     static void applied(DepotMachine machine, int bytes) { machine.rules.state.loans.applied(bytes); }
+    static DepotRecord create(long number, String name) {
+        byte[] cargo = Codec.of(Cargo.class).encode(new Newborn(name, "T", "host-0", "@bench", null, null));
+        return new DepotRecord.Receive(1, new ParcelFrame.Piece(number, 0, 1, cargo, null, Codec.FORMAT));
+    }
+    static long issued(Resident agent) { return agent.outbox.issued(); }
+    static void apply(DepotMachine machine, In in, long stamp, int bytes) {
+        List<DepotRecord> some = new ArrayList<>(64);
+        while (in.hasMore()) {
+            while (in.hasMore() && some.size() < 64) some.add(read(in, stamp));
+            machine.lookahead.read(some);
+            for (DepotRecord record : some) machine.apply(record, stamp);
+            some.clear();
+        }
+        applied(machine, bytes);
+    }
 }

@@ -1,6 +1,8 @@
 package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.codec.*;
+import dev.hopmail.core.parcel.*;
+import java.util.*;
 import dev.hopmail.core.route.*;
 
 final class Version {
@@ -12,4 +14,19 @@ final class Version {
     static DepotRecord forget(Resident agent, String sender, long seq) { return accept(agent, new Body.Mark(sender, seq)); }
     static DepotRecord accept(Resident agent, Body body) { return new DepotRecord.Accept(Envelope.hinted(agent.name, new Place(1, 1), body)); }
     static void applied(DepotMachine machine, int bytes) {}
+    static DepotRecord create(long number, String name) {
+        byte[] cargo = Codec.of(Cargo.class).encode(new Newborn(name, "T", "host-0", "@bench", null, null));
+        return new DepotRecord.Receive(1, new ParcelFrame.Piece(number, 0, 1, cargo, null, Codec.FORMAT));
+    }
+    static long issued(Resident agent) { return agent.outbox.issued(); }
+    static void apply(DepotMachine machine, In in, long stamp, int bytes) {
+        List<DepotRecord> some = new ArrayList<>(64);
+        while (in.hasMore()) {
+            while (in.hasMore() && some.size() < 64) some.add(read(in, stamp));
+            machine.lookahead.read(some);
+            for (DepotRecord record : some) machine.apply(record, stamp);
+            some.clear();
+        }
+        applied(machine, bytes);
+    }
 }

@@ -51,12 +51,12 @@ public abstract class Codec<T> {
 
     /** Decodes exactly one value. */
     public final T decode(byte[] bytes) {
-        return decode(bytes, FORMAT);
+        return decode(Slice.of(bytes), FORMAT);
     }
 
     /** Decodes exactly one value that was written in that format. */
-    public final T decode(byte[] bytes, int format) {
-        In in = new In(bytes);
+    public final T decode(Slice bytes, int format) {
+        In in = bytes.in();
         in.useFormat(format);
         T value = read(in);
         if (in.hasMore()) {

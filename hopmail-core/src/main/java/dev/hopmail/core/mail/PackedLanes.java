@@ -24,7 +24,7 @@ public record PackedLanes(Slice bytes) {
         return new PackedLanes(Slice.of(out.toBytes()));
     }
 
-    /** Copies what it reads. */
+    /** Borrows what it reads. */
     public static final class Coder extends Codec<PackedLanes> {
         @Override
         public void write(Out out, PackedLanes lanes) {
@@ -38,7 +38,7 @@ public record PackedLanes(Slice bytes) {
                 in.skipBytes();
                 in.readLong();
             }
-            return new PackedLanes(new Slice(in.array(), from, in.position() - from).copy());
+            return new PackedLanes(new Slice(in.array(), from, in.position() - from));
         }
     }
 }

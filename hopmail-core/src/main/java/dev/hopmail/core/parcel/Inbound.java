@@ -2,6 +2,7 @@ package dev.hopmail.core.parcel;
 
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Since;
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.node.Invariant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -49,20 +50,14 @@ public final class Inbound {
                 : partial.pieces().size();
     }
 
-    /** Takes a piece if it is the next, and gives the cargo if that completes it. */
+    /** Takes a piece if it is the next, and gives the cargo if that completes it. That may borrow from the piece. */
     public @Nullable Cargo add(int source, ParcelFrame.Piece piece) {
         Parcel.Id id = new Parcel.Id(source, piece.number());
         if (piece.index() != have(id, piece.format())) {
             return null;
         }
-        Partial partial = partials.compute(
-                id,
-                (_, begun) -> begun != null && piece.index() > 0
-                        ? begun
-                        : new Partial(id, piece.count(), new ArrayList<>(1), piece.format()));
-        Invariant.check(partial.count() == piece.count(), "a parcel is always cut into the same pieces");
-        partial.pieces().add(piece.bytes());
-        if (partial.pieces().size() < partial.count()) {
+        Slice whole = piece.count() == 1 ? piece.bytes() : join(id, piece);
+        if (whole == null) {
             return null;
         }
         partials.remove(id);
@@ -71,7 +66,19 @@ public final class Inbound {
         while (channel.above.remove(channel.low + 1)) {
             channel.low++;
         }
-        return Codec.of(Cargo.class).decode(Pieces.join(partial.pieces()), partial.format());
+        return Codec.of(Cargo.class).decode(whole, piece.format());
+    }
+
+    /** Keeps a piece, and gives all of them if it is the last. */
+    private @Nullable Slice join(Parcel.Id id, ParcelFrame.Piece piece) {
+        Partial partial = partials.compute(
+                id,
+                (_, begun) -> begun != null && piece.index() > 0
+                        ? begun
+                        : new Partial(id, piece.count(), new ArrayList<>(), piece.format()));
+        Invariant.check(partial.count() == piece.count(), "a parcel is always cut into the same pieces");
+        partial.pieces().add(piece.bytes().toBytes());
+        return partial.pieces().size() < partial.count() ? null : Slice.of(Pieces.join(partial.pieces()));
     }
 
     public List<Landed> landed() {

@@ -1,6 +1,7 @@
 package dev.hopmail.core.parcel;
 
 import dev.hopmail.core.codec.Since;
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Observer;
@@ -19,7 +20,7 @@ public sealed interface ParcelFrame extends Frame {
             long number,
             int index,
             int count,
-            byte[] bytes,
+            Slice bytes,
             Observer.@Nullable Hop hop,
             @Since(3) int format) implements ParcelFrame {
         @Override

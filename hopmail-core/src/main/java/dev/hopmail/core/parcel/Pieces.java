@@ -2,8 +2,8 @@ package dev.hopmail.core.parcel;
 
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.codec.Slice;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 
 /** An encoded value, cut up so that a large one shares its link and its log with mail. */
@@ -21,9 +21,13 @@ public final class Pieces {
         return Math.ceilDiv(encoded.size(), pieceBytes);
     }
 
+    public Slice slice(int index) {
+        int from = index * pieceBytes;
+        return new Slice(encoded.array(), from, Math.min(pieceBytes, encoded.size() - from));
+    }
+
     public byte[] get(int index) {
-        return Arrays.copyOfRange(
-                encoded.array(), index * pieceBytes, Math.min(encoded.size(), (index + 1) * pieceBytes));
+        return slice(index).toBytes();
     }
 
     public static byte[] join(List<byte[]> pieces) {

@@ -149,7 +149,7 @@ public final class Shipper {
                             parcel.id().number(),
                             index,
                             pieces.count(),
-                            pieces.get(index),
+                            pieces.slice(index),
                             index == 0 ? shipment.hop : null,
                             Codec.FORMAT));
         }

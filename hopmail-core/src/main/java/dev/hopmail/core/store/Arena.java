@@ -23,7 +23,8 @@ public final class Arena {
     public static final int NONE = 0;
 
     public static final int UNIT_BYTES = 64;
-    public static final int MOST_SMALL_BYTES = 8 << 10;
+
+    static final int MOST_SMALL_BYTES = 8 << 10;
 
     static final int PAGE_BYTES = 64 << 10;
     /** More than a part-filled page of each size, and so more than compacting leaves free. */
@@ -106,18 +107,25 @@ public final class Arena {
     /** Brings that byte of a block into the cache. It may lie past the block's end. The result means nothing. */
     public int peek(int address, int at) {
         byte[] array = array(address);
-        return array[Math.min(offset(address) + at, array.length - 1)];
+        // A branch, so that the read need not wait for the array's length.
+        return offset(address) + at < array.length ? array[offset(address) + at] : 0;
+    }
+
+    /** Whether such a block is a whole array, which is never used again once it has been freed. */
+    public static boolean hasOwnArray(int bytes) {
+        return bytes > MOST_SMALL_BYTES;
     }
 
     /** The size of block that so many bytes get: at most an eighth, or a unit, more. */
     public static int rounded(int bytes) {
         int step = Math.max(UNIT_BYTES, Integer.highestOneBit(bytes - 1) / 8);
-        return bytes > MOST_SMALL_BYTES ? bytes : (bytes + step - 1) & -step;
+        return hasOwnArray(bytes) ? bytes : (bytes + step - 1) & -step;
     }
 
     public int allocate(int bytes) {
-        if (bytes > MOST_SMALL_BYTES) {
-            return adopt(new byte[bytes]);
+        usedBytes += bytes;
+        if (hasOwnArray(bytes)) {
+            return register(new byte[bytes]) << OFFSET_BITS;
         }
         int units = rounded(bytes) / UNIT_BYTES;
         IntArrayList open = withRoom[units];
@@ -126,18 +134,8 @@ public final class Arena {
         if (++page.used == page.blocks) {
             close(page);
         }
-        usedBytes += bytes;
         freeBytes -= (long) units * UNIT_BYTES;
         return page.number << OFFSET_BITS | unit;
-    }
-
-    /** Makes a block of an array that nobody else will change, without a copy if it is large. */
-    public int adopt(byte[] array) {
-        if (array.length <= MOST_SMALL_BYTES) {
-            return copyOf(array, 0, array.length);
-        }
-        usedBytes += array.length;
-        return register(array) << OFFSET_BITS;
     }
 
     public int copyOf(byte[] source, int from, int bytes) {
@@ -150,7 +148,7 @@ public final class Arena {
     public void free(int address, int bytes) {
         int number = address >>> OFFSET_BITS;
         usedBytes -= bytes;
-        if (bytes > MOST_SMALL_BYTES) {
+        if (hasOwnArray(bytes)) {
             Invariant.check(arrays[number].length == bytes && pages[number] == null, "a block is freed whole");
             unregister(number);
             return;

@@ -1,5 +1,6 @@
 package dev.hopmail.core.store;
 
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.node.Invariant;
 import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
@@ -48,7 +49,7 @@ public final class NameTables {
     /** All that a search needs, so that it does not read the block's start. */
     private static long handle(int address, int slots, int capacity) {
         long slotBits = slots == 0 ? 0 : Integer.numberOfTrailingZeros(slots);
-        long offsetBits = Integer.SIZE - Integer.numberOfLeadingZeros(capacity - 1);
+        long offsetBits = (long) Integer.SIZE - Integer.numberOfLeadingZeros(capacity - 1);
         return offsetBits << 40 | slotBits << 32 | Integer.toUnsignedLong(address);
     }
 
@@ -106,7 +107,12 @@ public final class NameTables {
     }
 
     private static int itemBytes(int nameLength, int dataLength) {
-        return ITEM_NAME + nameLength + (dataLength <= MOST_INLINE_BYTES ? dataLength : Integer.BYTES);
+        return ITEM_NAME + nameLength + inlineBytes(dataLength);
+    }
+
+    /** What data of that length takes inside its table. */
+    public static int inlineBytes(int dataLength) {
+        return dataLength <= MOST_INLINE_BYTES ? dataLength : Integer.BYTES;
     }
 
     private static int itemBytes(byte[] array, int item) {
@@ -183,12 +189,9 @@ public final class NameTables {
         return block == Arena.NONE ? afterName(array(table), item) : Arena.offset(block);
     }
 
-    /** A copy, unless it is large. Then it is the table's own array, which changes with the item until that is removed. */
-    public byte[] data(long table, int item) {
-        int from = dataFrom(table, item);
-        int length = dataLength(table, item);
-        byte[] array = dataArray(table, item);
-        return length > Arena.MOST_SMALL_BYTES ? array : Arrays.copyOfRange(array, from, from + length);
+    /** Valid until the table next changes. */
+    public Slice data(long table, int item) {
+        return new Slice(dataArray(table, item), dataFrom(table, item), dataLength(table, item));
     }
 
     public Name name(long table, int item, Name into) {
@@ -198,30 +201,7 @@ public final class NameTables {
 
     /** Gives a name a copy of that range, which must not lie in this table. */
     public long put(long table, Name name, byte[] source, int from, int length) {
-        long changed = makeItem(table, name, length);
-        int item = latest(changed, name);
-        byte[] array = array(changed);
-        if (length <= MOST_INLINE_BYTES) {
-            System.arraycopy(source, from, array, afterName(array, item), length);
-        } else {
-            Bytes.putInt(array, afterName(array, item), arena.copyOf(source, from, length));
-        }
-        return changed;
-    }
-
-    /** Gives a name an array that nobody else will change. */
-    public long adopt(long table, Name name, byte[] data) {
-        if (data.length <= MOST_INLINE_BYTES) {
-            return put(table, name, data, 0, data.length);
-        }
-        long changed = makeItem(table, name, data.length);
-        Bytes.putInt(array(changed), afterName(array(changed), latest(changed, name)), arena.adopt(data));
-        return changed;
-    }
-
-    /** Leaves the name with a live item, whose data or address has yet to be written. */
-    private long makeItem(long table, Name name, int dataLength) {
-        int bytes = itemBytes(name.length(), dataLength);
+        int bytes = itemBytes(name.length(), length);
         int item = latest(table, name);
         if (item != ABSENT && isLive(array(table), item)) {
             kill(table, item);
@@ -234,8 +214,14 @@ public final class NameTables {
             }
             item = append(changed, name, bytes);
         }
-        Bytes.putInt(array(changed), item, name.length() << 1 | LIVE);
-        Bytes.putInt(array(changed), item + ITEM_DATA_LENGTH, dataLength);
+        byte[] array = array(changed);
+        Bytes.putInt(array, item, name.length() << 1 | LIVE);
+        Bytes.putInt(array, item + ITEM_DATA_LENGTH, length);
+        if (length <= MOST_INLINE_BYTES) {
+            System.arraycopy(source, from, array, afterName(array, item), length);
+        } else {
+            Bytes.putInt(array, afterName(array, item), arena.copyOf(source, from, length));
+        }
         addTo(changed, LIVE_ITEMS, 1);
         addTo(changed, LIVE_BYTES, bytes);
         return changed;
@@ -270,7 +256,7 @@ public final class NameTables {
         return roomForItems > 2L * field(table, LIVE_BYTES) + ROOM_ALLOWED ? rebuild(table, 0, 0) : table;
     }
 
-    /** A table with room for so many items, whose names and small data have that many bytes in all. */
+    /** A table with room for so many items, whose names and {@link #inlineBytes} come to that many bytes. */
     public long create(int items, int bytes) {
         return items == 0 ? EMPTY : rebuild(EMPTY, items, ITEM_NAME * items + bytes);
     }

@@ -30,7 +30,7 @@ public final class ActionReader {
         /** One that creates no agent. */
         SEND,
         NOTE,
-        /** Only {@link #decode} tells more. */
+        /** It has to be decoded. */
         OTHER
     }
 

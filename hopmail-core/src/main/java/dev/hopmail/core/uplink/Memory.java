@@ -1,9 +1,8 @@
 package dev.hopmail.core.uplink;
 
 import dev.hopmail.api.Payload;
-import java.util.ArrayList;
+import dev.hopmail.core.codec.Slice;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An agent's values and timers. This is a host's copy. Its depot's is {@code StoredMemory}. */
 public final class Memory implements MemorySizes {
-    /** Values and timers as they travel. The arrays are shared, so encode it before the next turn. */
-    public record Image(Map<String, byte[]> values, List<Action.SetTimer> timers) {}
+    /** Values and timers as they travel. The values are borrowed, so encode it before the next turn. */
+    public record Image(Map<String, Slice> values, List<Action.SetTimer> timers) {}
 
     private static final long UNSET = 0;
 
@@ -46,22 +45,9 @@ public final class Memory implements MemorySizes {
     private int timerCount;
     private long bytes;
 
-    /** Takes over the image's arrays. */
     public Memory(Image image) {
-        image.values().forEach(this::put);
+        image.values().forEach((key, value) -> put(key, value.toBytes()));
         image.timers().forEach(this::set);
-    }
-
-    /** Sorted, so that every member encodes a parcel to the same bytes. */
-    public Image image() {
-        List<Action.SetTimer> set = new ArrayList<>(timerCount);
-        for (Slot slot : timers.values()) {
-            if (slot.dueMicros != UNSET) {
-                set.add(slot.timer());
-            }
-        }
-        set.sort(Comparator.comparing(Action.SetTimer::name));
-        return new Image(values(), set);
     }
 
     /** What a value or a timer counts toward the limit on state. */

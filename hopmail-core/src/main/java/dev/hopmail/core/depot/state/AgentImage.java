@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** All of an agent, as it travels in a parcel or rests in a snapshot. See {@code Resident} for the fields. */
+/** All of an agent, as it travels in a parcel or rests in a snapshot. See {@code Resident} for the fields. One that has been decoded borrows its values and lanes from its input. */
 @Tag(2)
 public record AgentImage(
         String name,
@@ -37,7 +37,7 @@ public record AgentImage(
         @Nullable Arrival arrival,
         String wantedHost,
         int chain,
-        List<AgentInfo.Hop> trail,
+        Trail trail,
         List<Long> orders,
         boolean ended,
         long weight,
@@ -75,7 +75,7 @@ public record AgentImage(
                 new Arrival(Arrival.Cause.CREATED, ""),
                 "",
                 0,
-                List.of(new AgentInfo.Hop(micros, newborn.host(), 1, Arrival.Cause.CREATED)),
+                Trail.EMPTY.with(new AgentInfo.Hop(micros, newborn.host(), 1, Arrival.Cause.CREATED)),
                 List.of(),
                 false,
                 newborn.weight(),

@@ -19,15 +19,16 @@ public final class Binding {
         if (!agent.chosenHost.isEmpty()) {
             return agent.chosenHost;
         }
-        List<String> chosen = choices(agent.trail());
-        return chosen.isEmpty() ? FORGOTTEN : chosen.getLast();
+        for (AgentInfo.Hop hop : agent.trail().reversed()) {
+            if (isChoice(hop)) {
+                return hop.host();
+            }
+        }
+        return FORGOTTEN;
     }
 
-    private static List<String> choices(List<AgentInfo.Hop> trail) {
-        return trail.stream()
-                .filter(hop -> hop.cause() == Arrival.Cause.CREATED || hop.cause() == Arrival.Cause.HOPPED)
-                .map(AgentInfo.Hop::host)
-                .toList();
+    private static boolean isChoice(AgentInfo.Hop hop) {
+        return hop.cause() == Arrival.Cause.CREATED || hop.cause() == Arrival.Cause.HOPPED;
     }
 
     /**
@@ -41,7 +42,9 @@ public final class Binding {
         List<AgentInfo.Hop> trail = agent.trail();
         String first = trail.getFirst().host();
         return trail.getFirst().cause() == Arrival.Cause.CREATED
-                        && choices(trail).stream().allMatch(first::equals)
+                        && trail.stream()
+                                .filter(Binding::isChoice)
+                                .allMatch(hop -> hop.host().equals(first))
                 ? first
                 : "";
     }

@@ -13,6 +13,7 @@ import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Input;
+import dev.hopmail.core.uplink.Memory;
 import dev.hopmail.core.uplink.WorkingCopy;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -59,7 +60,7 @@ public final class Resident extends AgentHeader {
     /** Depots passed since the home was last known to have heard of it. */
     public int chain;
 
-    private byte[] trail;
+    private Trail trail;
     /** The tokens of operators' latest orders. */
     public List<Long> orders;
 
@@ -102,7 +103,7 @@ public final class Resident extends AgentHeader {
         hopRequest = image.hopRequest();
         closedLanes = image.closedLanes().isEmpty() ? Map.of() : new LinkedHashMap<>(image.closedLanes());
         chain = image.chain();
-        trail = Trail.pack(image.trail());
+        trail = image.trail();
         orders = image.orders();
         skipped = image.skipped().isEmpty() ? List.of() : image.skipped();
         keptBytes = Skips.bytes(skipped) + (long) Footprint.NAME * closedLanes.size();
@@ -112,15 +113,15 @@ public final class Resident extends AgentHeader {
 
     /** For a parcel. It shares the large values, so this resident must never change again. */
     AgentImage frozenImage() {
-        return image(lanes().image(true));
+        return image(memory().frozenImage(), lanes().image(true));
     }
 
     /** For a snapshot, which must encode it at once. */
     AgentImage view() {
-        return image(lanes().image(false));
+        return image(memory().view(), lanes().image(false));
     }
 
-    private AgentImage image(Lanes.Image lanesImage) {
+    private AgentImage image(Memory.Image memoryImage, Lanes.Image lanesImage) {
         Map<String, OutsideLane.Image> outsideImages = outside.isEmpty() ? Map.of() : new LinkedHashMap<>();
         outside.forEach((sender, lane) -> outsideImages.put(sender, lane.image()));
         return new AgentImage(
@@ -129,7 +130,7 @@ public final class Resident extends AgentHeader {
                 incarnation,
                 host,
                 turns,
-                memory().image(),
+                memoryImage,
                 mailbox().image(),
                 lanesImage,
                 outbox().image(),
@@ -140,7 +141,7 @@ public final class Resident extends AgentHeader {
                 arrival,
                 wantedHost,
                 chain,
-                trail(),
+                trail,
                 orders,
                 ended,
                 weight(),
@@ -217,13 +218,14 @@ public final class Resident extends AgentHeader {
                                 .count());
     }
 
+    /** It must be encoded at once. */
     public WorkingCopy workingCopy() {
         return new WorkingCopy(
                 name,
                 type,
                 incarnation,
                 turns,
-                memory().image(),
+                memory().view(),
                 arrival,
                 effects.recorded(),
                 unfinishedEffects(),
@@ -233,13 +235,11 @@ public final class Resident extends AgentHeader {
     }
 
     public List<AgentInfo.Hop> trail() {
-        return Trail.unpack(trail);
+        return trail;
     }
 
     void noteHop(AgentInfo.Hop hop) {
-        List<AgentInfo.Hop> hops = trail();
-        hops.add(hop);
-        trail = Trail.pack(hops);
+        trail = trail.with(hop);
     }
 
     void noteOrder(long token) {

@@ -5,6 +5,7 @@ import static dev.hopmail.core.store.NameTables.ABSENT;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.store.Arena;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.store.Name;
@@ -13,7 +14,9 @@ import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Memory;
 import dev.hopmail.core.uplink.MemorySizes;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -38,19 +41,33 @@ public final class StoredMemory implements MemorySizes {
         return agent.tables();
     }
 
-    /** Fills a new agent's, and takes over the image's arrays. */
+    /** Fills a new agent's. */
     void restore(Memory.Image image) {
-        image.values().forEach((key, value) -> {
-            Name name = Name.of(key);
-            agent.values = tables().adopt(agent.values, name, value);
-            count(name, value.length, 1);
-        });
+        int bytes = 0;
+        for (Map.Entry<String, Slice> value : image.values().entrySet()) {
+            bytes += value.getKey().length()
+                    + NameTables.inlineBytes(value.getValue().length());
+        }
+        agent.values = tables().create(image.values().size(), bytes);
+        image.values().forEach((key, value) -> put(Name.of(key), value.array(), value.from(), value.length()));
         image.timers().forEach(this::apply);
     }
 
-    /** Sorted, so that every member encodes a parcel to the same bytes. Large values are shared. */
-    public Memory.Image image() {
-        return new Memory.Image(values(), timers());
+    /** It borrows from the arena, so it must be encoded at once. */
+    Memory.Image view() {
+        Map<String, Slice> values = LinkedHashMap.newLinkedHashMap(tables().size(agent.values));
+        Name key = new Name();
+        for (int item : tables().items(agent.values, true)) {
+            values.put(tables().name(agent.values, item, key).toString(), tables().data(agent.values, item));
+        }
+        return new Memory.Image(values, timers());
+    }
+
+    /** Outlives its agent's blocks, if the agent never changes again. Every member encodes it to the same bytes. */
+    Memory.Image frozenImage() {
+        Memory.Image image = view();
+        image.values().replaceAll((_, value) -> Arena.hasOwnArray(value.length()) ? value : value.copy());
+        return image;
     }
 
     /** Applies an action on values or timers. */
@@ -191,10 +208,9 @@ public final class StoredMemory implements MemorySizes {
     /** All values, by key. Large ones are shared. */
     public SortedMap<String, byte[]> values() {
         SortedMap<String, byte[]> all = new TreeMap<>();
-        Name key = new Name();
-        for (int item = tables().first(agent.values); item != ABSENT; item = tables().next(agent.values, item)) {
-            all.put(tables().name(agent.values, item, key).toString(), tables().data(agent.values, item));
-        }
+        view().values()
+                .forEach((key, value) ->
+                        all.put(key, Arena.hasOwnArray(value.length()) ? value.array() : value.toBytes()));
         return all;
     }
 
