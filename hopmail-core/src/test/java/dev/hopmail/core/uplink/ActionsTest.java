@@ -5,18 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Codec;
-import dev.hopmail.core.codec.MalformedException;
+import dev.hopmail.core.codec.Damage;
+import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.mail.Content;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Spawn;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.store.Name;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Reading actions in place must agree with decoding them, on any bytes, since followers trust what a leader let in. */
@@ -34,13 +34,47 @@ public class ActionsTest {
     private int borrowed;
 
     @Test
+    void aTurnsFrameIsReadInPlaceAsItIsDeclared() {
+        Codec<Frame> frames = Codec.of(Frame.class);
+        TurnBytes actual = new TurnBytes(new ActionReader());
+        int sound = 0;
+        for (int round = 0; round < 20_000; round++) {
+            Input input = new Input(Input.Kind.values()[round % 3], "k".repeat(random.nextInt(300)), random.nextLong());
+            byte[] bytes = Damage.to(frames.encode(new HostFrame.Turned(round, 3, input, actions())), random);
+            if (bytes[0] != HostFrame.TURNED) {
+                continue;
+            }
+            Frame decoded = Damage.unlessMalformed(() -> frames.decode(bytes));
+            TurnBytes read = Damage.unlessMalformed(() -> {
+                actual.copy(new FrameBytes().at(bytes, 0, bytes.length));
+                return actual;
+            });
+            assertThat(read == null).isEqualTo(decoded == null);
+            if (decoded instanceof HostFrame.Turned expected) {
+                sound++;
+                Out out = new Out(16);
+                actual.writeActions(out);
+                Input found = new Input(actual.kind(), actual.key().toString(), actual.seq());
+                assertThat(new HostFrame.Turned(
+                                actual.attachment(), actual.number(), found, ENCODED.decode(out.toBytes())))
+                        .isEqualTo(expected);
+                assertThat(actual.weight()).isEqualTo(expected.weight());
+                assertThat(!actual.plainAndSmall() || found.key().length() <= Limits.NAME_CHARS)
+                        .isTrue();
+            }
+        }
+        assertThat(sound).isBetween(2_000, 18_000);
+    }
+
+    @Test
     void soundAndDamagedTurnsAreReadAsTheyAreDeclared() {
         int malformed = 0;
         for (int round = 0; round < 60_000; round++) {
             byte[] sound = ENCODED.encode(Actions.of(actions()));
-            byte[] bytes = round % 4 == 0 ? sound : damage(sound);
-            Declared expected = unlessMalformed(() -> Codec.of(Declared.class).decode(bytes));
-            Actions actual = unlessMalformed(() -> ENCODED.decode(bytes));
+            byte[] bytes = round % 4 == 0 ? sound : Damage.to(sound, random);
+            Declared expected =
+                    Damage.unlessMalformed(() -> Codec.of(Declared.class).decode(bytes));
+            Actions actual = Damage.unlessMalformed(() -> ENCODED.decode(bytes));
             assertThat(actual == null).isEqualTo(expected == null);
             if (expected != null && actual != null) {
                 compare(actual.encoded(), expected.actions());
@@ -134,30 +168,6 @@ public class ActionsTest {
         // Members that have and have not decoded it must cut a parcel into the same bytes.
         assertThat(Arrays.copyOfRange(bytes, parsed.nameEnd, parsed.contentEnd()))
                 .isEqualTo(CONTENTS.encode(expected));
-    }
-
-    private static <T> @Nullable T unlessMalformed(Supplier<T> reading) {
-        try {
-            return reading.get();
-        } catch (MalformedException e) {
-            return null;
-        }
-    }
-
-    private byte[] damage(byte[] sound) {
-        int at = random.nextInt(sound.length);
-        ByteArrayOutputStream out = new ByteArrayOutputStream();
-        out.write(sound, 0, at);
-        switch (random.nextInt(5)) {
-            case 0 -> out.write(random.nextInt(256));
-            case 1 -> out.write(sound[at] ^ (1 << random.nextInt(8)));
-            // The same number, spelled with a byte to spare.
-            case 2 -> out.writeBytes(new byte[] {(byte) (sound[at] | 0x80), 0});
-            case 3 -> out.write(sound[at] + 1);
-            default -> {}
-        }
-        out.write(sound, at + 1, sound.length - at - 1);
-        return out.toByteArray();
     }
 
     private List<Action> actions() {
