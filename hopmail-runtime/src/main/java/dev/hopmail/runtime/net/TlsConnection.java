@@ -54,6 +54,7 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
     private SocketBuffers buffers;
     private @Nullable Owner owner;
     private byte[] partOfRecord = NO_BYTES;
+    private int partBytes;
     private int pendingWrites;
     private boolean established;
     private boolean closed;
@@ -107,14 +108,14 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
         if (closed) {
             return;
         }
-        hook.countRead(cipher.limit() - partOfRecord.length);
+        hook.countRead(cipher.limit() - partBytes);
         boolean wasEstablished = established;
         ByteBuffer plain = buffers.plainIn.clear();
         boolean open = decrypt(cipher, plain);
-        partOfRecord = NO_BYTES;
-        if (open && cipher.hasRemaining()) {
-            partOfRecord = new byte[cipher.remaining()];
-            cipher.get(partOfRecord);
+        partBytes = open ? cipher.remaining() : 0;
+        if (partBytes > 0) {
+            partOfRecord = partOfRecord.length < partBytes ? new byte[partBytes] : partOfRecord;
+            cipher.get(partOfRecord, 0, partBytes);
         }
         if (established && !wasEstablished) {
             owner().handshaken();
@@ -299,7 +300,7 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
                 @Override
                 public ByteBuf allocate(ByteBufAllocator unused) {
                     ByteBuf into = buffers.received.retain().clear();
-                    return partOfRecord.length == 0 ? into : into.writeBytes(partOfRecord);
+                    return partBytes == 0 ? into : into.writeBytes(partOfRecord, 0, partBytes);
                 }
             };
         }
