@@ -73,6 +73,11 @@ public final class FrameQueue {
     /** Returns the frame's encoded length. */
     public int add(Frame frame) {
         Priority priority = frame.priority();
+        if (priority == Priority.BULK && !mustWait(frame.orderKey(), true)) {
+            int from = beginBulk();
+            Wire.FRAMES.write(bulk.tail(), frame);
+            return endBulk(from, frame.orderKey());
+        }
         Out out = (priority == Priority.CONTROL ? control : ordinary).tail();
         int at = out.size();
         int from = at + HEADER_BYTES;
@@ -118,15 +123,30 @@ public final class FrameQueue {
         return busyKeys.computeIfAbsent(key, BusyKey::new);
     }
 
-    /** Leaves room in front for the first fragment's header. Each later header overwrites bytes that have gone. */
     private void addBulk(byte[] bytes, int from, int length, long key) {
+        int begun = beginBulk();
+        bulk.tail().writeRaw(bytes, from, length);
+        endBulk(begun, key);
+    }
+
+    /**
+     * Leaves room for the frame's length, and before that for the first fragment's header. Each later header overwrites bytes
+     * that have gone. Gives the lane's size after that.
+     */
+    private int beginBulk() {
         Out out = bulk.tail();
         out.resize(out.size() + HEADER_BYTES + Integer.BYTES);
-        Wire.putLength(out.array(), out.size() - Integer.BYTES, length);
-        out.writeRaw(bytes, from, length);
+        return bulk.size();
+    }
+
+    /** Gives the length of the frame that has been written since. */
+    private int endBulk(int begun, long key) {
+        int length = bulk.size() - begun;
+        Wire.putLength(bulk.array(), bulk.start() + begun - Integer.BYTES, length);
         BusyKey busy = busy(key);
         busy.unconfirmed++;
         unsent.add(new BulkFrame(busy, taken(Priority.ORDINARY) + ordinary.size(), Integer.BYTES + length));
+        return length;
     }
 
     private void release(Held held) {

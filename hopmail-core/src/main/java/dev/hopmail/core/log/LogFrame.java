@@ -50,7 +50,13 @@ public sealed interface LogFrame extends Frame {
             List<LogEntry> entries,
             long commit,
             long round)
-            implements LogFrame {}
+            implements LogFrame {
+        /** A large one would travel as bulk anyway. Saying so spares its link a copy. */
+        @Override
+        public Priority priority() {
+            return !entries.isEmpty() && entries.getFirst().bytes() > FRAGMENT_BYTES ? Priority.BULK : Priority.ORDINARY;
+        }
+    }
 
     /** The sender has synced the leader's log through {@code match}. */
     @Tag(7)

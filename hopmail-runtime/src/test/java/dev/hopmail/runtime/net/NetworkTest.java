@@ -1,5 +1,12 @@
 package dev.hopmail.runtime.net;
 
+import javax.net.ssl.SSLSocketFactory;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.Arrays;
+import java.io.FilterOutputStream;
+import java.io.OutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -263,6 +270,84 @@ final class NetworkTest {
         host.expect(2);
     }
 
+    /** What a peer's TLS writes, changed on its way to the socket. */
+    private interface Wiring {
+        void pass(byte[] cipher, OutputStream socket) throws IOException;
+    }
+
+    private Raw greetThrough(Wiring wiring) throws Exception {
+        Socket plain = new Socket(InetAddress.getLoopbackAddress(), port) {
+            @Override
+            public OutputStream getOutputStream() throws IOException {
+                return new FilterOutputStream(super.getOutputStream()) {
+                    @Override
+                    public void write(byte[] bytes, int from, int length) throws IOException {
+                        wiring.pass(Arrays.copyOfRange(bytes, from, from + length), out);
+                    }
+                };
+            }
+        };
+        plain.setTcpNoDelay(true);
+        return greet((SSLSocket) tls(hostKeys()).createSocket(plain, null, port, true), Frame.VERSION);
+    }
+
+    @Test
+    void linksThatShareAThreadKeepTheirOwnPartsOfRecords() throws Exception {
+        Link other = openLink();
+        AtomicLong pieces = new AtomicLong();
+        try (Raw raw = greetThrough((cipher, socket) -> {
+            for (int at = 0; at < cipher.length; at += 3) {
+                socket.write(cipher, at, Math.min(3, cipher.length - at));
+                if (cipher.length < 100) {
+                    echo(other, pieces.incrementAndGet());
+                }
+            }
+        })) {
+            Frame sent = new CallFrame.NotLeader(-1, "in pieces", 0);
+            write(raw, sent);
+            Probe.Event event = member.next();
+            while (!sent.equals(event.frame())) {
+                event = member.next();
+            }
+            assertThat(event.frame()).isEqualTo(sent);
+        }
+    }
+
+    private void echo(Link link, long number) {
+        try {
+            host.send(link, number, "");
+            host.expect(number);
+        } catch (Exception e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    @Test
+    void aRecordChangedOnItsWayEndsTheLinkAndIsNotDelivered() throws Exception {
+        AtomicBoolean damaging = new AtomicBoolean();
+        try (Raw raw = greetThrough((cipher, socket) -> {
+            cipher[cipher.length - 1] ^= (byte) (damaging.get() ? 1 : 0);
+            socket.write(cipher);
+        })) {
+            damaging.set(true);
+            assertThatThrownBy(() -> {
+                        write(raw, new CallFrame.NotLeader(1, "", 0));
+                        raw.socket().getInputStream().readAllBytes();
+                    })
+                    .isInstanceOf(IOException.class);
+        }
+        member.expectSilence();
+    }
+
+    @Test
+    void aPeerThatDoesNotSpeakTlsIsClosed() throws Exception {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+            assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(100);
+        }
+        openLink();
+    }
+
     /** It has nothing but its frame's length. */
     private static byte[] firstFragment(int frameBytes) {
         return ByteBuffer.allocate(6)
@@ -367,14 +452,21 @@ final class NetworkTest {
         return new KeyManager[] {hostNetwork.credentials().keyManager()};
     }
 
-    private SSLSocket connect(KeyManager[] keys) throws Exception {
+    private SSLSocketFactory tls(KeyManager[] keys) throws Exception {
         SSLContext context = SSLContext.getInstance("TLSv1.3");
         context.init(keys, new TrustManager[] {server.credentials().trustManager()}, null);
-        return (SSLSocket) context.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port);
+        return context.getSocketFactory();
+    }
+
+    private SSLSocket connect(KeyManager[] keys) throws Exception {
+        return (SSLSocket) tls(keys).createSocket(InetAddress.getLoopbackAddress(), port);
     }
 
     private Raw greet(KeyManager[] keys, int version) throws Exception {
-        SSLSocket socket = connect(keys);
+        return greet(connect(keys), version);
+    }
+
+    private static Raw greet(SSLSocket socket, int version) throws Exception {
         write(socket, Greeting.HELLO.encode(new Greeting.Hello(version, "tallow", 7, Link.SUPERVISOR)));
         DataInputStream in = new DataInputStream(socket.getInputStream());
         return new Raw(socket, Greeting.WELCOME.decode(in.readNBytes(in.readInt())));
