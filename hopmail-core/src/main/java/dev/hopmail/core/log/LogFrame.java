@@ -54,7 +54,9 @@ public sealed interface LogFrame extends Frame {
         /** A large one would travel as bulk anyway. Saying so spares its link a copy. */
         @Override
         public Priority priority() {
-            return !entries.isEmpty() && entries.getFirst().bytes() > FRAGMENT_BYTES ? Priority.BULK : Priority.ORDINARY;
+            return !entries.isEmpty() && entries.getFirst().bytes() > FRAGMENT_BYTES
+                    ? Priority.BULK
+                    : Priority.ORDINARY;
         }
     }
 
