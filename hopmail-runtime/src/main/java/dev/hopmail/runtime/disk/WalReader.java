@@ -4,19 +4,42 @@ import dev.hopmail.core.log.LogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Reads entries back from the write-ahead log, on any thread. */
+/**
+ * Reads entries back from the write-ahead log, on any thread. Most reads go past the page cache, since filling it with
+ * gigabytes that are read once takes cores and disk time from the mail. See journal/replay-reads.md.
+ */
 final class WalReader {
-    private static final int READ_AHEAD_STEP_BYTES = 256 << 10;
-    private static final int SMALL_ENTRY_BYTES = 8 << 10;
+    private static final int STEP_BYTES = 256 << 10;
+    /** Other groups' bytes that are read along, because a further request would cost more. */
+    private static final int GAP_BYTES = 16 << 10;
+
+    private static final int SMALL_READ_BYTES = 8 << 10;
+    private static final int CROWDED_BYTES = 128 << 10;
 
     private final Set<Long> readAlready = ConcurrentHashMap.newKeySet();
     private final Disk disk;
     private final Segments segments;
+
+    /** Entries of one segment that are read together. */
+    private record Run(List<WalPosition> places) {
+        long offset() {
+            return places.getFirst().offset();
+        }
+
+        int bytes() {
+            return (int) (places.getLast().offset() + places.getLast().bytes() - offset());
+        }
+
+        boolean reaches(WalPosition next) {
+            return next.offset() - offset() - bytes() <= GAP_BYTES && bytes() + next.bytes() <= STEP_BYTES;
+        }
+    }
 
     WalReader(Disk disk, Segments segments) {
         this.disk = disk;
@@ -30,17 +53,9 @@ final class WalReader {
         if (segment == null) {
             return List.of();
         }
-        List<LogEntry> entries = new ArrayList<>();
-        try (FileChannel channel = FileChannel.open(segment.file())) {
-            if (places.stream().mapToInt(WalPosition::bytes).average().orElseThrow() < SMALL_ENTRY_BYTES) {
-                readAhead(segment, channel);
-            }
-            for (WalPosition place : places) {
-                if (place.segment() == segment.number()) {
-                    entries.add(read(segment, channel, place).entry());
-                }
-            }
-            return entries;
+        List<Run> runs = runsIn(segment, places);
+        try {
+            return smallAndCrowded(runs) ? readCached(segment, runs) : readUncached(segment, runs);
         } catch (IOException e) {
             if (segments.find(segment.number()) == null) {
                 return List.of();
@@ -49,16 +64,55 @@ final class WalReader {
         }
     }
 
-    /**
-     * Groups' entries are interleaved, and those of one server mostly fall behind together. One pass over a finished
-     * file is many times quicker than a wait for each small entry. Large ones are read quickly enough by themselves,
-     * and they mean a busy disk, which has no time for bytes that nobody wants.
-     */
+    private static List<Run> runsIn(Segment segment, List<WalPosition> places) {
+        List<Run> runs = new ArrayList<>();
+        for (WalPosition place : places) {
+            if (place.segment() != segment.number()) {
+                break;
+            } else if (runs.isEmpty() || !runs.getLast().reaches(place)) {
+                runs.add(new Run(new ArrayList<>()));
+            }
+            runs.getLast().places().add(place);
+        }
+        return runs;
+    }
+
+    /** As on a server with dozens of quiet groups, where each would wait for thousands of requests. */
+    private static boolean smallAndCrowded(List<Run> runs) {
+        return runs.getLast().offset() - runs.getFirst().offset() < (runs.size() - 1L) * CROWDED_BYTES
+                && runs.stream().mapToLong(Run::bytes).sum() < (long) runs.size() * SMALL_READ_BYTES;
+    }
+
+    private List<LogEntry> readUncached(Segment segment, List<Run> runs) throws IOException {
+        List<LogEntry> entries = new ArrayList<>();
+        try (FileChannel channel = disk.open(segment.file(), StandardOpenOption.READ)) {
+            for (Run run : runs) {
+                decode(segment, run, disk.readBlocks(segment.file(), channel, run.offset(), run.bytes()), entries);
+            }
+        }
+        return entries;
+    }
+
+    private List<LogEntry> readCached(Segment segment, List<Run> runs) throws IOException {
+        List<LogEntry> entries = new ArrayList<>();
+        try (FileChannel channel = FileChannel.open(segment.file())) {
+            readAhead(segment, channel);
+            for (Run run : runs) {
+                decode(segment, run, Disk.read(channel, run.offset(), run.bytes()), entries);
+            }
+        } catch (DamageException _) {
+            // Read-ahead that raced with a direct write can leave older bytes in the page cache.
+            return readUncached(segment, runs);
+        }
+        return entries;
+    }
+
+    /** The groups of one server mostly fall behind together, so one pass over a finished file serves them all. */
     private void readAhead(Segment segment, FileChannel channel) {
         if (segment.number() < segments.newest() && readAlready.add(segment.number())) {
             readAlready.removeIf(number -> segments.find(number) == null);
             FileStorage.attempt("read ahead in " + segment.file(), () -> {
-                ByteBuffer scrap = ByteBuffer.allocate(READ_AHEAD_STEP_BYTES);
+                ByteBuffer scrap = ByteBuffer.allocate(STEP_BYTES);
                 for (int read = 0; read >= 0; ) {
                     read = channel.read(scrap.clear());
                 }
@@ -66,14 +120,12 @@ final class WalReader {
         }
     }
 
-    private WalRecord read(Segment segment, FileChannel channel, WalPosition place) throws IOException {
-        try {
-            return WalRecord.read(Disk.read(channel, place.offset(), place.bytes()), segment.salt(), false);
-        } catch (DamageException cached) {
-            // Read-ahead that raced with a direct write can leave older bytes in the page cache.
+    private static void decode(Segment segment, Run run, ByteBuffer bytes, List<LogEntry> entries)
+            throws DamageException {
+        for (WalPosition place : run.places()) {
+            ByteBuffer record = bytes.slice((int) (place.offset() - run.offset()), place.bytes());
             try {
-                return WalRecord.read(
-                        disk.readUncached(segment.file(), place.offset(), place.bytes()), segment.salt(), false);
+                entries.add(WalRecord.read(record, segment.salt(), false).entry());
             } catch (DamageException e) {
                 throw new DamageException(segment.file() + " is damaged at byte " + place.offset());
             }

@@ -125,15 +125,20 @@ class FileStorageTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1000, 1", "10000, 0"})
-    void aFinishedFileIsReadAheadOnceAndOnlyForSmallEntries(int entryBytes, int passes) throws IOException {
+    @CsvSource({"1000, 17000, 1", "1000, 100, 0", "10000, 17000, 0"})
+    void aFinishedFileIsReadAheadOnceAndOnlyForSmallEntriesThatLieApart(int entryBytes, int othersBytes, int passes)
+            throws IOException {
         Path recorded = folder.resolve("reads.jfr");
-        try (FileStorage files = open();
+        DiskTuning roomy = new DiskTuning(256 << 10, 100 << 20, 300 << 20, 8, Duration.ofDays(1));
+        try (FileStorage files = FileStorage.open(folder, faults, roomy);
                 Recording recording = new Recording()) {
             TestLog log = new TestLog(files, 1).nextTerm();
+            TestLog other = new TestLog(files, 2).nextTerm();
             for (int index = 1; index <= 100; index++) {
                 log.storage.append(index, index == 1 ? 0 : 1, new LogEntry(1, false, new byte[entryBytes]));
                 log.sync();
+                other.storage.append(index, index == 1 ? 0 : 1, new LogEntry(1, false, new byte[othersBytes]));
+                other.sync();
             }
             recording.enable("jdk.FileRead").withoutThreshold().with("throttle", "off");
             recording.start();
