@@ -36,6 +36,8 @@ final class Parts {
             return codec((out, value) -> out.writeString((String) value), In::readString);
         } else if (type == byte[].class) {
             return codec((out, value) -> out.writeBytes((byte[]) value), In::readBytes);
+        } else if (type == long[].class) {
+            return codec((out, value) -> writeLongs(out, (long[]) value), Parts::readLongs);
         } else if (type == Long.class) {
             return codec((out, value) -> out.writeLong((Long) value), In::readLong);
         } else if (type == Instant.class) {
@@ -50,6 +52,21 @@ final class Parts {
             return codec((out, value) -> out.writeInt((Integer) value), In::readInt);
         }
         return type.isEnum() ? enumeration(type) : (Codec<Object>) Codec.of(type);
+    }
+
+    private static void writeLongs(Out out, long[] values) {
+        out.writeInt(values.length);
+        for (long value : values) {
+            out.writeLong(value);
+        }
+    }
+
+    private static long[] readLongs(In in) {
+        long[] values = new long[in.readCount()];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = in.readLong();
+        }
+        return values;
     }
 
     private static Instant readInstant(In in) {

@@ -16,12 +16,10 @@ import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.WorkingCopy;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -42,6 +40,9 @@ public final class Host implements Node {
     private final Long2ObjectHashMap<Guest> guests = new Long2ObjectHashMap<>();
     private final Map<Long, List<byte[]>> loading = new HashMap<>();
     private final TurnWindow window = new TurnWindow();
+    /** In the order of the unanswered offer. One that was busy stands there as attachment 0, which nobody has. */
+    private List<Guest> offered = List.of();
+
     private @Nullable Link uplink;
     private long term;
     private boolean heardUplink;
@@ -140,18 +141,21 @@ public final class Host implements Node {
         window.reset();
         loading.clear();
         scheduler.forgetMail();
-        Map<Long, Long> turns = new TreeMap<>();
-        for (Guest guest : List.copyOf(guests.values())) {
+        offered = new ArrayList<>(guests.values());
+        long[] pairs = new long[2 * offered.size()];
+        for (int i = 0; i < offered.size(); i++) {
+            Guest guest = offered.get(i);
             if (guest.busy) {
                 drop(guest);
             } else {
                 guest.inbox = null;
                 guest.backlogs = Map.of();
                 guest.timersHeld = false;
-                turns.put(guest.attachment, guest.turns);
+                pairs[2 * i] = guest.attachment;
+                pairs[2 * i + 1] = guest.turns;
             }
         }
-        link.send(new HostFrame.Offer(newTerm, turns));
+        link.send(new HostFrame.Offer(newTerm, pairs));
     }
 
     private void obey(DepotFrame frame) {
@@ -168,7 +172,7 @@ public final class Host implements Node {
                     scheduler.wake(guest);
                 }
             }
-            case DepotFrame.Keep keep -> keep(new HashSet<>(keep.attachments()));
+            case DepotFrame.Keep keep -> keep(BitSet.valueOf(keep.bits()));
             case DepotFrame.Load load -> load(load);
             case DepotFrame.Evict(long attachment) -> {
                 loading.remove(attachment);
@@ -190,14 +194,15 @@ public final class Host implements Node {
         }
     }
 
-    private void keep(Set<Long> kept) {
-        for (Guest guest : List.copyOf(guests.values())) {
-            if (kept.contains(guest.attachment)) {
-                scheduler.wake(guest);
+    private void keep(BitSet kept) {
+        for (int i = 0; i < offered.size(); i++) {
+            if (kept.get(i)) {
+                scheduler.wake(offered.get(i));
             } else {
-                drop(guest);
+                drop(offered.get(i));
             }
         }
+        offered = List.of();
         inSession = true;
         ready.complete(null);
     }

@@ -4,7 +4,6 @@ import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Frame;
-import java.util.List;
 
 /** From a member of a depot to a host. */
 public sealed interface DepotFrame extends Frame {
@@ -40,9 +39,9 @@ public sealed interface DepotFrame extends Frame {
     @Tag(82)
     record Welcome(long term) implements DepotFrame, Barrier {}
 
-    /** The copies that match the committed state. The host drops the rest, and mail starts again from each mailbox's head. */
+    /** A bit for each offered copy that matches the committed state. The host drops the rest, and mail starts again from each mailbox's head. */
     @Tag(83)
-    record Keep(List<Long> attachments) implements DepotFrame, Barrier {}
+    record Keep(byte[] bits) implements DepotFrame, Barrier {}
 
     /** One piece of a {@link WorkingCopy}. An attachment is loaded at most once, ever. */
     @Tag(84)

@@ -5,7 +5,6 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Frame;
 import java.util.List;
-import java.util.Map;
 
 /** From a host to a member of its depot. */
 public sealed interface HostFrame extends Frame {
@@ -18,9 +17,21 @@ public sealed interface HostFrame extends Frame {
         public static final long INTERVAL_NANOS = 400_000_000;
     }
 
-    /** Answers a welcome with the copies that the host would like to keep: each attachment's last turn. */
+    /** Answers a welcome with the copies that the host would like to keep: pairs of an attachment and its last turn. */
     @Tag(71)
-    record Offer(long term, Map<Long, Long> turns) implements HostFrame, Barrier {}
+    record Offer(long term, long[] pairs) implements HostFrame, Barrier {
+        public int copies() {
+            return pairs.length / 2;
+        }
+
+        public long attachment(int copy) {
+            return pairs[2 * copy];
+        }
+
+        public long turns(int copy) {
+            return pairs[2 * copy + 1];
+        }
+    }
 
     /** A turn to commit: the agent's {@code turn}-th, which ran on the state that the one before left. A hop is its last action. */
     @Tag(TURNED)

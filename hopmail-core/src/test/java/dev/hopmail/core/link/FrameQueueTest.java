@@ -11,7 +11,6 @@ import dev.hopmail.core.uplink.DepotFrame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -32,7 +31,9 @@ final class FrameQueueTest {
     }
 
     private static Frame barrier(int number, int bytes) {
-        return new DepotFrame.Keep(Collections.nCopies(bytes, (long) number));
+        byte[] bits = new byte[bytes];
+        bits[0] = (byte) number;
+        return new DepotFrame.Keep(bits);
     }
 
     private static Frame control(int number) {
@@ -42,7 +43,7 @@ final class FrameQueueTest {
     private static int number(Frame frame) {
         return switch (frame) {
             case DepotFrame.Load load -> load.bytes()[0];
-            case DepotFrame.Keep keep -> keep.attachments().getFirst().intValue();
+            case DepotFrame.Keep keep -> keep.bits()[0];
             default -> (int) ((LogFrame) frame).term();
         };
     }

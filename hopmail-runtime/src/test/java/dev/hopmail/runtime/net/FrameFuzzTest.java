@@ -145,6 +145,8 @@ final class FrameFuzzTest {
             byte[] bytes = new byte[random.nextInt(20) == 0 ? 5_000 : random.nextInt(8)];
             random.nextBytes(bytes);
             return bytes;
+        } else if (type == long[].class) {
+            return random.longs(random.nextInt(8)).toArray();
         } else if (type == Slice.class) {
             return Slice.of((byte[]) draw(byte[].class, random));
         } else if (type == Actions.class) {

@@ -18,6 +18,7 @@ import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.WorkingCopy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -144,21 +145,26 @@ public final class HostSessions {
         session.ready = true;
         session.down = false;
         session.missing = false;
-        List<Resident> kept = new ArrayList<>();
-        for (Resident agent : session.agents) {
-            unload(agent);
-            Long turns = offer.turns().get(agent.attachment);
-            if (agent.attachment != 0 && turns != null && turns == agent.turns) {
+        session.agents.forEach(this::unload);
+        BitSet bits = new BitSet(offer.copies());
+        List<Resident> kept = new ArrayList<>(offer.copies());
+        for (int copy = 0; copy < offer.copies(); copy++) {
+            Resident agent = seatedAt(session, offer.attachment(copy));
+            if (agent != null && offer.turns(copy) == agent.turns) {
+                bits.set(copy);
                 kept.add(agent);
-            } else if (!agent.health.isPaused()) {
-                boolean ranThere = lost && !AgentSession.of(agent).parked;
-                session.reloads.add(new DepotRecord.Attach(agent.name, agent.incarnation, agent.attachment, ranThere));
             }
         }
-        session.send(
-                new DepotFrame.Keep(kept.stream().map(agent -> agent.attachment).toList()));
+        session.send(new DepotFrame.Keep(bits.toByteArray()));
         kept.forEach(this::loaded);
-        session.agents.forEach(each);
+        for (Resident agent : session.agents) {
+            AgentSession stay = AgentSession.of(agent);
+            if (!stay.loaded && !agent.health.isPaused()) {
+                boolean ranThere = lost && !stay.parked;
+                session.reloads.add(new DepotRecord.Attach(agent.name, agent.incarnation, agent.attachment, ranThere));
+            }
+            each.accept(agent);
+        }
         reload(session);
     }
 
