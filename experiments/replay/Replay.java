@@ -32,7 +32,7 @@ public final class Replay {
 
     public static void main(String[] args) {
         boolean steady = args[0].equals("steady");
-        int state = steady ? 4096 : 64, entries = 8_000;
+        int state = steady ? 4096 : 64, entries = Integer.getInteger("entries", 8_000);
         LEADER.rules.format = Codec.FORMAT;
         // Every third agent lives here.
         for (int i = 0; i < AGENTS; i++) {
@@ -87,12 +87,18 @@ public final class Replay {
             DepotMachine follower = new DepotMachine(new Follower());
             LOG.subList(0, half).forEach(entry -> apply(follower, entry));
             long cpu = threads.getCurrentThreadCpuTime(), allocated = threads.getCurrentThreadAllocatedBytes();
-            LOG.subList(half, LOG.size()).forEach(entry -> apply(follower, entry));
+            // On a shared machine, the quickest fiftieth is the nearest to a quiet core's time.
+            long best = Long.MAX_VALUE;
+            for (int part = 0; part < 50; part++) {
+                long start = System.nanoTime();
+                LOG.subList(half + part * entries / 50, half + (part + 1) * entries / 50).forEach(entry -> apply(follower, entry));
+                best = Math.min(best, System.nanoTime() - start);
+            }
             long applied = threads.getCurrentThreadCpuTime();
             allocated = threads.getCurrentThreadAllocatedBytes() - allocated - bytes;
             long snapshot = 0;
             for (Iterator<byte[]> chunks = follower.rules.state.snapshot(1 << 16); chunks.hasNext(); ) snapshot += chunks.next().length;
-            System.out.printf("%d ns, %d B allocated, %d B of log; snapshot %d ms, %d B an agent%n", (applied - cpu) / messages, allocated / messages,
+            System.out.printf("%d ns, at best %d, %d B allocated, %d B of log; snapshot %d ms, %d B an agent%n", (applied - cpu) / messages, 50 * best / messages, allocated / messages,
                     bytes / messages, (threads.getCurrentThreadCpuTime() - applied) / 1_000_000, snapshot / AGENTS);
         }
     }

@@ -126,32 +126,43 @@ public final class In {
     }
 
     public long readLong() {
-        int first = readByte();
-        return first < 0x80 ? (first >>> 1) ^ -(first & 1) : readLongAfter(first);
+        int at = position;
+        int first = at < end ? buffer[at] : -1;
+        if (first < 0) {
+            return readLongOfManyBytes();
+        }
+        position = at + 1;
+        return (first >>> 1) ^ -(first & 1);
     }
 
-    private long readLongAfter(int first) {
-        long value = first & 0x7F;
-        for (int shift = 7; shift < 64; shift += 7) {
-            int next = readByte();
+    private long readLongOfManyBytes() {
+        byte[] bytes = buffer;
+        long value = 0;
+        for (int at = position, shift = 0; at < end && shift < Long.SIZE; at++, shift += 7) {
+            int next = bytes[at];
             value |= (long) (next & 0x7F) << shift;
-            if (next < 0x80) {
+            if (next >= 0) {
                 if (next == 0 || (shift == 63 && next > 1)) {
                     throw new MalformedException("a number has bits to spare");
                 }
+                position = at + 1;
                 return (value >>> 1) ^ -(value & 1);
             }
         }
-        throw new MalformedException("a number is longer than 10 bytes");
+        throw new MalformedException(remaining() < 10 ? "the record ends early" : "a number is longer than 10 bytes");
     }
 
     /** Reads a length or a count, which cannot exceed the bytes that remain. */
     public int readCount() {
-        int count = readInt();
+        long count = readLong();
         if (count < 0 || count > end - position) {
-            throw new MalformedException("a length of " + count + " with " + (end - position) + " bytes left");
+            throw badCount(count);
         }
-        return count;
+        return (int) count;
+    }
+
+    private MalformedException badCount(long count) {
+        return new MalformedException("a length of " + count + " with " + remaining() + " bytes left");
     }
 
     public byte[] readBytes() {

@@ -7,7 +7,6 @@ import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.node.Invariant;
-import dev.hopmail.core.store.Bytes;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.store.NameTables;
 import java.util.Map;
@@ -81,7 +80,7 @@ public final class Lanes {
     }
 
     private long lastOf(int lane) {
-        return Bytes.longAt(tables().array(agent.lanes), tables().dataFrom(agent.lanes, lane));
+        return tables().number(agent.lanes, lane);
     }
 
     /**
@@ -130,7 +129,7 @@ public final class Lanes {
             agent.store.lanes++;
             lane = tables().find(agent.lanes, sender);
         }
-        Bytes.putLong(tables().array(agent.lanes), tables().dataFrom(agent.lanes, lane), seq);
+        tables().setNumber(agent.lanes, lane, seq);
     }
 
     /** Forgets a lane if its sender has settled all of it, and says whether it did. */
@@ -169,14 +168,14 @@ public final class Lanes {
         return last(Name.of(sender));
     }
 
-    /** As {@link NameTables#peekSlot}. */
-    public long peekSlot(int senderHash) {
-        return tables().peekSlot(agent.lanes, senderHash);
+    /** As {@link NameTables#foreseeSlot}. */
+    public void foreseeSlot(int senderHash) {
+        tables().foreseeSlot(agent.lanes, senderHash);
     }
 
-    /** As {@link NameTables#peekItem}. */
-    public long peekEntry(int senderHash) {
-        return tables().peekItem(agent.lanes, senderHash);
+    /** As {@link NameTables#foreseeItem}. */
+    public void foreseeLane(int senderHash) {
+        tables().foreseeItem(agent.lanes, senderHash);
     }
 
     /** Frees its block, when its agent leaves. */

@@ -225,9 +225,9 @@ public final class Mailbox {
         return agent.taken;
     }
 
-    /** Brings the oldest entry into the cache. The result means nothing. */
-    public long peek() {
-        return arena().peek(agent.oldestEntry, 0) + (long) arena().peek(agent.oldestEntry, Arena.UNIT_BYTES - 1);
+    /** As {@link Arena#foresee}, for the oldest entry. */
+    public void foresee() {
+        StoredEntry.foresee(arena(), agent.oldestEntry);
     }
 
     public boolean full() {

@@ -336,13 +336,9 @@ public final class Outbox {
         return letters().mapToLong(StoredEntry::length).sum();
     }
 
-    /** Brings its oldest listed letter into the cache, and a lone queue. The result means nothing. */
-    public long peek() {
-        return arena().peek(agent.oldestListed, 0)
-                + (long) arena().peek(agent.oldestListed, Arena.UNIT_BYTES - 1)
-                + (agent.queues != Slab.NONE && agent.store.slab.get(agent.queues) instanceof ReceiverQueue lone
-                        ? lone.peek()
-                        : 0);
+    /** As {@link Arena#foresee}, for the oldest listed letter. */
+    public void foresee() {
+        StoredEntry.foresee(arena(), agent.oldestListed);
     }
 
     /** False only if no queue is {@link ReceiverQueue#backlogged}. */

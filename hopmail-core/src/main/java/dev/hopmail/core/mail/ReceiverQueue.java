@@ -120,11 +120,6 @@ public final class ReceiverQueue {
         return low;
     }
 
-    /** Brings its oldest letter and its tracker into the cache. The result means nothing. */
-    long peek() {
-        return bytes(0) + (tracker == null ? 0 : tracker.peek());
-    }
-
     public String receiver() {
         return receiver;
     }

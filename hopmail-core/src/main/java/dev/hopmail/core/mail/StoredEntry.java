@@ -95,6 +95,14 @@ public final class StoredEntry {
         return arena.move(address, new StoredEntry(arena, address).length());
     }
 
+    /** As {@link Arena#foresee}, for all but the content of a block, if there is one. */
+    static void foresee(Arena arena, int address) {
+        if (address != Arena.NONE) {
+            arena.foresee(address, 0);
+            arena.foresee(address, PEER + Long.BYTES);
+        }
+    }
+
     private int at(int field) {
         return Arena.offset(address) + field;
     }

@@ -33,6 +33,7 @@ public final class Arena {
     private static final int OFFSET_BITS = 10;
     private static final int PAGE_UNITS = 1 << OFFSET_BITS;
     private static final int SPARE_PAGES = 16;
+    private static final int MOST_FORESEEN = 1_024;
     private static final byte[] FREED = {};
 
     private static final class Page {
@@ -86,6 +87,11 @@ public final class Arena {
 
     private final ArrayDeque<byte[]> spare = new ArrayDeque<>();
 
+    /** An array's number over a place in it. */
+    private final long[] foreseen = new long[MOST_FORESEEN];
+
+    private int foreseenCount;
+
     private long reservedBytes;
     private long usedBytes;
     private long freeBytes;
@@ -104,11 +110,28 @@ public final class Arena {
         return (address & (PAGE_UNITS - 1)) * UNIT_BYTES;
     }
 
-    /** Brings that byte of a block into the cache. It may lie past the block's end. The result means nothing. */
-    public int peek(int address, int at) {
-        byte[] array = array(address);
-        // A branch, so that the read need not wait for the array's length.
-        return offset(address) + at < array.length ? array[offset(address) + at] : 0;
+    /** Notes a byte of a block for {@link #readAhead}. It may lie past the block's end. */
+    public void foresee(int address, int at) {
+        foreseen[foreseenCount++ & (MOST_FORESEEN - 1)] =
+                (long) (address >>> OFFSET_BITS) << Integer.SIZE | (offset(address) + at);
+    }
+
+    /**
+     * Brings the bytes that have been foreseen into the cache. The loop is so short that the processor has dozens of its
+     * reads under way at once. The result means nothing.
+     */
+    public int readAhead() {
+        int sum = 0;
+        for (int i = 0, count = Math.min(foreseenCount, MOST_FORESEEN); i < count; i++) {
+            byte[] array = arrays[(int) (foreseen[i] >>> Integer.SIZE)];
+            int at = (int) foreseen[i];
+            // A branch, so that the read need not wait for the array's length.
+            if (at < array.length) {
+                sum += array[at];
+            }
+        }
+        foreseenCount = 0;
+        return sum;
     }
 
     /** Whether such a block is a whole array, which is never used again once it has been freed. */

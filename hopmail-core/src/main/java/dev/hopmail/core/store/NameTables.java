@@ -39,6 +39,9 @@ public final class NameTables {
     private static final int MOST_INLINE_BYTES = 64;
     private static final int MOST_WITHOUT_SLOTS = 4;
     private static final int ROOM_ALLOWED = 256;
+    // How far to read ahead.
+    private static final int SMALL_TABLE_BYTES = 3 * Arena.UNIT_BYTES;
+    private static final int USUAL_ITEM_BYTES = 24;
 
     private final Arena arena;
 
@@ -129,44 +132,80 @@ public final class NameTables {
 
     /** The item with that name, or {@link #ABSENT}. */
     public int find(long table, Name name) {
-        int item = latest(table, name);
-        return item != ABSENT && isLive(array(table), item) ? item : ABSENT;
+        return find(array(table), table, name);
+    }
+
+    private static int find(byte[] array, long table, Name name) {
+        int item = latest(array, table, name);
+        return item != ABSENT && isLive(array, item) ? item : ABSENT;
     }
 
     /** The only item with that name that can be live. */
-    private int latest(long table, Name name) {
-        byte[] array = array(table);
-        if (slots(table) > 0) {
-            int slot = Bytes.intAt(array, slotOf(table, name));
-            return slot == 0 ? ABSENT : start(table) + (slot & offsetMask(table));
+    private static int latest(byte[] array, long table, Name name) {
+        int start = start(table);
+        if (slots(table) == 0) {
+            return latestAmong(array, start + SLOTS, start + Bytes.intAt(array, start + END), name);
         }
+        int slot = Bytes.intAt(array, slotOf(array, table, name));
+        return slot == 0 ? ABSENT : start + (slot & offsetMask(table));
+    }
+
+    private static int latestAmong(byte[] array, int from, int end, Name name) {
         int found = ABSENT;
-        for (int item = itemsFrom(table), end = start(table) + field(table, END);
-                item < end;
-                item += itemBytes(array, item)) {
-            if (name.is(array, item + ITEM_NAME, nameLength(array, item))) {
-                found = item;
-                if (isLive(array, item)) {
-                    break;
+        for (int item = from; item < end; ) {
+            int lengthAndLive = Bytes.intAt(array, item);
+            if (name.is(array, item + ITEM_NAME, lengthAndLive >>> 1)) {
+                if ((lengthAndLive & LIVE) != 0) {
+                    return item;
                 }
+                found = item;
             }
+            item += itemBytes(lengthAndLive >>> 1, dataLength(array, item));
         }
         return found;
     }
 
     /** Where the name's slot is, or the free one where it would go. */
-    private int slotOf(long table, Name name) {
-        byte[] array = array(table);
+    private static int slotOf(byte[] array, long table, Name name) {
+        int start = start(table);
         int hash = Probing.hash(name.hash());
+        int lastIndex = slots(table) - 1;
         int mask = offsetMask(table);
         for (int index = hash; ; index++) {
-            int slot = Bytes.intAt(array, slotAt(table, index));
-            int item = start(table) + (slot & mask);
+            int at = start + SLOTS + Integer.BYTES * (index & lastIndex);
+            int slot = Bytes.intAt(array, at);
+            int item = start + (slot & mask);
             if (slot == 0
                     || (((slot ^ hash) & ~mask) == 0 && name.is(array, item + ITEM_NAME, nameLength(array, item)))) {
-                return slotAt(table, index);
+                return at;
             }
         }
+    }
+
+    /** Copies a range into a name's data, if it has data that reaches so far. Beyond it lies another agent's. */
+    public void overwrite(long table, Name name, int offset, byte[] source, int from, int length) {
+        byte[] array = array(table);
+        int item = find(array, table, name);
+        if (item == ABSENT || offset < 0 || offset > dataLength(array, item) - length) {
+            return;
+        }
+        int block = dataBlock(array, item);
+        if (block == Arena.NONE) {
+            System.arraycopy(source, from, array, afterName(array, item) + offset, length);
+        } else {
+            System.arraycopy(source, from, arena.array(block), Arena.offset(block) + offset, length);
+        }
+    }
+
+    /** The data of an item that has eight bytes. */
+    public long number(long table, int item) {
+        byte[] array = array(table);
+        return Bytes.longAt(array, afterName(array, item));
+    }
+
+    public void setNumber(long table, int item, long number) {
+        byte[] array = array(table);
+        Bytes.putLong(array, afterName(array, item), number);
     }
 
     /** The address of its data's own block, or {@link Arena#NONE} if that lies in the table. */
@@ -183,7 +222,7 @@ public final class NameTables {
         return block == Arena.NONE ? array(table) : arena.array(block);
     }
 
-    /** Where the item's data starts in its {@link #dataArray}. It may be changed in place. */
+    /** Where the item's data starts in its {@link #dataArray}. */
     public int dataFrom(long table, int item) {
         int block = dataBlock(array(table), item);
         return block == Arena.NONE ? afterName(array(table), item) : Arena.offset(block);
@@ -202,7 +241,7 @@ public final class NameTables {
     /** Gives a name a copy of that range, which must not lie in this table. */
     public long put(long table, Name name, byte[] source, int from, int length) {
         int bytes = itemBytes(name.length(), length);
-        int item = latest(table, name);
+        int item = latest(array(table), table, name);
         if (item != ABSENT && isLive(array(table), item)) {
             kill(table, item);
         }
@@ -232,7 +271,10 @@ public final class NameTables {
         int offset = field(table, END);
         name.copyTo(array(table), start(table) + offset + ITEM_NAME);
         if (slots(table) > 0) {
-            Bytes.putInt(array(table), slotOf(table, name), (Probing.hash(name.hash()) & ~offsetMask(table)) | offset);
+            Bytes.putInt(
+                    array(table),
+                    slotOf(array(table), table, name),
+                    (Probing.hash(name.hash()) & ~offsetMask(table)) | offset);
         }
         addTo(table, END, bytes);
         addTo(table, ALL_ITEMS, 1);
@@ -356,24 +398,26 @@ public final class NameTables {
         return bytes;
     }
 
-    /** Brings the slot of the name with that hash into the cache, or all of a small table. The result means nothing. */
-    public int peekSlot(long table, int nameHash) {
-        if (slots(table) > 0) {
-            return array(table)[slotAt(table, Probing.hash(nameHash))];
-        }
-        int last = Math.min(offsetMask(table), 3 * Arena.UNIT_BYTES - 1);
+    /** As {@link Arena#foresee}, for the slot of the name with that hash, or for all of a small table. */
+    public void foreseeSlot(long table, int nameHash) {
         int address = address(table);
-        return arena.peek(address, 0)
-                + arena.peek(address, last / 3)
-                + arena.peek(address, last - last / 3)
-                + arena.peek(address, last);
+        if (slots(table) > 0) {
+            arena.foresee(address, slotAt(table, Probing.hash(nameHash)) - start(table));
+            return;
+        }
+        int last = Math.min(offsetMask(table), SMALL_TABLE_BYTES - 1);
+        for (int at = 0; at < last; at += Arena.UNIT_BYTES) {
+            arena.foresee(address, at);
+        }
+        arena.foresee(address, last);
     }
 
-    /** The same for its item once its slot is there, or for the block's start if it has none. */
-    public int peekItem(long table, int nameHash) {
-        int offset = slots(table) == 0
-                ? 0
-                : Bytes.intAt(array(table), slotAt(table, Probing.hash(nameHash))) & offsetMask(table);
-        return arena.peek(address(table), offset) + arena.peek(address(table), offset + 3 * Long.BYTES - 1);
+    /** The same for its item once its slot has been read, or for the block's start if it has none. */
+    public void foreseeItem(long table, int nameHash) {
+        if (slots(table) > 0) {
+            int offset = Bytes.intAt(array(table), slotAt(table, Probing.hash(nameHash))) & offsetMask(table);
+            arena.foresee(address(table), offset);
+            arena.foresee(address(table), offset + USUAL_ITEM_BYTES - 1);
+        }
     }
 }

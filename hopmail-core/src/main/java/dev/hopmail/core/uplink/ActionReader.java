@@ -145,12 +145,7 @@ public final class ActionReader {
     /** Gives where the text starts. */
     private int readText() {
         int from = in.skipBytes();
-        byte[] bytes = in.array();
-        boolean printable = in.position() - from <= Limits.NAME_CHARS;
-        for (int at = from; printable && at < in.position(); at++) {
-            printable = bytes[at] >= ' ' && bytes[at] <= '~';
-        }
-        plain &= printable;
+        plain &= in.position() - from <= Limits.NAME_CHARS && Name.isPlain(in.array(), from, in.position());
         return from;
     }
 

@@ -33,6 +33,8 @@ public final class Lookahead {
 
     private static final int VALUES = 32;
     private static final int TIMER = 64;
+    /** It gets a letter from the agent of the visit before, which needs that one's name. */
+    private static final int FROM_PREVIOUS = 128;
 
     private static final int MOST_VISITS = 2 * WIDTH;
 
@@ -45,19 +47,14 @@ public final class Lookahead {
     private final long[] keys = new long[MOST_VISITS];
     /** The hash of a lane's sender, or of a timer's name. */
     private final int[] inputHashes = new int[MOST_VISITS];
-    /** Of a turn: the first key that it writes, and its place in the window. */
-    private final int[] keyHashes = new int[MOST_VISITS];
-
+    /** A turn's place in its window. */
     private final int[] records = new int[MOST_VISITS];
+
     private int visits;
 
     // The names whose hints a leader will use.
     private final int[] hintHashes = new int[MOST_VISITS];
     private int hints;
-
-    // Where patches go, in values that have blocks of their own.
-    private final int[] patchBlocks = new int[MOST_VISITS];
-    private final int[] patchOffsets = new int[MOST_VISITS];
 
     // Stored, so that the compiler keeps the reads.
     long sink;
@@ -82,7 +79,7 @@ public final class Lookahead {
     /** Makes the visits that have been planned. */
     public void read() {
         if (visits > 1) {
-            readAgents();
+            readAgents(null);
         }
         visits = 0;
         hints = 0;
@@ -117,7 +114,7 @@ public final class Lookahead {
             }
         }
         if (visits > 1) {
-            sink += readPatched(readAgents(), window);
+            readAgents(window);
         }
         visits = 0;
         hints = 0;
@@ -125,23 +122,12 @@ public final class Lookahead {
 
     private void planTurn(ParsedRecord turn, int session) {
         int parts = session | (turn.inputKind() == Input.Kind.TIMER ? TIMER : turn.unsaved ? LANE : MAILBOX);
-        ParsedAction send = null;
-        for (int i = turn.actionCount - 1; i >= 0; i--) {
-            ParsedAction action = turn.action(i);
-            ActionReader.Kind kind = action.kind();
-            if (kind == ActionReader.Kind.PUT || kind == ActionReader.Kind.PATCH) {
-                parts |= VALUES;
-                keyHashes[visits] = action.nameHash;
-            } else if (kind == ActionReader.Kind.SEND) {
-                parts |= OUTBOX;
-                send = action;
-            }
-        }
-        visit(turn.attachment, parts, turn.keyHash);
-        if (send != null) {
-            visit(send.nameHash, NAME | session, 0);
+        visit(turn.attachment, parts | (turn.write < 0 ? 0 : VALUES) | (turn.send < 0 ? 0 : OUTBOX), turn.keyHash);
+        if (turn.send >= 0) {
+            int receiverHash = turn.action(turn.send).nameHash;
+            visit(receiverHash, NAME | FROM_PREVIOUS | session, 0);
             if (session != 0) {
-                hint(send.nameHash);
+                hint(receiverHash);
             }
         }
     }
@@ -163,13 +149,22 @@ public final class Lookahead {
         visit(envelope.to().hashCode(), NAME | parts, senderHash);
     }
 
-    private @Nullable Object[] readAgents() {
+    private void readAgents(@Nullable RecordWindow window) {
         sink += readIndexes();
         @Nullable Object[] agents = find();
         sink += readHeaders(agents);
-        sink += readParts(agents);
-        sink += readLanes(agents);
-        return agents;
+        for (int i = 0; i < agents.length; i++) {
+            if (agents[i] instanceof Resident agent) {
+                foreseeBlocks(agent, i, window);
+            }
+        }
+        sink += arena.readAhead() + readNamesAndSessions(agents);
+        for (int i = 0; i < agents.length; i++) {
+            if (agents[i] instanceof Resident agent) {
+                foreseeItems(agent, i, window);
+            }
+        }
+        sink += arena.readAhead() + (rules.listening() ? readSessionsMail(agents) : 0);
     }
 
     private long readIndexes() {
@@ -203,53 +198,57 @@ public final class Lookahead {
         return sum;
     }
 
-    private long readParts(@Nullable Object[] agents) {
+    private void foreseeBlocks(Resident agent, int visit, @Nullable RecordWindow window) {
+        int need = needs[visit];
+        if ((need & LANE) != 0) {
+            agent.lanes().foreseeSlot(inputHashes[visit]);
+        } else if ((need & MAILBOX) != 0) {
+            agent.mailbox().foresee();
+        } else if ((need & TIMER) != 0) {
+            agent.memory().foreseeTimer(inputHashes[visit]);
+        }
+        if ((need & OUTBOX) != 0) {
+            agent.outbox().foresee();
+        }
+        if ((need & VALUES) != 0 && window != null) {
+            ParsedRecord turn = window.record(records[visit]);
+            agent.memory().foreseeValue(turn.action(turn.write).nameHash);
+        }
+    }
+
+    private void foreseeItems(Resident agent, int visit, @Nullable RecordWindow window) {
+        if ((needs[visit] & LANE) != 0) {
+            agent.lanes().foreseeLane(inputHashes[visit]);
+        }
+        if ((needs[visit] & VALUES) != 0 && window != null && !agent.memory().isSmall()) {
+            ParsedRecord turn = window.record(records[visit]);
+            ParsedAction write = turn.action(turn.write);
+            int offset = write.kind() == ActionReader.Kind.PATCH ? Math.clamp(write.offset, 0, Limits.STATE_BYTES) : 0;
+            int block = agent.memory().blockOf(window.name(write));
+            arena.foresee(block, offset);
+            arena.foresee(block, offset + write.dataLength - Integer.signum(write.dataLength));
+        }
+    }
+
+    private long readNamesAndSessions(@Nullable Object[] agents) {
         long sum = 0;
         for (int i = 0; i < agents.length; i++) {
             if (agents[i] instanceof Resident agent) {
                 int need = needs[i];
-                sum += (need & (NAME | VALUES)) == 0 ? 0 : agent.peekName();
-                sum += (need & MAILBOX) == 0 ? 0 : agent.mailbox().peek();
-                sum += (need & OUTBOX) == 0 ? 0 : agent.outbox().peek();
-                sum += (need & LANE) == 0 ? 0 : agent.lanes().peekSlot(inputHashes[i]);
-                sum += (need & VALUES) == 0 ? 0 : agent.memory().peekValues(keyHashes[i]);
-                sum += (need & TIMER) == 0 ? 0 : agent.memory().peekTimers(inputHashes[i]);
+                sum += (need & NAME) == 0 ? 0 : agent.peekName();
+                sum += (need & FROM_PREVIOUS) != 0 && agents[i - 1] instanceof Resident sender ? sender.peekName() : 0;
                 sum += (need & SESSION) == 0 || agent.session == null ? 0 : agent.session.peekHeader();
             }
         }
         return sum;
     }
 
-    private long readLanes(@Nullable Object[] agents) {
+    private long readSessionsMail(@Nullable Object[] agents) {
         long sum = 0;
         for (int i = 0; i < agents.length; i++) {
-            if (agents[i] instanceof Resident agent) {
-                sum += (needs[i] & LANE) == 0 ? 0 : agent.lanes().peekEntry(inputHashes[i]);
-                sum += (needs[i] & SESSION) == 0 || agent.session == null ? 0 : agent.session.peekQueues();
+            if ((needs[i] & SESSION) != 0 && agents[i] instanceof Resident agent && agent.session != null) {
+                sum += agent.session.peekQueues();
             }
-        }
-        return sum;
-    }
-
-    private long readPatched(@Nullable Object[] agents, RecordWindow window) {
-        int patches = 0;
-        for (int i = 0; i < agents.length; i++) {
-            if ((needs[i] & VALUES) != 0
-                    && agents[i] instanceof Resident agent
-                    && !agent.memory().isSmall()) {
-                ParsedRecord turn = window.record(records[i]);
-                for (int next = 0; next < turn.actionCount && patches < MOST_VISITS; next++) {
-                    ParsedAction action = turn.action(next);
-                    if (action.kind() == ActionReader.Kind.PATCH) {
-                        patchBlocks[patches] = agent.memory().blockOf(window.name(action));
-                        patchOffsets[patches++] = Math.clamp(action.offset, 0, Limits.STATE_BYTES);
-                    }
-                }
-            }
-        }
-        long sum = 0;
-        for (int i = 0; i < patches; i++) {
-            sum += arena.peek(patchBlocks[i], patchOffsets[i]);
         }
         return sum;
     }

@@ -47,17 +47,20 @@ final class ParsedRecord {
     int actionCount;
     /** Whether each action is a put, a patch, a timer, a note or a send, and was read in place. */
     boolean plain;
+    // For reading ahead: the places among its actions of a put or a patch, and of a send, or -1.
+    int write;
+    int send;
 
     ParsedRecord(RecordWindow window) {
         this.window = window;
     }
 
-    /** Passes over its key, and says whether that is ASCII. Other text is decoded, since it may not be well-formed. */
+    /** Passes over its key, and says whether that is printable ASCII. Other text is decoded, since it may not be well-formed. */
     boolean readKey(In in) {
         keyFrom = in.skipBytes();
         keyEnd = in.position();
         keyHash = Name.hash(in.array(), keyFrom, keyEnd);
-        return Name.isAscii(in.array(), keyFrom, keyEnd);
+        return Name.isPlain(in.array(), keyFrom, keyEnd);
     }
 
     /** Valid until this is next called on any record of its window. */

@@ -91,20 +91,31 @@ final class RecordWindow {
         turn.actionsFrom = in.position();
         turn.firstAction = actionCount;
         turn.plain = true;
+        turn.write = -1;
+        turn.send = -1;
         reader.open(bytes, in.position(), in.remaining());
         while (reader.next()) {
             if (actionCount == actions.length) {
-                actions = Arrays.copyOf(actions, 2 * actionCount + 4);
-                for (int i = actionCount; i < actions.length; i++) {
-                    actions[i] = new ParsedAction();
-                }
+                growActions();
+            }
+            switch (reader.kind()) {
+                case PUT, PATCH -> turn.write = turn.write < 0 ? actionCount - turn.firstAction : turn.write;
+                case SEND -> turn.send = actionCount - turn.firstAction;
+                case OTHER -> turn.plain = false;
+                case SET_TIMER, NOTE -> {}
             }
             reader.describeIn(actions[actionCount++]);
-            turn.plain &= reader.kind() != ActionReader.Kind.OTHER;
         }
         turn.actionCount = actionCount - turn.firstAction;
         turn.actionsEnd = reader.position();
         in.seek(turn.actionsEnd);
+    }
+
+    private void growActions() {
+        actions = Arrays.copyOf(actions, 2 * actionCount + 4);
+        for (int i = actionCount; i < actions.length; i++) {
+            actions[i] = new ParsedAction();
+        }
     }
 
     int size() {

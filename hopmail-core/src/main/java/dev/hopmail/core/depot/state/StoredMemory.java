@@ -100,7 +100,7 @@ public final class StoredMemory implements MemorySizes {
     void put(Name key, byte[] source, int from, int length) {
         int item = tables().find(agent.values, key);
         if (item != ABSENT && tables().dataLength(agent.values, item) == length) {
-            write(item, 0, source, from, length);
+            patch(key, 0, source, from, length);
             return;
         }
         if (item != ABSENT) {
@@ -110,19 +110,9 @@ public final class StoredMemory implements MemorySizes {
         count(key, length, 1);
     }
 
-    /** Copies that range into a value. */
+    /** Copies that range into a value. A sound host has checked the range, and a faulty one's patch does nothing. */
     void patch(Name key, int offset, byte[] source, int from, int length) {
-        int item = tables().find(agent.values, key);
-        // A sound host has checked the range. A faulty one must not reach the block beside it, which is another
-        // agent's.
-        if (item != ABSENT && offset >= 0 && offset <= tables().dataLength(agent.values, item) - length) {
-            write(item, offset, source, from, length);
-        }
-    }
-
-    private void write(int item, int offset, byte[] source, int from, int length) {
-        byte[] target = tables().dataArray(agent.values, item);
-        System.arraycopy(source, from, target, tables().dataFrom(agent.values, item) + offset, length);
+        tables().overwrite(agent.values, key, offset, source, from, length);
     }
 
     private void remove(Name key) {
@@ -259,14 +249,14 @@ public final class StoredMemory implements MemorySizes {
         return tables().usedBytes(agent.values) + tables().usedBytes(agent.timers);
     }
 
-    /** Brings the table of values into the cache, as far as it holds the key with that hash. The result means nothing. */
-    long peekValues(int keyHash) {
-        return tables().peekSlot(agent.values, keyHash);
+    /** As {@link NameTables#foreseeSlot}. */
+    void foreseeValue(int keyHash) {
+        tables().foreseeSlot(agent.values, keyHash);
     }
 
     /** The same for a timer. */
-    long peekTimers(int nameHash) {
-        return tables().peekSlot(agent.timers, nameHash);
+    void foreseeTimer(int nameHash) {
+        tables().foreseeSlot(agent.timers, nameHash);
     }
 
     boolean isSmall() {
