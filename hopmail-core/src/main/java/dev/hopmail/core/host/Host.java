@@ -216,6 +216,8 @@ public final class Host implements Node {
                     new Guest(load.attachment(), Codec.of(WorkingCopy.class).decode(Pieces.join(pieces)));
             Invariant.check(guests.put(guest.attachment, guest) == null, "an attachment is loaded at most once");
             scheduler.wake(guest);
+        } else {
+            send(new HostFrame.TookPiece(load.attachment()));
         }
     }
 

@@ -124,4 +124,8 @@ public sealed interface HostFrame extends Frame {
             return attachment;
         }
     }
+
+    /** A piece of a working copy has come, and was not the last. The next may follow at once. */
+    @Tag(77)
+    record TookPiece(long attachment) implements HostFrame, Control {}
 }

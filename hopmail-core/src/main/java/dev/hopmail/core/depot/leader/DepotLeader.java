@@ -327,6 +327,7 @@ public final class DepotLeader implements DepotEvents {
                     context.propose(new DepotRecord.Attach(agent.name, agent.incarnation, attachment, false));
                 }
             }
+            case HostFrame.TookPiece(long attachment) -> hosts.tookPiece(session, attachment);
             case HostFrame.Starting starting -> {
                 if (hosts.seatedAt(session, starting.attachment()) != null) {
                     context.propose(new DepotRecord.Start(starting));

@@ -20,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,9 @@ public final class HostSessions {
     private static final long RECONCILING_PAUSE_NANOS = 200_000;
     private static final int RELOADS_PER_TICK = 256;
     private static final int RELOAD_BACKLOG_BYTES = 2 << 20;
-    // About 350 Mbit/s. Faster, the pieces queue below the socket, where every other link of the server waits too.
+    // About 350 Mbit/s. Faster, pieces that the host has yet to take could queue below the socket, where every other
+    // link
+    // of the server waits too.
     private static final long PIECE_NANOS = 3_000_000;
     private static final int PIECES_AT_ONCE = 4;
     private static final long RETRY_NANOS = 200_000_000;
@@ -49,6 +52,8 @@ public final class HostSessions {
     private final ArrayDeque<IntSupplier> offers = new ArrayDeque<>();
     private final Name sender = new Name();
     private final FrameDraft delivery = new FrameDraft(Frame.Priority.ORDINARY, false);
+    // Those of more than one piece, by attachment.
+    private final Map<Long, Loading> loadings = new HashMap<>();
     private int reconciledSincePause;
 
     public HostSessions(
@@ -204,7 +209,17 @@ public final class HostSessions {
         }
     }
 
-    /** A working copy on its way: at a steady rate and only onto an idle link, so that it delays nobody's mail. */
+    public void tookPiece(HostSession session, long attachment) {
+        Loading loading = loadings.get(attachment);
+        if (loading != null && loading.session == session) {
+            loading.taken();
+        }
+    }
+
+    /**
+     * A working copy on its way. So that it delays nobody's mail, a piece goes only when the host has taken all those
+     * before it, or else at a steady rate and onto an idle link.
+     */
     private final class Loading {
         private final Resident agent;
         private final long attachment;
@@ -213,6 +228,7 @@ public final class HostSessions {
         private final Pieces pieces;
         private final long startNanos = context.env().nanos();
         private int sent;
+        private int taken;
 
         Loading(Resident agent, HostSession session, Uplinks.Uplink uplink, Pieces pieces) {
             this.agent = agent;
@@ -223,26 +239,43 @@ public final class HostSessions {
         }
 
         void proceed() {
-            AgentSession stay = (AgentSession) agent.session;
-            if (stay == null
-                    || stay.host != session
-                    || agent.attachment != attachment
-                    || session.uplink != uplink
-                    || !uplink.open) {
+            if (!wanted()) {
+                loadings.remove(attachment, this);
                 return;
             }
             if (sent == 0 || uplink.link.backlogBytes() < context.tuning().pieceBytes()) {
                 // A busy leader comes by late, and makes up for it.
                 long due = 1 + (context.env().nanos() - startNanos) / PIECE_NANOS;
-                long upTo = Math.min(pieces.count(), Math.clamp(due, sent + 1L, (long) sent + PIECES_AT_ONCE));
-                for (; sent < upTo; sent++) {
-                    session.send(new DepotFrame.Load(attachment, sent == pieces.count() - 1, pieces.get(sent)));
-                }
+                sendUpTo(Math.clamp(due, sent + 1L, (long) sent + PIECES_AT_ONCE));
+            }
+            if (sent < pieces.count()) {
+                loadings.put(attachment, this);
+                context.env().schedule(PIECE_NANOS, this::proceed);
+            }
+        }
+
+        void taken() {
+            if (++taken == sent && wanted()) {
+                sendUpTo(sent + 1L);
+            }
+        }
+
+        private boolean wanted() {
+            return sent < pieces.count()
+                    && agent.session instanceof AgentSession stay
+                    && stay.host == session
+                    && agent.attachment == attachment
+                    && session.uplink == uplink
+                    && uplink.open;
+        }
+
+        private void sendUpTo(long count) {
+            for (; sent < Math.min(count, pieces.count()); sent++) {
+                session.send(new DepotFrame.Load(attachment, sent == pieces.count() - 1, pieces.get(sent)));
             }
             if (sent == pieces.count()) {
+                loadings.remove(attachment);
                 loaded(agent);
-            } else {
-                context.env().schedule(PIECE_NANOS, this::proceed);
             }
         }
     }
