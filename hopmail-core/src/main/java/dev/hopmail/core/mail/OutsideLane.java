@@ -87,15 +87,27 @@ public final class OutsideLane {
 
     /** Records how far an entry has come. */
     public void reached(long entry, Stage stage, @Nullable Payload reply) {
-        for (int i = 0; i < window.size() && window.get(i).entry() <= entry; i++) {
-            if (window.get(i).entry() == entry) {
-                set(i, new Slot(entry, window.get(i).digest(), stage, reply));
-                if (reply != null) {
-                    forgetOldReplies(i);
-                }
-                return;
+        int index = firstFrom(entry);
+        if (index < window.size() && window.get(index).entry() == entry) {
+            set(index, new Slot(entry, window.get(index).digest(), stage, reply));
+            if (reply != null && replyFootprint > REPLY_BYTES) {
+                forgetOldReplies(index);
             }
         }
+    }
+
+    /** The place of the first slot whose entry is that one or a later one. */
+    private int firstFrom(long entry) {
+        int low = 0;
+        for (int high = window.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (window.get(middle).entry() < entry) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     /** Its agent's mailbox has been purged. */
