@@ -16,6 +16,8 @@ public final class BenchAgent implements Agent {
     public static final String TYPE = "BenchAgent";
 
     private final Supplier<Surroundings> surroundings;
+    private String name = "";
+    private int number;
 
     public BenchAgent() {
         this(Noticeboard::ofThisHost);
@@ -26,7 +28,11 @@ public final class BenchAgent implements Agent {
     }
 
     private Move move(Turn turn) {
-        return new Move(surroundings.get(), turn);
+        if (!turn.self().equals(name)) {
+            name = turn.self();
+            number = Naming.number(name);
+        }
+        return new Move(surroundings.get(), turn, number);
     }
 
     @Override

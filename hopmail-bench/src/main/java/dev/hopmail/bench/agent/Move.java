@@ -47,11 +47,11 @@ final class Move {
     private final byte[] stored;
     private final Control control;
 
-    Move(Surroundings world, Turn turn) {
+    Move(Surroundings world, Turn turn, int self) {
         this.world = world;
         this.turn = turn;
         script = world.script();
-        self = Naming.number(turn.self());
+        this.self = self;
         long ahead = script.hasWrongClocks() ? Noticeboard.micros(turn.now()) - world.zero() - world.now() : 0;
         skew = Math.abs(ahead) > SKEW_MICROS ? ahead : 0;
         Optional<byte[]> found = turn.get(Control.KEY);

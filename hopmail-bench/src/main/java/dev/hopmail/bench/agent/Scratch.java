@@ -6,13 +6,23 @@ import dev.hopmail.core.codec.Out;
 final class Scratch {
     private static final int MOST_KEPT_BYTES = 2 << 10;
     private static final ThreadLocal<Scratch> OF_THREAD = ThreadLocal.withInitial(Scratch::new);
+    // Without the optimising compiler, a ThreadLocal calls into the JVM. A race only costs another lookup.
+    private static Scratch latest = OF_THREAD.get();
 
     final Out note = new Out(64);
     final StringBuilder name = new StringBuilder();
     private final byte[][] byLength = new byte[MOST_KEPT_BYTES][];
 
+    private final Thread owner = Thread.currentThread();
+
+    @SuppressWarnings("ReferenceEquality") // The very same thread.
     static Scratch ofThisThread() {
-        return OF_THREAD.get();
+        Scratch scratch = latest;
+        if (scratch.owner != Thread.currentThread()) {
+            scratch = OF_THREAD.get();
+            latest = scratch;
+        }
+        return scratch;
     }
 
     /** An array with any contents, which is the caller's until it next asks for that length. */

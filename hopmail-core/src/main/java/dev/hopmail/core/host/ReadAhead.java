@@ -36,9 +36,7 @@ final class ReadAhead {
         }
         for (Guest guest : batch) {
             if (guest != null && !guest.busy && guest.instance != null) {
-                sum += guest.memory.peekHeader()
-                        + guest.name.length()
-                        + (guest.instance.getClass().isArray() ? 1 : 0);
+                sum += guest.memory.peekHeader() + (guest.instance.getClass().isArray() ? 1 : 0);
             }
         }
         for (Guest guest : batch) {

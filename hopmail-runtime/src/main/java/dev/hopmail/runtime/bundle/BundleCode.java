@@ -102,7 +102,9 @@ public final class BundleCode implements Code {
     /** Libraries find their providers, resources and classes through the thread's class loader. */
     @Override
     public void enter(Agent instance) {
-        Thread.currentThread().setContextClassLoader(instance.getClass().getClassLoader());
+        // Called through an interface, getClass is a call into the JVM for the quick compiler.
+        Object any = instance;
+        Thread.currentThread().setContextClassLoader(any.getClass().getClassLoader());
     }
 
     @Override

@@ -98,7 +98,7 @@ final class Impairer implements Conduit {
 
     @Override
     public boolean write(ByteBuffer bytes) {
-        if (!outbound.holdsBack()) {
+        if ((rules().isEmpty() && outbound.heldBytes() == 0) || !outbound.holdsBack()) {
             socketFull = !connection.write(bytes);
             return !socketFull;
         }
@@ -138,7 +138,12 @@ final class Impairer implements Conduit {
             return;
         }
         if (rules().isEmpty() && inFlight.isEmpty()) {
-            inbound.offer(bytes);
+            // Straight on if it can, so that a bench does not measure this class.
+            if (inbound.heldBytes() == 0) {
+                receiver.received(bytes);
+            } else {
+                inbound.offer(bytes);
+            }
         } else if (cut == Impairment.Cut.LOSE) {
             ended("the peer lost power");
         } else {
