@@ -17,8 +17,9 @@ public final class DelayWindow {
     private static final long NO_SAMPLE = Long.MAX_VALUE;
 
     private final double stretch;
-    private final long targetNanos;
     private final long restingSize;
+    private long targetNanos;
+    private double gain = 1;
     private long size;
     /** The delay with no queue. */
     private long baseNanos = NO_SAMPLE;
@@ -55,6 +56,19 @@ public final class DelayWindow {
 
     public long size() {
         return size;
+    }
+
+    /**
+     * Soon after a cut it will take only that power of each step. This is for work that sets off more work over the next
+     * intervals, with which whole steps make it swing.
+     */
+    public DelayWindow dampedTo(double gain) {
+        this.gain = gain;
+        return this;
+    }
+
+    public void setTarget(long nanos) {
+        targetNanos = nanos;
     }
 
     public boolean shrankWithin(long nanos, long now) {
@@ -98,16 +112,16 @@ public final class DelayWindow {
         long allowedNanos = (long) (stretch * Math.max(baseNanos, unloadedNanos)) + targetNanos;
         lateIntervals = loaded && leastNanos > allowedNanos ? lateIntervals + 1 : 0;
         // By Little's law, this is the factor that brings the delay to what is allowed.
-        double factor = Math.clamp(
-                (double) allowedNanos / Math.max(1, leastNanos),
-                0.5,
-                shrankWithin(CAUTION_NANOS, now) ? CAUTIOUS_GROWTH : 2);
+        double step = (double) allowedNanos / Math.max(1, leastNanos);
+        boolean cautious = shrankWithin(CAUTION_NANOS, now);
+        boolean damped = cautious && gain < 1 && (step > 0.5 || lateIntervals <= 2);
+        double factor = Math.clamp(damped ? Math.pow(step, gain) : step, 0.5, cautious ? CAUTIOUS_GROWTH : 2);
         if (lateIntervals == 0) {
             // Unused, it has proved nothing, and a sudden burst would fill it before any delay could be seen.
             long proved = Math.max(Math.max(restingSize, 2 * mostUsed), size - size / 16);
             size = Math.min((long) (size * Math.max(1, factor)), proved);
-        } else if (lateIntervals > 1) {
-            size = (long) (Math.min(size, mostUsed) * factor);
+        } else if (damped || lateIntervals > 1) {
+            size = (long) ((damped ? size : Math.min(size, mostUsed)) * factor);
             shrankAt = now;
         }
         if (lateIntervals > 3 && size <= least) {

@@ -161,7 +161,7 @@ final class DepotLinks {
         if (line.link == null && district != null && lines.contains(line)) {
             line.silentBeats = 0;
             line.link = env.connect(line.server.name(), line.server.address(), district.depot());
-            line.link.send(new HostFrame.Beat(env.micros(), district.version(), env.certificateExpiry()));
+            line.link.send(new HostFrame.Beat(env.micros(), district.version(), env.certificateExpiry(), 0));
         }
     }
 
@@ -192,12 +192,13 @@ final class DepotLinks {
     }
 
     /** Called at each {@link HostFrame.Beat#INTERVAL_NANOS}. */
-    void beat() {
+    void beat(long timersHeldMicros) {
         for (Line line : lines) {
             if (line.link != null && ++line.silentBeats > SILENT_BEATS) {
                 redial(line);
             } else if (line.link != null && district != null) {
-                line.link.send(new HostFrame.Beat(env.micros(), district.version(), env.certificateExpiry()));
+                line.link.send(new HostFrame.Beat(
+                        env.micros(), district.version(), env.certificateExpiry(), timersHeldMicros));
             }
         }
         // The depot may have moved to other servers while this host was cut off.

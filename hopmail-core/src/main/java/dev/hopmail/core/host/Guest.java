@@ -63,6 +63,10 @@ final class Guest {
 
     boolean timersHeld;
     TimerState timer = TimerState.ARMED;
+    long firedMicros = Long.MIN_VALUE;
+    /** Its timer was due again as soon as the last had fired. */
+    boolean repeating;
+
     long alarmMicros = Long.MAX_VALUE;
 
     Guest(long attachment, WorkingCopy copy) {

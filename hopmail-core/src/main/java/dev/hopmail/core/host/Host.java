@@ -39,7 +39,7 @@ public final class Host implements Node {
     private final Performer performer;
     private final Long2ObjectHashMap<Guest> guests = new Long2ObjectHashMap<>();
     private final Map<Long, List<byte[]>> loading = new HashMap<>();
-    private final TurnWindow window = new TurnWindow();
+    private final TurnWindow window;
     /** In the order of the unanswered offer. One that was busy stands there as attachment 0, which nobody has. */
     private List<Guest> offered = List.of();
 
@@ -66,6 +66,7 @@ public final class Host implements Node {
             Handlers handlers,
             Tuning tuning) {
         this.env = env;
+        this.window = new TurnWindow(env);
         this.fleet = new FleetView(env, seeds);
         this.scheduler = new Scheduler(
                 new Workshop(env, name, code, connectors, fleet), handlers, guests, new Front(), window, tuning);
@@ -111,7 +112,8 @@ public final class Host implements Node {
                         depotLinks.alive(uplink);
                     }
                     heardUplink = false;
-                    depotLinks.beat();
+                    depotLinks.beat(
+                            window.holdsTimers(scheduler.timersLateMicros()) ? 1 + scheduler.timersLateMicros() : 0);
                     scheduler.checkHandlers();
                 }));
     }
@@ -162,7 +164,7 @@ public final class Host implements Node {
         switch (frame) {
             case DepotFrame.Pulse pulse -> {
                 if (pulse.term() == term) {
-                    window.granted(pulse);
+                    window.granted(pulse, scheduler.timersLateMicros());
                 }
             }
             case DepotFrame.HoldTimers(long attachment, boolean hold) -> {
@@ -237,7 +239,9 @@ public final class Host implements Node {
     private void send(HostFrame frame) {
         if (uplink != null && inSession) {
             uplink.send(frame);
-            window.sent(frame instanceof HostFrame.Turned turn ? turn.weight() : 0);
+            if (frame instanceof HostFrame.Turned turn) {
+                window.sent(turn);
+            }
         }
     }
 
@@ -266,6 +270,9 @@ public final class Host implements Node {
         }
         if (inSession) {
             scheduler.dispatch(depotLinks.codePending());
+            if (window.pingDue()) {
+                send(window.ping());
+            }
         }
     }
 

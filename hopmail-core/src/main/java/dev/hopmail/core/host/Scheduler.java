@@ -7,6 +7,7 @@ import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Objects;
@@ -41,8 +42,7 @@ final class Scheduler implements Job.Listener {
     private final ArrayDeque<Guest> runnable = new ArrayDeque<>();
     // Runnable guests whose last turn was heavy. They wait apart, so that the others need not wait behind them.
     private final ArrayDeque<Guest> heavy = new ArrayDeque<>();
-    // Guests with a timer due, in the order in which they get room for it.
-    private final ArrayDeque<Guest> due = new ArrayDeque<>();
+    private final DueTimers due = new DueTimers();
     private final Set<Guest> awaitingCode = new LinkedHashSet<>();
     // Guests whose handler found an outbox full. It runs again when the depot reports a change.
     private final SequencedSet<Guest> awaitingRoom = new LinkedHashSet<>();
@@ -56,8 +56,6 @@ final class Scheduler implements Job.Listener {
     private boolean behind;
     // As of the last dispatch.
     private long micros;
-    // A moving average. A late agent's timer may send much more than a punctual one's.
-    private long timerWeight = 4 * HostFrame.Turned.OVERHEAD;
 
     Scheduler(
             Workshop workshop,
@@ -100,7 +98,7 @@ final class Scheduler implements Job.Listener {
     private void timerDue(Guest guest) {
         if (guest.timer == Guest.TimerState.ARMED) {
             guest.timer = Guest.TimerState.DUE;
-            due.add(guest);
+            due.add(guest, micros);
         }
     }
 
@@ -121,15 +119,23 @@ final class Scheduler implements Job.Listener {
     }
 
     private void admitTimers() {
-        Guest[] admitted = new Guest[Math.clamp(timersToAdmit(), 0, due.size())];
-        for (int i = 0; i < admitted.length; i++) {
-            admitted[i] = due.remove();
+        long room = host.uplinkBusy() ? 0 : window.roomForTimers();
+        // Jobs under way will take room too, but not all of it, or enough blocked handlers would stop every timer.
+        room -= Math.min(4L * HostFrame.Turned.OVERHEAD * jobs.size(), room * 3 / 4);
+        if (room <= 0) {
+            return;
         }
+        Guest[] admitted = new Guest[Math.min(TIMERS_AT_ONCE, due.size())];
+        int count = 0;
+        for (; count < admitted.length && room > 0; count++) {
+            admitted[count] = due.remove(micros);
+            room -= due.likelyWeight(admitted[count]);
+        }
+        admitted = count == admitted.length ? admitted : Arrays.copyOf(admitted, count);
         if (admitted.length >= ReadAhead.FEWEST) {
             readAhead.timers(admitted);
         }
         for (Guest guest : admitted) {
-            window.timerAdmitted();
             guest.timer = Guest.TimerState.ADMITTED;
             wake(guest);
         }
@@ -195,10 +201,9 @@ final class Scheduler implements Job.Listener {
         return planned;
     }
 
-    private long timersToAdmit() {
-        long room = host.uplinkBusy() ? 0 : Math.ceilDiv(window.roomForTimers(), timerWeight);
-        // Jobs under way will take room too, but not all of it, or enough blocked handlers would stop every timer.
-        return Math.min(TIMERS_AT_ONCE, room - Math.min(jobs.size(), room * 3 / 4));
+    /** As {@link DueTimers#lateMicros}. */
+    long timersLateMicros() {
+        return due.lateMicros();
     }
 
     private Steps plan(Guest guest) {
@@ -224,6 +229,7 @@ final class Scheduler implements Job.Listener {
             timerDue(guest);
         } else if (guest.backlogs.isEmpty() && !guest.timersHeld && (!guest.careful || steps.isEmpty())) {
             guest.timer = Guest.TimerState.ARMED;
+            guest.firedMicros = micros;
             steps.add(Step.fire(guest.attachment, Objects.requireNonNull(guest.memory.nextTimer())));
         }
         return steps;
@@ -274,7 +280,7 @@ final class Scheduler implements Job.Listener {
         long weight = turn.weight();
         guest.lastWeight = weight;
         if (turn.input().kind() == Input.Kind.TIMER && !TurnWindow.isHeavy(weight)) {
-            timerWeight += (weight - timerWeight) / 16;
+            due.fired(guest, weight);
         }
         if (!guest.dropped) {
             host.send(turn);

@@ -1,79 +1,169 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.core.flow.DelayWindow;
+import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.DepotFrame;
-import java.util.ArrayDeque;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.Input;
+import org.agrona.collections.LongArrayQueue;
 
 /**
- * How much of a host's work its depot has yet to apply, against the windows that the depot grants. Heavy turns count
- * only against agents that make them, or one of them would shut the windows on the whole host.
+ * How much of a host's work its depot has yet to apply, against two windows. The depot grants one for all turns. Heavy
+ * turns count only against agents that make them, or one of them would shut it on the whole host.
+ *
+ * <p>The other is for timers, since that is where load begins. It follows the time that a turn takes to be applied, so an
+ * overload waits as overdue timers, which cost nothing, and mail passes short queues. See journal/sharing-overload.md.
  */
 final class TurnWindow {
-    // Until the leader's first pulse, which the session's first turn brings.
-    private static final DepotFrame.Pulse FIRST = new DepotFrame.Pulse(0, 0, 512 << 10, 64 << 10);
+    // Until the leader's first pulse.
+    private static final int FIRST_WINDOW = 512 << 10;
     private static final long HEAVY_BYTES = 64 << 10;
     // An agent's first heavy turn cannot be foreseen, and thousands may each make one.
     private static final long MOST_HEAVY_BYTES = 128 << 20;
+    private static final long RESTING_TIMER_BYTES = 256 << 10;
+    private static final long LEAST_TIMER_BYTES = 8 << 10;
+    private static final long MOST_UNPINGED_BYTES = 64 << 10;
+    private static final long TARGET_NANOS = 12_000_000;
+    // Hosts that share a depot, processors or lines see the same delay. The one whose timers are oldest yields last.
+    private static final long TARGET_NANOS_PER_DOUBLING = 4_000_000;
+    // A depot that takes longer than this over little work is slow itself.
+    private static final long MOST_JITTER_NANOS = 100_000_000;
 
-    /** {@code end} is the weight of all that had been sent, with it. */
-    private record HeavyTurn(long end, long weight) {}
+    /** The turns of one kind that are unapplied. */
+    private static final class Unapplied {
+        // For each, the weight of all that had been sent with it, and then its own.
+        private final LongArrayQueue turns = new LongArrayQueue();
+        long weight;
 
-    private final ArrayDeque<HeavyTurn> heavyTurns = new ArrayDeque<>();
-    private long heavyWeight;
-    private DepotFrame.Pulse grant = FIRST;
+        void add(long end, long more) {
+            turns.addLong(end);
+            turns.addLong(more);
+            weight += more;
+        }
+
+        void applied(long end) {
+            while (weight > 0 && turns.peekLong() <= end) {
+                turns.pollLong();
+                weight -= turns.pollLong();
+            }
+        }
+    }
+
+    private final Env env;
+    private final DelayWindow timerWindow;
+    private final Unapplied heavy = new Unapplied();
+    // Mail takes none of their window. A lull in it would let in a flood of timers, and a hot receiver would starve
+    // them.
+    private final Unapplied timers = new Unapplied();
+    private int turnWindow = FIRST_WINDOW;
     private long sent;
-    // Mail goes first, but a host that is always busy with mail still fires a timer for each pulse.
-    private boolean timerOwed;
+    private long applied;
+    private long unpinged;
+    private long timersUnpinged;
+    private int pingsUnanswered;
+    /** No ping that is unanswered is older. */
+    private long pingedSince;
+
+    TurnWindow(Env env) {
+        this.env = env;
+        timerWindow = new DelayWindow(TARGET_NANOS, RESTING_TIMER_BYTES, env.nanos()).dampedTo(0.2);
+    }
 
     static boolean isHeavy(long weight) {
         return weight > HEAVY_BYTES;
     }
 
     void reset() {
-        heavyTurns.clear();
-        heavyWeight = 0;
-        grant = FIRST;
+        heavy.applied(sent);
+        timers.applied(sent);
+        timerWindow.restart();
+        turnWindow = FIRST_WINDOW;
         sent = 0;
+        applied = 0;
+        pingsUnanswered = 0;
     }
 
-    void granted(DepotFrame.Pulse pulse) {
-        grant = pulse;
-        timerOwed = true;
-        while (!heavyTurns.isEmpty() && heavyTurns.element().end <= pulse.applied()) {
-            heavyWeight -= heavyTurns.remove().weight;
+    /** {@code lateMicros} is how late the timers are that wait for room. */
+    void granted(DepotFrame.Pulse pulse, long lateMicros) {
+        turnWindow = pulse.turnWindow();
+        applied = pulse.applied();
+        heavy.applied(applied);
+        timers.applied(applied);
+        if (pulse.ping() != 0) {
+            pingsUnanswered--;
+            pingedSince = pulse.ping();
+            resize(pulse.ping(), lateMicros);
         }
     }
 
-    void sent(long weight) {
+    private void resize(long pingedAt, long lateMicros) {
+        long now = env.nanos();
+        long least = Math.max(LEAST_TIMER_BYTES, turnWindow / 256);
+        if (lightWeight() > 2 * least || lateMicros > 0 || now - pingedAt > MOST_JITTER_NANOS) {
+            timerWindow.sample(now - pingedAt);
+        } else {
+            timerWindow.sampleUnloaded(now - pingedAt);
+        }
+        double doublings = Math.log1p(lateMicros / 1e6) / Math.log(2);
+        timerWindow.setTarget(TARGET_NANOS + (long) (TARGET_NANOS_PER_DOUBLING * doublings));
+        timerWindow.review(now, least, Math.max(turnWindow, FIRST_WINDOW) / 2);
+    }
+
+    void sent(HostFrame.Turned turn) {
+        long weight = turn.weight();
         sent += weight;
+        unpinged += weight;
         if (isHeavy(weight)) {
-            heavyTurns.add(new HeavyTurn(sent, weight));
-            heavyWeight += weight;
+            heavy.add(sent, weight);
+        } else if (turn.input().kind() == Input.Kind.TIMER) {
+            timers.add(sent, weight);
+            timersUnpinged += weight;
+            timerWindow.used(timers.weight);
         }
+    }
+
+    /** A window that has just shrunk may be full of turns that are too few for a ping, or that the last one passed. */
+    boolean pingDue() {
+        return unpinged >= MOST_UNPINGED_BYTES
+                || timersUnpinged >= timerWindow.size() / 4
+                || (pingsUnanswered == 0 && roomForTimers() <= 0);
+    }
+
+    HostFrame.Ping ping() {
+        unpinged = 0;
+        timersUnpinged = 0;
+        long now = env.nanos() | 1;
+        pingedSince = pingsUnanswered++ == 0 ? now : pingedSince;
+        return new HostFrame.Ping(now);
+    }
+
+    /** A slow depot brings few cuts: its answers are rare, and the window soon rests at its least. */
+    boolean holdsTimers(long lateMicros) {
+        long now = env.nanos();
+        return timerWindow.shrankWithin(HostFrame.Beat.INTERVAL_NANOS, now)
+                || (pingsUnanswered > 0 && now - pingedSince > HostFrame.Beat.INTERVAL_NANOS)
+                || (lateMicros > 0 && timerWindow.size() < RESTING_TIMER_BYTES);
     }
 
     /** Of the heavy turns that are unapplied. */
     long heavyWeight() {
-        return heavyWeight;
+        return heavy.weight;
     }
 
     // Light turns pass heavy ones on the link, so the depot's count may run ahead of their place in this one.
     private long lightWeight() {
-        return Math.max(0, sent - grant.applied() - heavyWeight);
+        return Math.max(0, sent - applied - heavy.weight);
     }
 
     boolean open() {
-        return lightWeight() < grant.turnWindow() && heavyWeight < MOST_HEAVY_BYTES;
+        return lightWeight() < turnWindow && heavy.weight < MOST_HEAVY_BYTES;
     }
 
     long roomForHeavyTurns() {
-        return grant.turnWindow() - (sent - grant.applied());
+        return turnWindow - (sent - applied);
     }
 
     long roomForTimers() {
-        return Math.max(timerOwed ? 1 : 0, grant.timerWindow() - lightWeight());
-    }
-
-    void timerAdmitted() {
-        timerOwed = false;
+        return timerWindow.size() - timers.weight;
     }
 }

@@ -16,10 +16,10 @@ public sealed interface DepotFrame extends Frame {
      * @param term the leader's, or 0 from a follower
      * @param applied the weight of this session's turns that have been applied or rejected
      * @param turnWindow no turn may start while this much is unapplied
-     * @param timerWindow nor any timer's, while this much is
+     * @param ping the time in the {@link HostFrame.Ping} that it answers, or 0
      */
     @Tag(80)
-    record Pulse(long term, long applied, int turnWindow, int timerWindow) implements DepotFrame, Control {
+    record Pulse(long term, long applied, int turnWindow, long ping) implements DepotFrame, Control {
         public static final Pulse FOLLOWING = new Pulse(0, 0, 0, 0);
     }
 

@@ -11,11 +11,20 @@ public sealed interface HostFrame extends Frame {
     /** The tag of the one that is read in place. */
     int TURNED = 72;
 
-    /** A sign of life, to every member, with the host's clock, the version of its map and its certificate's end. */
+    /**
+     * A sign of life, to every member, with the host's clock, the version of its map and its certificate's end.
+     *
+     * @param timersHeldMicros how late its timers are while it holds them back, and otherwise 0
+     */
     @Tag(70)
-    record Beat(long micros, long version, long certificateExpiry) implements HostFrame, Control {
+    record Beat(long micros, long version, long certificateExpiry, long timersHeldMicros)
+            implements HostFrame, Control {
         public static final long INTERVAL_NANOS = 400_000_000;
     }
+
+    /** Asks for a pulse once the turns ahead of it have been applied, and so times the queues that they pass. */
+    @Tag(78)
+    record Ping(long nanos) implements HostFrame {}
 
     /** Answers a welcome with the copies that the host would like to keep: pairs of an attachment and its last turn. */
     @Tag(71)

@@ -2,11 +2,13 @@ package dev.hopmail.sim.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +70,18 @@ class OverloadTest {
                 .p99IsAtMost(NORMAL_P99_MILLIS, others, 20, 50);
     }
 
+    /** One round of the flooders' timers takes over a second. */
+    @Test
+    void aPunctualTimerDoesNotWaitForItsHostsFlooders() {
+        Fleet fleet = new Fleet(3);
+        Team others = fleet.team("others", 300, fleet.hosts);
+        fleet.team("loud", 400, List.of("host-1")).rate(0, 3 * PEAK).rate(3, 0).receivers = others;
+        Team punctual =
+                fleet.team("punctual", 20, List.of("host-1")).rate(0, 20).rate(10, 0);
+
+        start(fleet).drainsBy(30).nothingFails().p99IsAtMost(500, punctual, 4, 10);
+    }
+
     @Test
     void aDepotThatIsOutSlowsOnlyThoseWhoWriteToIt() {
         Fleet fleet = new Fleet(9);
@@ -110,7 +124,7 @@ class OverloadTest {
     @Test
     void nothingIsSentTwiceForWaitingAtANarrowLink() {
         Fleet fleet = new Fleet(3);
-        Team all = everyone(fleet).rate(0, 400).rate(2, 4_000).rate(6, 400).rate(32, 0);
+        Team all = everyone(fleet).rate(0, 400).rate(2, 4_000).rate(8, 400).rate(32, 0);
         FlowChecks checks = start(fleet);
 
         fleet.cluster
@@ -154,6 +168,13 @@ class OverloadTest {
         fleet.runTo(4);
 
         fleet.create(fleet.team("new", 400, List.of("host-1")), 5 * World.SECOND);
+        DepotStatus grown =
+                fleet.cluster.leader(fleet.depotOf("host-1")).orElseThrow().depotStatus();
+        assertThat(Objects.requireNonNull(grown).alerts())
+                .as("new agents are no sign that it attracts hops")
+                .filteredOn(alert -> alert.kind().equals("overloaded"))
+                .singleElement()
+                .matches(alert -> !alert.detail().contains("hops into it"));
 
         fleet.hosts
                 .subList(0, 2)

@@ -131,7 +131,7 @@ class MembershipScenariosTest {
             @Override
             public void start() {
                 Link link = thread.connect(leader.name(), leader.address(), depot);
-                link.send(new HostFrame.Beat(thread.micros(), 1, thread.certificateExpiry()));
+                link.send(new HostFrame.Beat(thread.micros(), 1, thread.certificateExpiry(), 0));
                 link.send(frame);
             }
 

@@ -130,7 +130,7 @@ public final class DepotLeader implements DepotEvents {
         copies = new StateCopies(context);
         heldTurns = new HeldTurns(context, state, memory);
         roomRequests = new RoomRequests(context, router, memory);
-        admission = new Admission(context, state);
+        admission = new Admission(context, state, uplinks);
         outboxes = new OutboxSender(context, state, router);
         earlyDelivery = new EarlyDelivery(context, state, pool);
         intake = new Intake(lookahead, pool, this::takeTurn, this::takeEnvelope);
@@ -310,6 +310,7 @@ public final class DepotLeader implements DepotEvents {
         switch (screened) {
             case null -> {}
             case HostFrame.Beat _ -> uplink.link.send(admission.pulse(session), Frame.PATIENCE_NANOS);
+            case HostFrame.Ping(long nanos) -> admission.pulseOnceApplied(session, nanos);
             case HostFrame.Offer offer -> {
                 if (offer.term() == context.term()) {
                     context.afterCommit(() -> hosts.offered(session, uplink, offer, releases::restart));
@@ -387,7 +388,7 @@ public final class DepotLeader implements DepotEvents {
 
     public void tick() {
         router.tick();
-        earlyDelivery.tick();
+        earlyDelivery.tick(admission.holding());
         hosts.tick();
         outboxes.tick();
         recalls.tick();
@@ -491,6 +492,7 @@ public final class DepotLeader implements DepotEvents {
             recalls.review(landed);
             router.landed(landed);
             sweeper.landed(landed);
+            admission.landed(landed);
         }
     }
 

@@ -1,48 +1,41 @@
 package dev.hopmail.core.depot.leader.host;
 
+import dev.hopmail.api.Arrival;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
-import dev.hopmail.core.flow.DelayWindow;
+import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.uplink.DepotFrame;
 import java.util.List;
 
 /**
- * Shares out what the depot can commit. Each host gets a window for all its turns, and a smaller one within which it may
- * fire timers, since that is where load begins. The timers' window follows the time that a commit takes, so an overload
- * waits as overdue timers, which cost nothing, and mail passes short queues.
+ * Gives each host a window for its turns, and tells it what has been applied. Hosts hold their own timers back by how
+ * long that takes. While half of them do, the depot is behind, and lets few agents hop in.
  */
 public final class Admission {
-    private static final long TARGET_NANOS = 15_000_000;
     private static final int TURN_BYTES_IN_ALL = 64 << 20;
-    private static final int LEAST_TIMER_BYTES_IN_ALL = 256 << 10;
-    private static final int RESTING_TIMER_BYTES = 256 << 10;
-    // A depot that takes longer than this over little work is slow itself.
-    private static final long MOST_JITTER_NANOS = 100_000_000;
-    private static final int MOST_PULSE_BYTES = 64 << 10;
+    // A host's pings pass its large turns, so they cannot bring the credit for those.
+    private static final int MOST_UNPULSED_BYTES = 128 << 10;
     private static final long BEHIND_NANOS = 1_000_000_000;
-    // The window of an overloaded depot grows for seconds between cuts, and agents would flow in during each lull.
+    // The windows of an overloaded depot grow for seconds between cuts, and agents would flow in during each lull.
     private static final long CALM_NANOS = 5_000_000_000L;
 
     private final GroupContext<DepotRecord> context;
     private final DepotState state;
-    private final DelayWindow timers;
+    private final Uplinks uplinks;
     private int turnBytes;
-    // All hosts' turns, by weight.
-    private long received;
-    private long applied;
     private boolean closed;
+    private boolean holding;
     private long keptUpAt;
     private long heldBackAt;
     private int agentsThen;
 
-    public Admission(GroupContext<DepotRecord> context, DepotState state) {
+    public Admission(GroupContext<DepotRecord> context, DepotState state, Uplinks uplinks) {
         this.context = context;
         this.state = state;
-        this.timers =
-                new DelayWindow(TARGET_NANOS, RESTING_TIMER_BYTES, context.env().nanos());
+        this.uplinks = uplinks;
         tick();
     }
 
@@ -50,46 +43,46 @@ public final class Admission {
         long now = context.env().nanos();
         int hosts = Math.max(1, context.topology().district(context.group()).size());
         turnBytes = Math.clamp(TURN_BYTES_IN_ALL / hosts, 512 << 10, 8 << 20);
-        timers.review(now, Math.max(8 << 10, LEAST_TIMER_BYTES_IN_ALL / hosts), turnBytes / 2);
-        if (timers.shrankWithin(GroupContext.TICK_NANOS, now)) {
+        if (halfOfHostsHoldTimers()) {
+            if (!holding) {
+                keptUpAt = now;
+                agentsThen = state.agents().size();
+            }
+            holding = true;
             heldBackAt = now;
-        } else if (!timers.shrankWithin(CALM_NANOS, now)) {
-            keptUpAt = now;
-            heldBackAt = now;
-            agentsThen = state.agents().size();
+        } else if (now - heldBackAt > CALM_NANOS) {
+            holding = false;
         }
     }
 
-    /** Counts a turn, and returns the host's credit once enough have been applied. */
+    private boolean halfOfHostsHoldTimers() {
+        int open = 0;
+        int held = 0;
+        for (Uplinks.Uplink uplink : uplinks.all()) {
+            open += uplink.open ? 1 : 0;
+            held += uplink.open && uplink.timersHeldMicros > 0 ? 1 : 0;
+        }
+        return held > 0 && 2 * held >= open;
+    }
+
     public void turnReceived(HostSession session, long weight) {
         session.turnsReceived += weight;
-        received += weight;
-        // About as much again is on its way here, or has been applied without the host's knowing yet.
-        timers.used(2 * (session.turnsReceived - session.turnsApplied));
-        long window = Math.min(timers.size(), session.timerBytesTold);
-        if (session.turnsReceived - session.turnsPulsed >= Math.min(window / 4, MOST_PULSE_BYTES)) {
-            Uplinks.Uplink uplink = session.uplink;
-            long turns = session.turnsReceived;
-            long receivedThen = received;
-            long proposedAt = context.env().nanos();
-            session.turnsPulsed = turns;
-            context.afterCommit(() -> {
-                sample(context.env().nanos() - proposedAt);
-                applied = receivedThen;
-                if (session.uplink == uplink) {
-                    session.turnsApplied = turns;
-                    session.send(pulse(session));
-                }
-            });
+        if (session.turnsReceived - session.turnsPulsed >= MOST_UNPULSED_BYTES) {
+            pulseOnceApplied(session, 0);
         }
     }
 
-    private void sample(long commitNanos) {
-        if (received - applied > LEAST_TIMER_BYTES_IN_ALL || commitNanos > MOST_JITTER_NANOS) {
-            timers.sample(commitNanos);
-        } else {
-            timers.sampleUnloaded(commitNanos);
-        }
+    /** Returns the host's credit for all the turns that it has sent so far. */
+    public void pulseOnceApplied(HostSession session, long ping) {
+        Uplinks.Uplink uplink = session.uplink;
+        long turns = session.turnsReceived;
+        session.turnsPulsed = turns;
+        context.afterCommit(() -> {
+            if (session.uplink == uplink) {
+                session.turnsApplied = turns;
+                session.send(pulse(session, ping));
+            }
+        });
     }
 
     /** While it is closed, each pulse tells its host to start no more turns. */
@@ -98,14 +91,28 @@ public final class Admission {
     }
 
     public DepotFrame.Pulse pulse(HostSession session) {
-        session.timerBytesTold = (int) timers.size();
-        return new DepotFrame.Pulse(
-                context.term(), session.turnsApplied, closed ? 0 : turnBytes, session.timerBytesTold);
+        return pulse(session, 0);
     }
 
-    /** Whether it has been holding timers back for a while. */
+    private DepotFrame.Pulse pulse(HostSession session, long ping) {
+        return new DepotFrame.Pulse(context.term(), session.turnsApplied, closed ? 0 : turnBytes, ping);
+    }
+
+    /** Agents that are created here or rescued were not attracted, so they are no sign of swelling. */
+    public void landed(Resident agent) {
+        if (holding && agent.trail().getLast().cause() != Arrival.Cause.HOPPED) {
+            agentsThen++;
+        }
+    }
+
+    /** Whether its hosts have lately held timers back. */
+    public boolean holding() {
+        return holding;
+    }
+
+    /** Whether they have done so for a while. */
     public boolean behind() {
-        return heldBackAt - keptUpAt > BEHIND_NANOS;
+        return holding && heldBackAt - keptUpAt > BEHIND_NANOS;
     }
 
     /** A depot that is behind lets its agents leave late, so it would fill up if they arrived at the full rate. */
@@ -120,11 +127,18 @@ public final class Admission {
     }
 
     public void addAlerts(List<DepotStatus.Alert> alerts) {
-        if (behind()) {
+        List<String> late = uplinks.all().stream()
+                .filter(uplink -> uplink.open && uplink.timersHeldMicros > BEHIND_NANOS / 1_000)
+                .map(uplink -> uplink.host)
+                .toList();
+        if (behind() || !late.isEmpty()) {
+            String where = behind()
+                    ? "in its district"
+                    : "on " + late.getFirst() + (late.size() > 1 ? " and " + (late.size() - 1) + " more hosts" : "");
             alerts.add(new DepotStatus.Alert(
                     "overloaded",
                     "group-" + context.group(),
-                    "timers in its district wait, because more is offered than its leader, disks or links can commit"
+                    "timers " + where + " wait, because more is offered than its leader, disks or links can commit"
                             + (swelling() ? "; hops into it wait too" : "")));
         }
     }

@@ -32,7 +32,6 @@ public final class HostSession {
     long turnsReceived;
     long turnsPulsed;
     long turnsApplied;
-    int timerBytesTold;
 
     HostSession(String host, FrameDraft delivery) {
         this.host = host;

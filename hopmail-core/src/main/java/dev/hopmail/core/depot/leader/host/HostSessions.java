@@ -106,7 +106,6 @@ public final class HostSessions {
             session.turnsReceived = 0;
             session.turnsPulsed = 0;
             session.turnsApplied = 0;
-            session.timerBytesTold = 0;
             uplink.link.send(new DepotFrame.Welcome(context.term()));
         }
         return session;

@@ -35,6 +35,8 @@ public final class Uplinks {
         public long clockOffsetMicros;
         public long certificateExpiry = Long.MAX_VALUE;
 
+        long timersHeldMicros;
+
         private long beats;
 
         private Uplink(String host, Link link) {
@@ -83,6 +85,7 @@ public final class Uplinks {
             uplink.beats++;
             uplink.longestSilence = Math.max(0, uplink.longestSilence - 1);
             uplink.certificateExpiry = beat.certificateExpiry();
+            uplink.timersHeldMicros = beat.timersHeldMicros();
             uplink.clockOffsetMicros = beat.micros() - context.env().micros();
             if (beat.version() < context.topology().map().version()) {
                 sendDistrict(uplink);

@@ -28,6 +28,8 @@ public final class EarlyDelivery {
     private static final int WINDOW = 64;
     private static final int WINDOW_BYTES = 64 << 10;
     private static final int PATIENCE_TICKS = 4;
+    // Then a turn is late because it waits in a queue, and saving its mail first would only lengthen that queue.
+    private static final int OVERLOADED_PATIENCE_TICKS = 30;
     private static final long NEVER = 0;
 
     private final GroupContext<DepotRecord> context;
@@ -38,6 +40,7 @@ public final class EarlyDelivery {
     private long[] dueAt = {};
 
     private long ticks;
+    private int patienceTicks = PATIENCE_TICKS;
 
     public EarlyDelivery(GroupContext<DepotRecord> context, DepotState state, EnvelopePool pool) {
         this.context = context;
@@ -101,7 +104,7 @@ public final class EarlyDelivery {
         if (mail.slot >= dueAt.length) {
             dueAt = Arrays.copyOf(dueAt, 2 * mail.slot);
         }
-        dueAt[mail.slot] = ticks + PATIENCE_TICKS;
+        dueAt[mail.slot] = ticks + patienceTicks;
     }
 
     private @Nullable PooledEnvelope first(AgentSession stay) {
@@ -200,7 +203,8 @@ public final class EarlyDelivery {
         dueAt[mail.slot] = NEVER;
     }
 
-    public void tick() {
+    public void tick(boolean overloaded) {
+        patienceTicks = overloaded ? OVERLOADED_PATIENCE_TICKS : PATIENCE_TICKS;
         ticks++;
         for (int slot = 0; slot < dueAt.length; slot++) {
             if (dueAt[slot] == ticks) {
