@@ -1,5 +1,10 @@
 package dev.hopmail.runtime.disk;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.foreign.ValueLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.Arena;
 import dev.hopmail.core.log.Ballot;
 import dev.hopmail.core.log.RestartEvidence;
 import dev.hopmail.runtime.files.PrivateFiles;
@@ -30,9 +35,18 @@ final class EvidenceFiles {
     private static final Path MEMORY = Path.of("/dev/shm");
     private static final String LINK = "data";
     private static final int BYTES = 5 * Long.BYTES;
+    private static final long INDEX_AT = 3 * Long.BYTES;
+    private static final VarHandle NUMBER = ValueLayout.JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN).varHandle();
 
     private final @Nullable Path folder;
-    private final Map<Integer, FileChannel> open = new ConcurrentHashMap<>();
+    private final Map<Integer, Open> open = new ConcurrentHashMap<>();
+
+    /** A file, mapped, with the last evidence that was written whole. */
+    private record Open(MemorySegment bytes, RestartEvidence written) {
+        boolean differsOnlyInIndex(RestartEvidence other) {
+            return other.boot() == written.boot() && other.term() == written.term() && other.ballot().equals(written.ballot());
+        }
+    }
 
     EvidenceFiles(Path data, boolean rebooted) {
         Path found = null;
@@ -99,9 +113,15 @@ final class EvidenceFiles {
         }
     }
 
-    /** One write within a page, which a kill cannot tear. */
+    /** One store, or else one write within a page. A kill can tear neither. */
     void write(int group, RestartEvidence evidence) {
         if (folder == null) {
+            return;
+        }
+        Open mapped = open.get(group);
+        if (mapped != null && mapped.differsOnlyInIndex(evidence)) {
+            // This follows every sync, so it is spared a system call.
+            NUMBER.setVolatile(mapped.bytes(), INDEX_AT, evidence.index());
             return;
         }
         ByteBuffer out = ByteBuffer.allocate(BYTES)
@@ -110,13 +130,10 @@ final class EvidenceFiles {
                 .putLong(evidence.ballot().votedForBoot())
                 .putLong(evidence.index())
                 .putLong(evidence.term());
-        try {
-            FileChannel file = open.get(group);
-            if (file == null) {
-                file = FileChannel.open(fileIn(folder, group), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                open.put(group, file);
-            }
+        try (FileChannel file = FileChannel.open(
+                fileIn(folder, group), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             file.write(out.flip(), 0);
+            open.put(group, new Open(file.map(FileChannel.MapMode.READ_WRITE, 0, BYTES, Arena.ofAuto()), evidence));
         } catch (IOException e) {
             // Older evidence would vouch for an old disk.
             delete(group);
@@ -124,7 +141,7 @@ final class EvidenceFiles {
     }
 
     void delete(int group) {
-        close(group);
+        open.remove(group);
         if (folder != null) {
             try {
                 Files.deleteIfExists(fileIn(folder, group));
@@ -138,14 +155,7 @@ final class EvidenceFiles {
         return folder.resolve(Integer.toString(group));
     }
 
-    private void close(int group) {
-        FileChannel file = open.remove(group);
-        if (file != null) {
-            FileStorage.attempt("close a file in " + folder, file::close);
-        }
-    }
-
     void close() {
-        open.keySet().forEach(this::close);
+        open.clear();
     }
 }

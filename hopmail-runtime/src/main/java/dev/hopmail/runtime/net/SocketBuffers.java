@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.net;
 
+import java.lang.foreign.MemorySegment;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -23,4 +24,6 @@ final class SocketBuffers {
     final ByteBuffer plainIn = ByteBuffer.allocate(BYTES);
     final ByteBuffer plainOut = ByteBuffer.allocateDirect(BYTES + RECORD_BYTES);
     final ByteBuffer cipherOut = ByteBuffer.allocateDirect(BYTES + 2 * RECORD_BYTES);
+    /** Asking for it with each write would be a call back into the JVM. */
+    final long cipherOutAddress = MemorySegment.ofBuffer(cipherOut).address();
 }

@@ -170,7 +170,7 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
     private SSLEngineResult sendEnginesOwn() throws SSLException {
         ByteBuffer cipher = buffers.cipherOut.clear();
         SSLEngineResult result = engine.wrap(ByteBuffer.wrap(NO_BYTES), cipher);
-        send(cipher.flip());
+        send();
         return result;
     }
 
@@ -198,15 +198,17 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
             owner().failed(e);
             return false;
         }
-        return send(cipher.flip());
+        return send();
     }
 
-    private boolean send(ByteBuffer cipher) {
+    /** Sends what has been put into {@link SocketBuffers#cipherOut}. */
+    private boolean send() {
+        ByteBuffer cipher = buffers.cipherOut.flip();
         hook.countWritten(cipher.remaining());
         // Once it is closed, its number may be another connection's.
         if (socket != null && pendingWrites == 0 && cipher.hasRemaining() && socket.isOpen()) {
             try {
-                cipher.position(socket.send(cipher, 0, cipher.limit()));
+                cipher.position(socket.sendAddress(buffers.cipherOutAddress, 0, cipher.limit()));
             } catch (IOException e) {
                 channel.close();
                 return false;

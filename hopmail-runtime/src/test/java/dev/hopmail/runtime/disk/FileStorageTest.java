@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.disk;
 
+import dev.hopmail.core.log.Storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -468,7 +469,18 @@ class FileStorageTest {
         RestartEvidence evidence = new RestartEvidence(5, new Ballot(1, 77), 2, 1);
         try (FileStorage files = open()) {
             for (int group : List.of(1, 2)) {
-                new TestLog(files, group).nextTerm().append(2).sync().storage.leaveEvidence(evidence);
+                Storage storage = new TestLog(files, group).nextTerm().append(2).sync().storage;
+                for (RestartEvidence later : List.of(
+                        new RestartEvidence(4, new Ballot(1, 77), 0, 1),
+                        new RestartEvidence(5, new Ballot(1, 77), 0, 1),
+                        new RestartEvidence(5, new Ballot(1, 0), 0, 1),
+                        new RestartEvidence(5, new Ballot(1, 77), 0, 1),
+                        new RestartEvidence(5, new Ballot(1, 77), 0, 0),
+                        new RestartEvidence(5, new Ballot(1, 77), 1, 1),
+                        evidence)) {
+                    storage.leaveEvidence(later);
+                    assertThat(storage.evidence()).isEqualTo(later);
+                }
             }
             files.delete(2);
         }
