@@ -1,16 +1,16 @@
 package dev.hopmail.runtime.disk;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.VarHandle;
-import java.lang.foreign.ValueLayout;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.Arena;
 import dev.hopmail.core.log.Ballot;
 import dev.hopmail.core.log.RestartEvidence;
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -36,7 +36,8 @@ final class EvidenceFiles {
     private static final String LINK = "data";
     private static final int BYTES = 5 * Long.BYTES;
     private static final long INDEX_AT = 3 * Long.BYTES;
-    private static final VarHandle NUMBER = ValueLayout.JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN).varHandle();
+    private static final VarHandle NUMBER =
+            ValueLayout.JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN).varHandle();
 
     private final @Nullable Path folder;
     private final Map<Integer, Open> open = new ConcurrentHashMap<>();
@@ -44,7 +45,9 @@ final class EvidenceFiles {
     /** A file, mapped, with the last evidence that was written whole. */
     private record Open(MemorySegment bytes, RestartEvidence written) {
         boolean differsOnlyInIndex(RestartEvidence other) {
-            return other.boot() == written.boot() && other.term() == written.term() && other.ballot().equals(written.ballot());
+            return other.boot() == written.boot()
+                    && other.term() == written.term()
+                    && other.ballot().equals(written.ballot());
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.hopmail.runtime.net;
 
-import java.lang.foreign.MemorySegment;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
 /**

@@ -1,6 +1,5 @@
 package dev.hopmail.runtime.disk;
 
-import dev.hopmail.core.log.Storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import dev.hopmail.core.log.Ballot;
 import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.RestartEvidence;
 import dev.hopmail.core.log.Snapshot;
+import dev.hopmail.core.log.Storage;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
