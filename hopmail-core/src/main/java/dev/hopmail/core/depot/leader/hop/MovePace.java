@@ -7,21 +7,28 @@ import dev.hopmail.core.flow.DelayWindow;
  * line or an uneven machine would be taken for a queue, and keep the window at its least.
  */
 enum MovePace {
-    /** Agents without a host answer nobody, so others may wait a little for them. */
-    RESCUE(2.0, 25_000_000, 256),
+    /**
+     * Agents without a host answer nobody, so others may wait a little for them. Their callers cause much of that wait,
+     * and holding the rescue back would not shorten it.
+     */
+    RESCUE(2.0, 100_000_000, 256, 10_000_000),
     /** A draining host still runs its agents. */
-    DRAIN(1.25, 2_000_000, 24),
+    DRAIN(1.25, 2_000_000, 24, 50_000_000),
     /** Nobody waits for it. */
-    RETURN(1.1, 1_000_000, 16);
+    RETURN(1.1, 1_000_000, 16, 50_000_000);
 
     final int leastMoves;
+    /** The least time over which a mean delay is taken. The window doubles after four of those, at best. */
+    final long sampleNanos;
+
     private final double stretch;
     private final long queueingNanos;
 
-    MovePace(double stretch, long queueingNanos, int leastMoves) {
+    MovePace(double stretch, long queueingNanos, int leastMoves, long sampleNanos) {
         this.stretch = stretch;
         this.queueingNanos = queueingNanos;
         this.leastMoves = leastMoves;
+        this.sampleNanos = sampleNanos;
     }
 
     DelayWindow newWindow(long now) {

@@ -21,7 +21,6 @@ final class MoveQueue {
     /** A move that takes longer waits for something else than a queue, such as a dead depot or a slow handler. */
     private static final long LONGEST_MOVE_NANOS = 500_000_000;
 
-    private static final long SAMPLE_NANOS = 50_000_000;
     private static final int MISSES_AT_ONCE = 32;
     private static final int BYTES_PER_MOVE = 32 << 10;
     private static final int LARGE_BYTES = 4 << 20;
@@ -83,7 +82,7 @@ final class MoveQueue {
 
     void tick() {
         // The mean, since the quickest receiver says nothing of the others.
-        if (delays >= pace.leastMoves / 2 && env.nanos() - sampledAt >= SAMPLE_NANOS) {
+        if (delays >= pace.leastMoves / 2 && env.nanos() - sampledAt >= pace.sampleNanos) {
             sampledAt = env.nanos();
             window.sample(delaysNanos / delays);
             window.review(env.nanos(), pace.leastMoves, mostMoves());
