@@ -16,11 +16,14 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Runs a small busy cluster for a few seconds, so that a server's and a host's JVM can each leave a {@link StartCache}. */
+/**
+ * Runs a small busy cluster for a few seconds, so that a server's and a host's JVM can each leave a {@link StartCache}.
+ * It restarts the servers and kills a host, since code that the cache has not seen at work is slow when first needed.
+ */
 public final class Rehearsal {
     private static final String WORKLOAD = """
             warmup = "1s"
-            duration = "7s"
+            duration = "10s"
             hosts = 3
             regions = 3
 
@@ -39,9 +42,13 @@ public final class Rehearsal {
             rate = 2000
 
             [[event]]
-            at = "4s"
-            do = "pause"
-            on = "depot:leader"
+            at = "1s"
+            on = "servers"
+            for = "1ms"
+
+            [[event]]
+            at = "7s"
+            on = "host:0"
             for = "1s"
             """;
     private static final double CORES_FOR_FULL_RATE = 8;
