@@ -1,5 +1,6 @@
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Sender;
+import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.client.ClientNode;
 import greedy.Greedy;
 import java.io.IOException;
@@ -11,8 +12,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -63,6 +66,8 @@ public final class SmallHeaps {
                             all(3_000, i -> client.pause("a" + i));
                             // Either is refused where nothing waits.
                             all(3_000, i -> client.recall("a" + i, null, true).exceptionally(_ -> null));
+                            // Until a recall has finished, its mail may still reach a mailbox.
+                            awaitFew(DepotStatus::outbox);
                             all(3_000, i -> client.purge("a" + i).exceptionally(_ -> null));
                         });
             case "unknownNames" ->
@@ -113,12 +118,7 @@ public final class SmallHeaps {
 
         long clearing = System.nanoTime();
         trial.clear().run();
-        boolean cleared;
-        do {
-            Thread.sleep(500);
-            cleared = cluster.depotLeaders(client).stream()
-                    .allMatch(leader -> leader.depot().mailbox() + leader.depot().outbox() < 10);
-        } while (!cleared && System.nanoTime() - clearing < 120 * SECOND);
+        boolean cleared = awaitFew(depot -> depot.mailbox() + depot.outbox());
         long end = System.nanoTime();
         Thread.sleep(3_000);
 
@@ -135,6 +135,17 @@ public final class SmallHeaps {
                 told,
                 alerts);
         return cleared && cluster.deaths() == 0;
+    }
+
+    /** Whether, within a minute, no depot has more of something than the bystanders account for. */
+    private boolean awaitFew(ToLongFunction<DepotStatus> count) {
+        for (long start = System.nanoTime(); System.nanoTime() - start < 60 * SECOND; ) {
+            LockSupport.parkNanos(SECOND / 2);
+            if (cluster.depotLeaders(client).stream().allMatch(leader -> count.applyAsLong(leader.depot()) < 10)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void create(int agents, int hosts) {
