@@ -65,14 +65,23 @@ public final class Lanes {
     public Image image(boolean sorted) {
         Out out = new Out(USUAL_PACKED_BYTES * (size() + 1));
         out.writeInt(size());
-        Name sender = new Name();
-        for (int lane : tables().items(agent.lanes, sorted)) {
-            tables().name(agent.lanes, lane, sender).writeTo(out);
-            out.writeLong(lastOf(lane));
+        if (sorted) {
+            for (int lane : tables().sortedItems(agent.lanes)) {
+                write(lane, out);
+            }
+        } else {
+            for (int lane = tables().first(agent.lanes); lane != ABSENT; lane = tables().next(agent.lanes, lane)) {
+                write(lane, out);
+            }
         }
         PackedLanes last = new PackedLanes(new Slice(out.array(), 0, out.size()));
         return new Image(
                 last, agent.floor, agent.sweeps, agent.barred == null ? Map.of() : new TreeMap<>(agent.barred));
+    }
+
+    private void write(int lane, Out out) {
+        tables().writeName(agent.lanes, lane, out);
+        out.writeLong(lastOf(lane));
     }
 
     private NameTables tables() {
@@ -176,6 +185,11 @@ public final class Lanes {
     /** As {@link NameTables#foreseeItem}. */
     public void foreseeLane(int senderHash) {
         tables().foreseeItem(agent.lanes, senderHash);
+    }
+
+    /** As {@link NameTables#foreseeAll}. */
+    public void foreseeAll() {
+        tables().foreseeAll(agent.lanes);
     }
 
     /** Frees its block, when its agent leaves. */

@@ -13,10 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The part of an outbox that is for one receiver, oldest first. It is empty for good once it has left its outbox. */
 public final class ReceiverQueue {
     /** The leader's record of what it has transmitted. */
-    public interface Tracker {
-        /** Brings it into the cache. The result means nothing. */
-        long peek();
-    }
+    public interface Tracker {}
 
     static final int BACKLOG_MESSAGES = 1_000;
     public static final int BACKLOG_BYTES = 4 << 20;

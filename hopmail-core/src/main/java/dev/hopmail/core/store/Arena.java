@@ -33,7 +33,7 @@ public final class Arena {
     private static final int OFFSET_BITS = 10;
     private static final int PAGE_UNITS = 1 << OFFSET_BITS;
     private static final int SPARE_PAGES = 16;
-    private static final int MOST_FORESEEN = 1_024;
+    private static final int MOST_FORESEEN = 2_048;
     private static final byte[] FREED = {};
 
     private static final class Page {

@@ -2,6 +2,7 @@ package dev.hopmail.core.store;
 
 import dev.hopmail.core.codec.Out;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /**
  * A name in UTF-8, where it lies in some array. One object stands for many names in turn, so whoever is handed one must
@@ -21,6 +22,8 @@ public final class Name {
     private int from;
     private int length;
     private int hash;
+    /** All of a name of at most eight bytes, as {@link #word} gives it. */
+    private long head;
 
     public static Name of(String text) {
         byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
@@ -87,6 +90,7 @@ public final class Name {
         from = start;
         length = end - start;
         hash = knownHash;
+        head = length == 0 || length > Long.BYTES ? 0 : word(array, start, length);
         return this;
     }
 
@@ -117,15 +121,16 @@ public final class Name {
     }
 
     public boolean is(byte[] other, int otherFrom, int otherLength) {
-        return otherLength == length && hasBytesAt(other, otherFrom);
+        if (otherLength != length) {
+            return false;
+        }
+        return length > 0 && length <= Long.BYTES
+                ? word(other, otherFrom, length) == head
+                : hasBytesAt(other, otherFrom);
     }
 
     private boolean hasBytesAt(byte[] other, int otherFrom) {
-        long differences = 0;
-        for (int at = 0, count = firstCount(length); at < length; at += count, count = Long.BYTES) {
-            differences |= word(bytes, from + at, count) ^ word(other, otherFrom + at, count);
-        }
-        return differences == 0;
+        return Arrays.equals(bytes, from, from + length, other, otherFrom, otherFrom + length);
     }
 
     public boolean is(Name other) {

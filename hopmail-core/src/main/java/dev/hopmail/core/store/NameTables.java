@@ -1,5 +1,6 @@
 package dev.hopmail.core.store;
 
+import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.node.Invariant;
 import java.util.Arrays;
@@ -41,9 +42,11 @@ public final class NameTables {
     private static final int ROOM_ALLOWED = 256;
     // How far to read ahead.
     private static final int SMALL_TABLE_BYTES = 3 * Arena.UNIT_BYTES;
+    private static final int USUAL_TABLE_BYTES = 12 * Arena.UNIT_BYTES;
     private static final int USUAL_ITEM_BYTES = 24;
 
     private final Arena arena;
+    private final Name moving = new Name();
 
     public NameTables(Arena arena) {
         this.arena = arena;
@@ -90,7 +93,9 @@ public final class NameTables {
     }
 
     private void addTo(long table, int field, int more) {
-        Bytes.putInt(array(table), start(table) + field, field(table, field) + more);
+        byte[] array = array(table);
+        int at = start(table) + field;
+        Bytes.putInt(array, at, Bytes.intAt(array, at) + more);
     }
 
     private static int nameLength(byte[] array, int item) {
@@ -238,6 +243,18 @@ public final class NameTables {
         return into.set(array, item + ITEM_NAME, afterName(array, item));
     }
 
+    /** Writes its name as a string is written. */
+    public void writeName(long table, int item, Out out) {
+        byte[] array = array(table);
+        out.writeInt(nameLength(array, item));
+        out.writeRaw(array, item + ITEM_NAME, nameLength(array, item));
+    }
+
+    /** Writes its data without a length. */
+    public void writeData(long table, int item, Out out) {
+        out.writeRaw(dataArray(table, item), dataFrom(table, item), dataLength(table, item));
+    }
+
     /** Gives a name a copy of that range, which must not lie in this table. */
     public long put(long table, Name name, byte[] source, int from, int length) {
         int bytes = itemBytes(name.length(), length);
@@ -316,10 +333,10 @@ public final class NameTables {
         addTo(table, END, itemsFrom);
         addTo(table, LIVE_ITEMS, size(old));
         addTo(table, LIVE_BYTES, field(old, LIVE_BYTES));
-        Name name = new Name();
+        byte[] source = array(old);
         for (int item = first(old); item != ABSENT; item = next(old, item)) {
-            int bytes = itemBytes(array(old), item);
-            System.arraycopy(array(old), item, array(table), append(table, name(old, item, name), bytes), bytes);
+            int bytes = itemBytes(source, item);
+            System.arraycopy(source, item, array(table), append(table, name(old, item, moving), bytes), bytes);
         }
         freeBlock(old);
         return table;
@@ -359,14 +376,14 @@ public final class NameTables {
         return item < end ? item : ABSENT;
     }
 
-    /** All items. Sorted by the bytes of their names, they are in the same order on every member. */
-    public int[] items(long table, boolean sorted) {
+    /** All items in the order of their names' bytes, which is the same on every member. */
+    public int[] sortedItems(long table) {
         IntArrayList items = new IntArrayList(size(table), ABSENT);
         for (int item = first(table); item != ABSENT; item = next(table, item)) {
             items.addInt(item);
         }
         byte[] array = array(table);
-        if (sorted && items.size() > 1) {
+        if (items.size() > 1) {
             items.sort((one, other) -> Arrays.compareUnsigned(
                     array, one + ITEM_NAME, afterName(array, one), array, other + ITEM_NAME, afterName(array, other)));
         }
@@ -405,11 +422,20 @@ public final class NameTables {
             arena.foresee(address, slotAt(table, Probing.hash(nameHash)) - start(table));
             return;
         }
-        int last = Math.min(offsetMask(table), SMALL_TABLE_BYTES - 1);
+        foreseeStart(table, SMALL_TABLE_BYTES);
+    }
+
+    /** The same for as much of its block as a walk is likely to need. */
+    public void foreseeAll(long table) {
+        foreseeStart(table, USUAL_TABLE_BYTES);
+    }
+
+    private void foreseeStart(long table, int bytes) {
+        int last = Math.min(offsetMask(table), bytes - 1);
         for (int at = 0; at < last; at += Arena.UNIT_BYTES) {
-            arena.foresee(address, at);
+            arena.foresee(address(table), at);
         }
-        arena.foresee(address, last);
+        arena.foresee(address(table), last);
     }
 
     /** The same for its item once its slot has been read, or for the block's start if it has none. */

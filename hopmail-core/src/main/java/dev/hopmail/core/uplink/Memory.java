@@ -1,6 +1,10 @@
 package dev.hopmail.core.uplink;
 
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.CodedBy;
+import dev.hopmail.core.codec.In;
+import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -12,8 +16,43 @@ import org.jspecify.annotations.Nullable;
 
 /** An agent's values and timers. This is a host's copy. Its depot's is {@code StoredMemory}. */
 public final class Memory implements MemorySizes {
-    /** Values and timers as they travel. The values are borrowed, so encode it before the next turn. */
-    public record Image(Map<String, Slice> values, List<Action.SetTimer> timers) {}
+    /** Values and timers as they travel. */
+    @CodedBy(Image.Coder.class)
+    public interface Image {
+        Image EMPTY = new Parts(Map.of(), List.of());
+
+        /** The values are borrowed. */
+        Parts parts();
+
+        /** Writes what its {@link #parts} would, in any order. */
+        void writeTo(Out out);
+
+        /** Borrows what it reads. */
+        final class Coder extends Codec<Image> {
+            @Override
+            public void write(Out out, Image image) {
+                image.writeTo(out);
+            }
+
+            @Override
+            public Image read(In in) {
+                return Codec.of(Parts.class).read(in);
+            }
+        }
+    }
+
+    /** An image whose declaration gives the format. */
+    public record Parts(Map<String, Slice> values, List<Action.SetTimer> timers) implements Image {
+        @Override
+        public Parts parts() {
+            return this;
+        }
+
+        @Override
+        public void writeTo(Out out) {
+            Codec.of(Parts.class).write(out, this);
+        }
+    }
 
     private static final long UNSET = 0;
 
@@ -46,8 +85,8 @@ public final class Memory implements MemorySizes {
     private long bytes;
 
     public Memory(Image image) {
-        image.values().forEach((key, value) -> put(key, value.toBytes()));
-        image.timers().forEach(this::set);
+        image.parts().values().forEach((key, value) -> put(key, value.toBytes()));
+        image.parts().timers().forEach(this::set);
     }
 
     /** What a value or a timer counts toward the limit on state. */

@@ -21,6 +21,9 @@ public abstract class AgentHeader extends MailHeader {
     /** Present exactly while it is resident and this member leads. Not replicated. */
     public Resident.@Nullable LeaderData session;
 
+    /** The last snapshot that has it. Not replicated. */
+    int snapshot;
+
     // Its StoredMemory.
     long values;
     long timers;
@@ -54,6 +57,6 @@ public abstract class AgentHeader extends MailHeader {
 
     /** Brings these fields into the cache. The result means nothing. */
     final long peekHeader() {
-        return peekMailHeader() + turns + timers + (session == null ? 0 : 1);
+        return turns + timers + (session == null ? 0 : 1);
     }
 }

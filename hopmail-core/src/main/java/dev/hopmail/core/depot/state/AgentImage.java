@@ -64,7 +64,7 @@ public record AgentImage(
                 1,
                 newborn.host(),
                 0,
-                new Memory.Image(Map.of(), List.of()),
+                Memory.Image.EMPTY,
                 new Mailbox.Image(mail, 1, false),
                 new Lanes.Image(PackedLanes.of(lanes), newborn.floor(), 0, Map.of()),
                 new Outbox.Image(Map.of(), 0, List.of()),

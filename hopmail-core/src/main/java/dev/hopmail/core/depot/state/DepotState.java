@@ -50,6 +50,9 @@ public final class DepotState {
 
     private long attachments;
 
+    // Stored, so that the compiler keeps what is read ahead.
+    long sink;
+
     private int snapshots;
     private @Nullable Chunks<DepotItem> snapshot;
 
@@ -93,9 +96,13 @@ public final class DepotState {
 
     /** Precedes every change to a resident, so that a snapshot under way gets it as it was. */
     void edit(Resident agent) {
-        if (snapshot != null && agent.snapshot != snapshots) {
+        if (snapshot != null && awaitsSnapshot(agent)) {
             snapshot.add(capture(agent));
         }
+    }
+
+    boolean awaitsSnapshot(Resident agent) {
+        return snapshot != null && agent.snapshot != snapshots;
     }
 
     /** The resident of that name and incarnation, ready for a change. */
@@ -183,7 +190,7 @@ public final class DepotState {
 
     /** Copies only references now. Each agent is encoded when its turn comes, or just before it first changes. */
     public Iterator<byte[]> snapshot(int stepBytes) {
-        snapshots++;
+        int number = ++snapshots;
         List<DepotItem> fixed = new ArrayList<>(pointers.values());
         fixed.add(new DepotItem.Header(
                 attachments, outbound.issued(), inbound.landed(), inbound.partials(), List.copyOf(audit)));
@@ -193,15 +200,26 @@ public final class DepotState {
         snapshot = new Chunks<>(DepotItem.class, stepBytes, new Iterator<DepotItem>() {
             @Override
             public boolean hasNext() {
-                while (!left.isEmpty() && left.getFirst().snapshot == snapshots) {
-                    left.remove();
+                while (!left.isEmpty() && !awaitsSnapshot(left.getFirst())) {
+                    pass();
+                }
+                if (!first.hasNext() && left.isEmpty() && number == snapshots) {
+                    // So that no later change has to ask whether its agent is in it.
+                    snapshot = null;
                 }
                 return first.hasNext() || !left.isEmpty();
             }
 
             @Override
             public DepotItem next() {
-                return first.hasNext() ? first.next() : capture(left.remove());
+                return first.hasNext() ? first.next() : capture(pass());
+            }
+
+            private Resident pass() {
+                if (left.size() % Lookahead.WIDTH == 0) {
+                    sink += Lookahead.readForSnapshot(DepotState.this, left);
+                }
+                return left.remove();
             }
         });
         return snapshot;

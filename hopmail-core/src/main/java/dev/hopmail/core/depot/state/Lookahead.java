@@ -7,6 +7,8 @@ import dev.hopmail.core.store.Arena;
 import dev.hopmail.core.uplink.ActionReader;
 import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.ParsedAction;
+import java.util.Collection;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,8 @@ public final class Lookahead {
     private static final int TIMER = 64;
     /** It gets a letter from the agent of the visit before, which needs that one's name. */
     private static final int FROM_PREVIOUS = 128;
+
+    private static final int TURN = 256;
 
     private static final int MOST_VISITS = 2 * WIDTH;
 
@@ -94,6 +98,22 @@ public final class Lookahead {
         sink += sum;
     }
 
+    /** Reads the first {@link #WIDTH} of those agents, which a snapshot is about to take. The result means nothing. */
+    static long readForSnapshot(DepotState state, Collection<Resident> agents) {
+        long sum = 0;
+        Iterator<Resident> headers = agents.iterator();
+        for (int i = 0; i < WIDTH && headers.hasNext(); i++) {
+            Resident agent = headers.next();
+            sum += agent.peekMailHeader() + agent.peekHeader();
+        }
+        Iterator<Resident> rest = agents.iterator();
+        for (int i = 0; i < WIDTH && rest.hasNext(); i++) {
+            Resident agent = rest.next();
+            sum += state.awaitsSnapshot(agent) ? agent.foreseeAll() : 0;
+        }
+        return sum + state.totals.mail.arena.readAhead();
+    }
+
     /** Takes records that are about to be applied. */
     void read(RecordWindow window) {
         visits = 0;
@@ -121,7 +141,7 @@ public final class Lookahead {
     }
 
     private void planTurn(ParsedRecord turn, int session) {
-        int parts = session | (turn.inputKind() == Input.Kind.TIMER ? TIMER : turn.unsaved ? LANE : MAILBOX);
+        int parts = TURN | session | (turn.inputKind() == Input.Kind.TIMER ? TIMER : turn.unsaved ? LANE : MAILBOX);
         visit(turn.attachment, parts | (turn.write < 0 ? 0 : VALUES) | (turn.send < 0 ? 0 : OUTBOX), turn.keyHash);
         if (turn.send >= 0) {
             int receiverHash = turn.action(turn.send).nameHash;
@@ -192,14 +212,22 @@ public final class Lookahead {
     private long readHeaders(@Nullable Object[] agents) {
         boolean leading = rules.listening();
         long sum = 0;
-        for (Object found : agents) {
-            sum += found instanceof Resident agent ? agent.peekHeader() + (leading ? agent.peekRest() : 0) : 0;
+        for (int i = 0; i < agents.length; i++) {
+            if (agents[i] instanceof Resident agent) {
+                sum += agent.peekMailHeader();
+                if ((needs[i] & (TURN | SESSION)) != 0) {
+                    sum += agent.peekHeader() + (leading ? agent.peekRest() : 0);
+                }
+            }
         }
         return sum;
     }
 
     private void foreseeBlocks(Resident agent, int visit, @Nullable RecordWindow window) {
         int need = needs[visit];
+        if (window != null && rules.state.awaitsSnapshot(agent)) {
+            sink += agent.foreseeAll();
+        }
         if ((need & LANE) != 0) {
             agent.lanes().foreseeSlot(inputHashes[visit]);
         } else if ((need & MAILBOX) != 0) {
@@ -238,6 +266,7 @@ public final class Lookahead {
                 sum += (need & NAME) == 0 ? 0 : agent.peekName();
                 sum += (need & FROM_PREVIOUS) != 0 && agents[i - 1] instanceof Resident sender ? sender.peekName() : 0;
                 sum += (need & SESSION) == 0 || agent.session == null ? 0 : agent.session.peekHeader();
+                sum += (need & (TURN | SESSION)) == (TURN | SESSION) ? agent.name.length() : 0;
             }
         }
         return sum;

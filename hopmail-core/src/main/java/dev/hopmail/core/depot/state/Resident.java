@@ -78,9 +78,6 @@ public final class Resident extends AgentHeader {
     /** The footprint of its outside lanes and of what was skipped. Not replicated. */
     long keptBytes;
 
-    /** The last snapshot that has it. Not replicated. */
-    int snapshot;
-
     Resident(AgentImage image, MailStore store) {
         super(image.name(), store);
         // What many agents have in common is shared, so that it stays in the cache and the collector need not copy it.
@@ -88,7 +85,7 @@ public final class Resident extends AgentHeader {
         incarnation = image.incarnation();
         host = image.host().intern();
         turns = image.turns();
-        memory().restore(image.memory());
+        memory().restore(image.memory().parts());
         mailbox().restore(image.mailbox());
         lanes().restore(image.lanes());
         outbox().restore(image.outbox());
@@ -118,7 +115,7 @@ public final class Resident extends AgentHeader {
 
     /** For a snapshot, which must encode it at once. */
     AgentImage view() {
-        return image(memory().view(), lanes().image(false));
+        return image(memory(), lanes().image(false));
     }
 
     private AgentImage image(Memory.Image memoryImage, Lanes.Image lanesImage) {
@@ -225,7 +222,7 @@ public final class Resident extends AgentHeader {
                 type,
                 incarnation,
                 turns,
-                memory().view(),
+                memory(),
                 arrival,
                 effects.recorded(),
                 unfinishedEffects(),
@@ -333,7 +330,14 @@ public final class Resident extends AgentHeader {
 
     /** Brings the fields that only a leader reads in every turn into the cache. The result means nothing. */
     long peekRest() {
-        return incarnation + snapshot + (arrival == null ? 0 : 1);
+        return incarnation + (arrival == null ? 0 : 1);
+    }
+
+    /** The same for the objects that a snapshot reads, and notes its tables for the arena to read ahead. */
+    long foreseeAll() {
+        memory().foreseeAll();
+        lanes().foreseeAll();
+        return peekRest() + name.length() + effects.size() + outside.size() + trail.size();
     }
 
     void retire() {

@@ -23,11 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An agent's values and timers in its depot: a view of two tables of its {@link AgentHeader}. It must change just as its
- * host's {@link Memory} does. A timer's data is what follows the name in the action that set it:
+ * host's {@link Memory} does. As an image it borrows from the arena, so it must be encoded at once. A timer's data is what follows the name in the action that set it:
  *
  * <pre>timer = due, payload's kind, payload's bytes</pre>
  */
-public final class StoredMemory implements MemorySizes {
+public final class StoredMemory implements MemorySizes, Memory.Image {
     /** More than that is unlikely to lie inside the table of values. */
     private static final int SMALL_BYTES = 3 * Arena.UNIT_BYTES;
 
@@ -42,7 +42,7 @@ public final class StoredMemory implements MemorySizes {
     }
 
     /** Fills a new agent's. */
-    void restore(Memory.Image image) {
+    void restore(Memory.Parts image) {
         int bytes = 0;
         for (Map.Entry<String, Slice> value : image.values().entrySet()) {
             bytes += value.getKey().length()
@@ -53,19 +53,35 @@ public final class StoredMemory implements MemorySizes {
         image.timers().forEach(this::apply);
     }
 
-    /** It borrows from the arena, so it must be encoded at once. */
-    Memory.Image view() {
+    @Override
+    public void writeTo(Out out) {
+        NameTables tables = tables();
+        out.writeInt(tables.size(agent.values));
+        for (int item = tables.first(agent.values); item != ABSENT; item = tables.next(agent.values, item)) {
+            tables.writeName(agent.values, item, out);
+            out.writeInt(tables.dataLength(agent.values, item));
+            tables.writeData(agent.values, item, out);
+        }
+        out.writeInt(agent.timerCount);
+        for (int item = tables.first(agent.timers); item != ABSENT; item = tables.next(agent.timers, item)) {
+            tables.writeName(agent.timers, item, out);
+            tables.writeData(agent.timers, item, out);
+        }
+    }
+
+    @Override
+    public Memory.Parts parts() {
         Map<String, Slice> values = LinkedHashMap.newLinkedHashMap(tables().size(agent.values));
         Name key = new Name();
-        for (int item : tables().items(agent.values, true)) {
+        for (int item : tables().sortedItems(agent.values)) {
             values.put(tables().name(agent.values, item, key).toString(), tables().data(agent.values, item));
         }
-        return new Memory.Image(values, timers());
+        return new Memory.Parts(values, timers());
     }
 
     /** Outlives its agent's blocks, if the agent never changes again. Every member encodes it to the same bytes. */
     Memory.Image frozenImage() {
-        Memory.Image image = view();
+        Memory.Parts image = parts();
         image.values().replaceAll((_, value) -> Arena.hasOwnArray(value.length()) ? value : value.copy());
         return image;
     }
@@ -124,9 +140,9 @@ public final class StoredMemory implements MemorySizes {
     }
 
     /** Takes the range of an encoded timer, whose payload has that many bytes. */
-    void setTimer(Name name, byte[] source, int from, int length, int payloadBytes) {
+    void setTimer(Name name, byte[] source, int from, int end, int payloadBytes) {
         cancel(name);
-        agent.timers = tables().put(agent.timers, name, source, from, length);
+        agent.timers = tables().put(agent.timers, name, source, from, end - from);
         agent.timerCount++;
         count(name, payloadBytes, 1);
     }
@@ -189,7 +205,7 @@ public final class StoredMemory implements MemorySizes {
     /** In the order of their names' bytes. */
     public List<Action.SetTimer> timers() {
         List<Action.SetTimer> all = new ArrayList<>(agent.timerCount);
-        for (int item : tables().items(agent.timers, true)) {
+        for (int item : tables().sortedItems(agent.timers)) {
             all.add(timerAt(item));
         }
         return all;
@@ -198,7 +214,7 @@ public final class StoredMemory implements MemorySizes {
     /** All values, by key. Large ones are shared. */
     public SortedMap<String, byte[]> values() {
         SortedMap<String, byte[]> all = new TreeMap<>();
-        view().values()
+        parts().values()
                 .forEach((key, value) ->
                         all.put(key, Arena.hasOwnArray(value.length()) ? value.array() : value.toBytes()));
         return all;
@@ -257,6 +273,12 @@ public final class StoredMemory implements MemorySizes {
     /** The same for a timer. */
     void foreseeTimer(int nameHash) {
         tables().foreseeSlot(agent.timers, nameHash);
+    }
+
+    /** As {@link NameTables#foreseeAll}. */
+    void foreseeAll() {
+        tables().foreseeAll(agent.values);
+        tables().foreseeAll(agent.timers);
     }
 
     boolean isSmall() {

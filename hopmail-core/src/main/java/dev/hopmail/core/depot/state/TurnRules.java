@@ -96,27 +96,17 @@ final class TurnRules {
     /** Gives the turn's reply. */
     private @Nullable Payload performAll(Resident agent, ParsedRecord turn) {
         RecordWindow window = turn.window;
+        byte[] bytes = window.bytes;
+        StoredMemory memory = agent.memory();
         Payload reply = null;
         for (int i = 0; i < turn.actionCount; i++) {
             ParsedAction action = turn.action(i);
             switch (action.kind()) {
-                case PUT -> agent.memory().put(window.name(action), window.bytes, action.dataFrom, action.dataLength);
+                case PUT -> memory.put(window.name(action), bytes, action.dataFrom, action.dataLength);
                 case PATCH ->
-                    agent.memory()
-                            .patch(
-                                    window.name(action),
-                                    action.offset,
-                                    window.bytes,
-                                    action.dataFrom,
-                                    action.dataLength);
+                    memory.patch(window.name(action), action.offset, bytes, action.dataFrom, action.dataLength);
                 case SET_TIMER ->
-                    agent.memory()
-                            .setTimer(
-                                    window.name(action),
-                                    window.bytes,
-                                    action.nameEnd,
-                                    action.end - action.nameEnd,
-                                    action.dataLength);
+                    memory.setTimer(window.name(action), bytes, action.nameEnd, action.end, action.dataLength);
                 case SEND -> send(agent, window.name(action), window.content(action), null);
                 case NOTE -> {}
                 case OTHER -> {

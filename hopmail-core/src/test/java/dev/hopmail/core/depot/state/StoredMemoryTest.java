@@ -23,7 +23,7 @@ class StoredMemoryTest {
 
     private final Random random = new Random(4);
     private final MailStore store = new MailStore();
-    private final Memory host = new Memory(new Memory.Image(Map.of(), List.of()));
+    private final Memory host = new Memory(Memory.Image.EMPTY);
     private final Map<String, Integer> lengths = new HashMap<>();
     private final Map<String, Long> dues = new HashMap<>();
 
@@ -57,8 +57,8 @@ class StoredMemoryTest {
                 Memory.Image frozen = restored.frozenImage();
                 restored.discard();
                 restored = fresh();
-                restored.restore(CODEC.decode(CODEC.encode(original.view())));
-                assertThat(CODEC.encode(frozen)).isEqualTo(CODEC.encode(original.view()));
+                restored.restore(CODEC.decode(CODEC.encode(original)).parts());
+                assertThat(CODEC.encode(frozen)).isEqualTo(CODEC.encode(original.frozenImage()));
                 assertThat(store.arena.usedBytes()).isEqualTo(original.usedBytes() + restored.usedBytes());
             }
         }
@@ -73,7 +73,7 @@ class StoredMemoryTest {
         for (int length : LENGTHS) {
             leaving.apply(new Action.Put("k" + length, bytes(length)));
         }
-        byte[] expected = CODEC.encode(leaving.view());
+        byte[] expected = CODEC.encode(leaving.parts());
         Memory.Image frozen = leaving.frozenImage();
         leaving.discard();
 

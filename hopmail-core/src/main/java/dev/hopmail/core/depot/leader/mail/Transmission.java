@@ -84,11 +84,6 @@ public final class Transmission implements ReceiverQueue.Tracker {
         return (Transmission) queue.tracker;
     }
 
-    @Override
-    public long peek() {
-        return acknowledgedSeq + checks + (after == null ? 0 : 1);
-    }
-
     /** Why that queue's mail is still in its outbox. */
     public static String reason(ReceiverQueue queue) {
         Transmission transmission = of(queue);
