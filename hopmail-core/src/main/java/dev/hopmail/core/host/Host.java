@@ -4,6 +4,8 @@ import dev.hopmail.api.Connector;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
@@ -11,7 +13,6 @@ import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
 import dev.hopmail.core.node.Tuning;
-import dev.hopmail.core.parcel.Pieces;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.WorkingCopy;
@@ -32,13 +33,17 @@ public final class Host implements Node {
     // A little under its leader's, so that timers and mail share a burst and neither waits a whole beat.
     private static final long PACE_NANOS = 700_000;
 
+    // A burst's wake-ups and packets cost as much as ten turns, so a host with many lets more of them gather.
+    private static final long LONG_PACE_NANOS = 1_500_000;
+    private static final int MANY_TURNS_A_BEAT = 2_000;
+
     private final Env env;
     private final DepotLinks depotLinks;
     private final FleetView fleet;
     private final Scheduler scheduler;
     private final Performer performer;
     private final Long2ObjectHashMap<Guest> guests = new Long2ObjectHashMap<>();
-    private final Map<Long, List<byte[]>> loading = new HashMap<>();
+    private final Map<Long, Out> loading = new HashMap<>();
     private final TurnWindow window;
     /** In the order of the unanswered offer. One that was busy stands there as attachment 0, which nobody has. */
     private List<Guest> offered = List.of();
@@ -46,6 +51,8 @@ public final class Host implements Node {
     private @Nullable Link uplink;
     private long term;
     private boolean heardUplink;
+    private int turnsThisBeat;
+    private int turnsLastBeat;
 
     private volatile boolean inSession;
     private volatile int agents;
@@ -112,6 +119,8 @@ public final class Host implements Node {
                         depotLinks.alive(uplink);
                     }
                     heardUplink = false;
+                    turnsLastBeat = turnsThisBeat;
+                    turnsThisBeat = 0;
                     depotLinks.beat(
                             window.holdsTimers(scheduler.timersLateMicros()) ? 1 + scheduler.timersLateMicros() : 0);
                     scheduler.checkHandlers();
@@ -210,17 +219,25 @@ public final class Host implements Node {
     }
 
     private void load(DepotFrame.Load load) {
-        List<byte[]> pieces = loading.computeIfAbsent(load.attachment(), _ -> new ArrayList<>(1));
-        pieces.add(load.bytes());
-        if (load.last()) {
-            loading.remove(load.attachment());
-            Guest guest =
-                    new Guest(load.attachment(), Codec.of(WorkingCopy.class).decode(Pieces.join(pieces)));
-            Invariant.check(guests.put(guest.attachment, guest) == null, "an attachment is loaded at most once");
-            scheduler.wake(guest);
-        } else {
+        Slice whole = load.piece().length() == load.wholeBytes() ? load.piece() : join(load);
+        if (whole == null) {
             send(new HostFrame.TookPiece(load.attachment()));
+            return;
         }
+        Guest guest = new Guest(load.attachment(), Codec.of(WorkingCopy.class).decode(whole, Codec.FORMAT));
+        Invariant.check(guests.put(guest.attachment, guest) == null, "an attachment is loaded at most once");
+        scheduler.wake(guest);
+    }
+
+    /** Null until the last piece. */
+    private @Nullable Slice join(DepotFrame.Load load) {
+        Out joined = loading.computeIfAbsent(load.attachment(), _ -> new Out(load.wholeBytes()));
+        joined.writeRaw(load.piece().array(), load.piece().from(), load.piece().length());
+        if (joined.size() < load.wholeBytes()) {
+            return null;
+        }
+        loading.remove(load.attachment());
+        return Slice.of(joined.array());
     }
 
     private void codeReady() {
@@ -239,6 +256,7 @@ public final class Host implements Node {
     private void send(HostFrame frame) {
         if (uplink != null && inSession) {
             uplink.send(frame);
+            turnsThisBeat++;
             if (frame instanceof HostFrame.Turned turn) {
                 window.sent(turn);
             }
@@ -278,7 +296,7 @@ public final class Host implements Node {
 
     @Override
     public long paceNanos() {
-        return PACE_NANOS;
+        return turnsLastBeat > MANY_TURNS_A_BEAT ? LONG_PACE_NANOS : PACE_NANOS;
     }
 
     private final class Front implements Scheduler.Desk {

@@ -26,8 +26,8 @@ public final class Pieces {
         return new Slice(encoded.array(), from, Math.min(pieceBytes, encoded.size() - from));
     }
 
-    public byte[] get(int index) {
-        return slice(index).toBytes();
+    public int bytes() {
+        return encoded.size();
     }
 
     public static byte[] join(List<byte[]> pieces) {

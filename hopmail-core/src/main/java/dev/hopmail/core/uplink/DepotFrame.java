@@ -1,6 +1,7 @@
 package dev.hopmail.core.uplink;
 
 import dev.hopmail.core.cluster.District;
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Frame;
@@ -43,9 +44,9 @@ public sealed interface DepotFrame extends Frame {
     @Tag(83)
     record Keep(byte[] bits) implements DepotFrame, Barrier {}
 
-    /** One piece of a {@link WorkingCopy}. An attachment is loaded at most once, ever. */
+    /** The next piece of an encoded {@link WorkingCopy}. An attachment is loaded at most once, ever. */
     @Tag(84)
-    record Load(long attachment, boolean last, byte[] bytes) implements DepotFrame {
+    record Load(long attachment, int wholeBytes, Slice piece) implements DepotFrame {
         @Override
         public long orderKey() {
             return attachment;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.codec.MalformedException;
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Frame.Priority;
@@ -27,7 +28,7 @@ final class FrameQueueTest {
     private static Frame keyed(long key, int number, int bytes) {
         byte[] body = new byte[bytes];
         body[0] = (byte) number;
-        return new DepotFrame.Load(key, false, body);
+        return new DepotFrame.Load(key, 0, Slice.of(body));
     }
 
     private static Frame barrier(int number, int bytes) {
@@ -42,7 +43,7 @@ final class FrameQueueTest {
 
     private static int number(Frame frame) {
         return switch (frame) {
-            case DepotFrame.Load load -> load.bytes()[0];
+            case DepotFrame.Load load -> load.piece().toBytes()[0];
             case DepotFrame.Keep keep -> keep.bits()[0];
             default -> (int) ((LogFrame) frame).term();
         };

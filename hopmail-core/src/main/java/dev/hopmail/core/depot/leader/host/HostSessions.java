@@ -270,7 +270,7 @@ public final class HostSessions {
 
         private void sendUpTo(long count) {
             for (; sent < Math.min(count, pieces.count()); sent++) {
-                session.send(new DepotFrame.Load(attachment, sent == pieces.count() - 1, pieces.get(sent)));
+                session.send(new DepotFrame.Load(attachment, pieces.bytes(), pieces.slice(sent)));
             }
             if (sent == pieces.count()) {
                 loadings.remove(attachment);
