@@ -2,7 +2,7 @@ package dev.hopmail.core.group;
 
 /**
  * How often a leader cuts a batch, and how often it reads its links. A message waits for two cuts, but for five or six
- * reads, so reads are spaced out only as far as there are frames to share each one. See journal/where-p99-went.md.
+ * reads, so reads are spaced out only as far as there are frames to share each one. See journal/leader-pace.md.
  */
 final class BatchPace {
     /** With this many records to a batch, a leader reads only once for each. */

@@ -20,7 +20,6 @@ public final class Circuits {
     private final Map<Circuit.Key, Circuit> open = new LinkedHashMap<>();
     private final List<Circuit> urgent = new ArrayList<>();
     private final TrunkInbox inbox = new TrunkInbox();
-    private final Runnable takeAll = () -> inbox.drain((server, frame, _) -> take(server, frame));
     private long halves;
     private boolean dispatchDue;
 
@@ -57,7 +56,7 @@ public final class Circuits {
     /** From any thread. It copies the frame. */
     void post(String server, TrunkFrame.OfCircuit frame) {
         if (inbox.add(server, frame, 0)) {
-            owner.execute(takeAll);
+            owner.execute(() -> inbox.drain((from, next, _) -> take(from, next)));
         }
     }
 

@@ -21,6 +21,9 @@ record Membership(List<String> voters, List<String> learners) {
      * @param caughtUp whether a present member is verified, answering and close behind the leader
      */
     Membership stepToward(List<String> aim, String leader, Predicate<String> caughtUp) {
+        if (learners.isEmpty() && voters.equals(aim)) {
+            return this;
+        }
         List<String> newcomers =
                 aim.stream().filter(member -> !voters.contains(member)).toList();
         if (!newcomers.equals(learners)) {

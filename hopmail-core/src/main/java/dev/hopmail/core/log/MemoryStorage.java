@@ -149,16 +149,16 @@ public final class MemoryStorage implements Storage {
     }
 
     @Override
-    public void append(long index, long previousTerm, LogEntry borrowed) {
+    public void append(long index, long previousTerm, LogEntry entry) {
         if (env != null) {
-            LogEntry entry = borrowed.with(borrowed.data().copy());
             bytesSinceSnapshot += entry.bytes();
             unsynced.add(() -> {
                 entries.tailMap(index).clear();
                 if (!entries.containsKey(index - 1)) {
                     entries.clear();
                 }
-                entries.put(index, new Stored(previousTerm, entry));
+                // Only now, as a real disk's thread may, so that an array that is used again too soon is noticed.
+                entries.put(index, new Stored(previousTerm, entry.with(entry.data().copy())));
             });
         }
     }

@@ -38,7 +38,7 @@ class SpareFollowerTest {
         TestGroup group = TestGroup.running(1, 3);
         mostUncommitted(group, 100);
         group.isolate(stopped);
-        assertThat(mostUncommitted(group, 10)).isLessThanOrEqualTo(6);
+        assertThat(mostUncommitted(group, 10)).isLessThanOrEqualTo(3);
         group.run(10);
         assertThat(mostUncommitted(group, 100)).isLessThanOrEqualTo(2);
     }
