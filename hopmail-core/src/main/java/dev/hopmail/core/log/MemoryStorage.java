@@ -158,7 +158,8 @@ public final class MemoryStorage implements Storage {
                     entries.clear();
                 }
                 // Only now, as a real disk's thread may, so that an array that is used again too soon is noticed.
-                entries.put(index, new Stored(previousTerm, entry.with(entry.data().copy())));
+                entries.put(
+                        index, new Stored(previousTerm, entry.with(entry.data().copy())));
             });
         }
     }
