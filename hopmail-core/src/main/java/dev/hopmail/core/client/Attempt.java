@@ -96,6 +96,11 @@ final class Attempt {
         return request instanceof AgentRequest.ToAgent toAgent ? toAgent.op() : null;
     }
 
+    /** Whose turn it waits for in a {@link Window}. */
+    String sender() {
+        return op() instanceof AgentRequest.LaneOp op ? op.sender() : "";
+    }
+
     /** Whether some copy could still take effect, or could have done so unheard. */
     boolean inDoubt() {
         return copies > 0 || copied;

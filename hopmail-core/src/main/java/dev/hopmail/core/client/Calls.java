@@ -179,7 +179,7 @@ final class Calls {
         boolean copy = !(call.asking && call.op() instanceof AgentRequest.Post);
         if (!call.asking
                 && call.weight() > 0
-                && !windows.computeIfAbsent(line.group, _ -> new Window()).admit(call, itsTurn)) {
+                && !windows.computeIfAbsent(line.group, _ -> new Window(now)).admit(call, itsTurn)) {
             // A call that leaves any later might be applied with nobody left to hear of it.
             retryAt(call, now + (call.timeoutNanos - (now - call.startedAt)) / 2);
             return false;
@@ -403,6 +403,9 @@ final class Calls {
 
     private void succeed(Attempt call, Answer answer, long now) {
         backstop.answeredIn(now - call.sentAt);
+        if (call.window != null && !call.queued && answer instanceof AgentAnswer.Posted) {
+            call.window.saved(call, now);
+        }
         cancel(call);
         if (answer instanceof ServerAnswer.CurrentMap(ClusterMap map)) {
             onMap.accept(map);

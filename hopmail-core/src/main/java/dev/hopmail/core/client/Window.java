@@ -1,28 +1,50 @@
 package dev.hopmail.core.client;
 
+import dev.hopmail.core.flow.LoadWindow;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds the unanswered writes to one group. The rest wait here, where they cost the cluster nothing. */
+/**
+ * Bounds the unanswered writes to one group, more tightly while it is slow to save them. The rest wait here, where they
+ * cost the cluster nothing. Their senders take turns, so that one that floods holds up no other.
+ */
 final class Window {
     /** Charged for each call besides its payload, which allows 4,096 small ones. */
     static final int CALL_BYTES = 4 << 10;
 
-    private static final long BYTES = 16 << 20;
+    private static final long MOST_BYTES = 16 << 20;
+    // A busy client is slow to read its answers, and would take that for a queue at the depot.
+    private static final long LEAST_BYTES = 256L * CALL_BYTES;
 
-    private final ArrayDeque<Attempt> waiting = new ArrayDeque<>();
+    private final SequencedMap<String, ArrayDeque<Attempt>> waiting = new LinkedHashMap<>();
+    private final LoadWindow limit;
     private long bytes;
+
+    Window(long now) {
+        limit = new LoadWindow(MOST_BYTES, now);
+    }
 
     /** Gives the call room, or queues it behind those that wait already. */
     boolean admit(Attempt call, boolean itsTurn) {
         call.window = this;
-        call.queued = !itsTurn && (bytes >= BYTES || !waiting.isEmpty());
+        call.queued = !itsTurn && (bytes >= limit.size() || !waiting.isEmpty());
         if (call.queued) {
-            waiting.add(call);
+            waiting.computeIfAbsent(call.sender(), _ -> new ArrayDeque<>()).add(call);
         } else {
             bytes += call.weight();
+            limit.used(bytes);
         }
         return !call.queued;
+    }
+
+    /** A post that holds room here has been saved. */
+    void saved(Attempt post, long now) {
+        long lateMicros = waiting.isEmpty() ? 0 : (post.sentAt - post.startedAt) / 1_000;
+        limit.answeredAfter(now - post.sentAt, bytes > 2 * LEAST_BYTES, lateMicros);
+        limit.review(now, LEAST_BYTES, MOST_BYTES);
     }
 
     void release(Attempt call) {
@@ -37,13 +59,24 @@ final class Window {
     @Nullable
     @SuppressWarnings("ReferenceEquality")
     Attempt next() {
-        while (!waiting.isEmpty() && !(waiting.getFirst().queued && waiting.getFirst().window == this)) {
-            waiting.remove();
+        while (!waiting.isEmpty()) {
+            Map.Entry<String, ArrayDeque<Attempt>> sender = waiting.firstEntry();
+            Attempt call = sender.getValue().element();
+            boolean waits = call.queued && call.window == this;
+            if (waits && bytes >= limit.size()) {
+                return null;
+            }
+            sender.getValue().remove();
+            if (sender.getValue().isEmpty()) {
+                waiting.remove(sender.getKey());
+            } else if (waits) {
+                waiting.putLast(sender.getKey(), sender.getValue());
+            }
+            if (waits) {
+                release(call);
+                return call;
+            }
         }
-        Attempt call = bytes < BYTES ? waiting.poll() : null;
-        if (call != null) {
-            release(call);
-        }
-        return call;
+        return null;
     }
 }

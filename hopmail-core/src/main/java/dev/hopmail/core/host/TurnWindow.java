@@ -1,6 +1,6 @@
 package dev.hopmail.core.host;
 
-import dev.hopmail.core.flow.DelayWindow;
+import dev.hopmail.core.flow.LoadWindow;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
@@ -11,8 +11,7 @@ import org.agrona.collections.LongArrayQueue;
  * How much of a host's work its depot has yet to apply, against two windows. The depot grants one for all turns. Heavy
  * turns count only against agents that make them, or one of them would shut it on the whole host.
  *
- * <p>The other is for timers, since that is where load begins. It follows the time that a turn takes to be applied, so an
- * overload waits as overdue timers, which cost nothing, and mail passes short queues. See journal/sharing-overload.md.
+ * <p>The other is for timers, since that is where load begins. So an overload waits as overdue timers, which cost nothing.
  */
 final class TurnWindow {
     // Until the leader's first pulse.
@@ -23,11 +22,6 @@ final class TurnWindow {
     private static final long RESTING_TIMER_BYTES = 256 << 10;
     private static final long LEAST_TIMER_BYTES = 8 << 10;
     private static final long MOST_UNPINGED_BYTES = 64 << 10;
-    private static final long TARGET_NANOS = 12_000_000;
-    // Hosts that share a depot, processors or lines see the same delay. The one whose timers are oldest yields last.
-    private static final long TARGET_NANOS_PER_DOUBLING = 4_000_000;
-    // A depot that takes longer than this over little work is slow itself.
-    private static final long MOST_JITTER_NANOS = 100_000_000;
 
     /** The turns of one kind that are unapplied. */
     private static final class Unapplied {
@@ -50,7 +44,7 @@ final class TurnWindow {
     }
 
     private final Env env;
-    private final DelayWindow timerWindow;
+    private final LoadWindow timerWindow;
     private final Unapplied heavy = new Unapplied();
     // Mail takes none of their window. A lull in it would let in a flood of timers, and a hot receiver would starve
     // them.
@@ -66,7 +60,7 @@ final class TurnWindow {
 
     TurnWindow(Env env) {
         this.env = env;
-        timerWindow = new DelayWindow(TARGET_NANOS, RESTING_TIMER_BYTES, env.nanos()).dampedTo(0.2);
+        timerWindow = new LoadWindow(RESTING_TIMER_BYTES, env.nanos());
     }
 
     static boolean isHeavy(long weight) {
@@ -99,13 +93,7 @@ final class TurnWindow {
     private void resize(long pingedAt, long lateMicros) {
         long now = env.nanos();
         long least = Math.max(LEAST_TIMER_BYTES, turnWindow / 256);
-        if (lightWeight() > 2 * least || lateMicros > 0 || now - pingedAt > MOST_JITTER_NANOS) {
-            timerWindow.sample(now - pingedAt);
-        } else {
-            timerWindow.sampleUnloaded(now - pingedAt);
-        }
-        double doublings = Math.log1p(lateMicros / 1e6) / Math.log(2);
-        timerWindow.setTarget(TARGET_NANOS + (long) (TARGET_NANOS_PER_DOUBLING * doublings));
+        timerWindow.answeredAfter(now - pingedAt, lightWeight() > 2 * least, lateMicros);
         timerWindow.review(now, least, Math.max(turnWindow, FIRST_WINDOW) / 2);
     }
 
