@@ -44,10 +44,11 @@ public record Deployment(Workload workload, DeploymentChoices choices, List<Benc
     /** Everything on this machine, on free loopback ports. */
     public static Deployment local(Workload workload, DeploymentChoices choices) throws IOException {
         // Leaders at a third of their capacity can catch up after a fault, as long as there are cores for more of them.
-        int roomy = (int) Math.min(
-                Math.ceil(3 * workload.peakRate() / DEPOT_RATE),
-                Runtime.getRuntime().availableProcessors() / 3.0);
-        Layout layout = layout(workload, choices, roomy, 3);
+        int cores = Runtime.getRuntime().availableProcessors();
+        int roomy = (int) Math.min(Math.ceil(3 * workload.peakRate() / DEPOT_RATE), cores / 3.0);
+        // More depots than the cores can run would only make each message of an overload dearer.
+        int needed = Math.min(depotsNeeded(workload), cores * 3 / 8);
+        Layout layout = layout(workload, choices, Math.max(roomy, needed), 3);
         int servers = choices.servers() != 0
                 ? choices.servers()
                 : Math.clamp(workload.regions().size(), layout.groupSize(), MOST_DEFAULT_SERVERS);
@@ -97,13 +98,16 @@ public record Deployment(Workload workload, DeploymentChoices choices, List<Benc
                 hosts.add(new ClusterMap.Host(Naming.host(hosts.size()), region(region), machine, 0, false));
             }
         }
-        Layout layout = layout(workload, choices, 1, servers.size() - choices.homeServers());
+        Layout layout = layout(workload, choices, depotsNeeded(workload), servers.size() - choices.homeServers());
         return new Deployment(workload, choices, sites, Planner.plan("bench", servers, hosts, layout, TYPES));
     }
 
+    private static int depotsNeeded(Workload workload) {
+        return (int) Math.ceil(workload.peakRate() / DEPOT_RATE);
+    }
+
     /** The planner's default, unless the load needs more depots than that makes for so many servers. */
-    private static Layout layout(Workload workload, DeploymentChoices choices, int leastDepots, int servers) {
-        int depots = Math.max(leastDepots, (int) Math.ceil(workload.peakRate() / DEPOT_RATE));
+    private static Layout layout(Workload workload, DeploymentChoices choices, int depots, int servers) {
         int size = depots <= Math.max(servers, workload.regions().size())
                 ? 0
                 : Math.clamp(Math.round((double) workload.hosts() / depots), 1, Layout.DISTRICT_HOSTS);

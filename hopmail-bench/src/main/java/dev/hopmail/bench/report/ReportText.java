@@ -116,7 +116,7 @@ public final class ReportText {
     private void goodput(Goodput goodput) {
         item(
                 "Goodput",
-                "peak " + number(goodput.peak()) + "/s; deepest backlog " + count(goodput.deepestBacklog())
+                "best five seconds " + number(goodput.peak()) + "/s; deepest backlog " + count(goodput.deepestBacklog())
                         + " messages");
         phase("overloaded", goodput.overloaded(), goodput.peak());
         phase("draining", goodput.draining(), goodput.peak());
@@ -127,7 +127,7 @@ public final class ReportText {
             item(
                     "",
                     name + " for " + count(phase.seconds()) + " s: " + number(phase.mean()) + "/s, "
-                            + number(100 * phase.mean() / peak) + "% of the peak; worst five seconds "
+                            + number(100 * phase.mean() / peak) + "% of the best; worst five seconds "
                             + number(phase.worst()) + "/s");
         }
     }
