@@ -132,7 +132,7 @@ public final class In {
             return readLongOfManyBytes();
         }
         position = at + 1;
-        return (first >>> 1) ^ -(first & 1);
+        return (first >>> 1) ^ -(first & 1L);
     }
 
     private long readLongOfManyBytes() {

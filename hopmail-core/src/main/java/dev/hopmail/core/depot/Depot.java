@@ -116,10 +116,11 @@ public final class Depot implements Service<DepotRecord> {
             Intake intake = Objects.requireNonNull(leader).intake();
             if (fromServer && bytes.tag() == Envelope.TAG) {
                 intake.addEnvelope(bytes);
-            } else if (!fromServer
-                    && bytes.tag() == HostFrame.TURNED
-                    && uplinks.heard(link, frame) instanceof Uplinks.Uplink uplink) {
-                intake.addTurn(uplink, bytes);
+            } else if (!fromServer && bytes.tag() == HostFrame.TURNED) {
+                Uplinks.Uplink uplink = uplinks.heard(link, frame);
+                if (uplink != null) {
+                    intake.addTurn(uplink, bytes);
+                }
             }
         } else if (fromServer && leader != null) {
             drain();

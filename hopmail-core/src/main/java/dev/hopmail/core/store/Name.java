@@ -11,7 +11,7 @@ import java.util.Arrays;
 public final class Name {
     private static final byte[] EMPTY = {};
     private static final long ONES = 0x0101010101010101L;
-    private static final long HIGH_BITS = 0x80 * ONES;
+    private static final long HIGH_BITS = 0x8080808080808080L;
     private static final long EVEN_BYTES = 0x00FF00FF00FF00FFL;
     private static final long EVEN_PAIRS = 0x0000FFFF0000FFFFL;
     private static final int FACTOR_2 = 31 * 31;
@@ -33,14 +33,14 @@ public final class Name {
     /** One to eight bytes, in the high end of a number. Names are read a word at a time, since most fit one or two. */
     private static long word(byte[] bytes, int from, int count) {
         return from <= bytes.length - Long.BYTES
-                ? Bytes.longAt(bytes, from) << -Byte.SIZE * count
+                ? Bytes.longAt(bytes, from) << (-Byte.SIZE * count)
                 : lastWord(bytes, from, count);
     }
 
     private static long lastWord(byte[] bytes, int from, int count) {
         long word = 0;
         for (int at = from; at < from + count; at++) {
-            word = word >>> Byte.SIZE | (long) bytes[at] << Long.SIZE - Byte.SIZE;
+            word = (word >>> Byte.SIZE) | ((long) bytes[at] << (Long.SIZE - Byte.SIZE));
         }
         return word;
     }
@@ -72,7 +72,7 @@ public final class Name {
             long word = word(bytes, at, count);
             // The three terms set the high bit of a byte that is past ASCII, is the last of ASCII, or is before a
             // space.
-            faults |= (word | (word + ONES) | ~(word + (0x80 - ' ') * ONES)) & HIGH_BITS << -Byte.SIZE * count;
+            faults |= (word | (word + ONES) | ~(word + (0x80 - ' ') * ONES)) & (HIGH_BITS << (-Byte.SIZE * count));
         }
         return faults == 0;
     }
@@ -124,7 +124,7 @@ public final class Name {
         if (otherLength != length) {
             return false;
         }
-        return length > 0 && length <= Long.BYTES
+        return (length > 0 && length <= Long.BYTES)
                 ? word(other, otherFrom, length) == head
                 : hasBytesAt(other, otherFrom);
     }

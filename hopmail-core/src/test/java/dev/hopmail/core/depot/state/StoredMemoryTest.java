@@ -101,27 +101,25 @@ class StoredMemoryTest {
 
     private Action action(String key) {
         int length = LENGTHS[random.nextInt(LENGTHS.length)];
-        switch (random.nextInt(5)) {
+        return switch (random.nextInt(5)) {
             case 0 -> {
                 lengths.put(key, length);
-                return new Action.Put(key, bytes(length));
+                yield new Action.Put(key, bytes(length));
             }
-            case 1 -> {
-                return new Action.Patch(key, lengths.getOrDefault(key, 0) - random.nextInt(10), bytes(5));
-            }
+            case 1 -> new Action.Patch(key, lengths.getOrDefault(key, 0) - random.nextInt(10), bytes(5));
             case 2 -> {
                 lengths.remove(key);
-                return new Action.Remove(key);
+                yield new Action.Remove(key);
             }
             case 3 -> {
                 long due = random.nextInt(1_000) - 10L;
                 dues.put(key, Math.max(1, due));
-                return new Action.SetTimer(key, due, new Payload("Kind", bytes(length)));
+                yield new Action.SetTimer(key, due, new Payload("Kind", bytes(length)));
             }
             default -> {
                 dues.remove(key);
-                return new Action.CancelTimer(key);
+                yield new Action.CancelTimer(key);
             }
-        }
+        };
     }
 }
