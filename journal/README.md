@@ -30,6 +30,8 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Many leaders fail over at once](failover.md) |
 | | [A server comes back under load](returning-server.md) |
 | | [Handing back, and coming back from a power cut](recovery.md) |
+| | [The compilers in a failure](compilers.md) |
+| | [Waits in a takeover, a rescue and a restart](takeover.md) |
 | | [The pace of a rescue or a drain](drain-pace.md) |
 | | [Links that a server's groups share](shared-links.md) |
 | | [Why a slow machine fell behind](backlog.md) |
