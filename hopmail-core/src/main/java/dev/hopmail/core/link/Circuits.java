@@ -34,7 +34,10 @@ public final class Circuits {
         if (group >= 0) {
             // Unlike those of an earlier start, yet short on the wire.
             halves = owner.random().nextInt(1 << 19);
-            owner.every(TRIM_NANOS, () -> open.values().forEach(Circuit::trim));
+            owner.every(TRIM_NANOS, () -> {
+ open.values().forEach(Circuit::trim);
+ inbox.trim();
+});
             exchange.join(this);
         }
     }

@@ -17,7 +17,7 @@ final class TrunkInbox {
     }
 
     private static final int BLOCK_BYTES = 33 << 10;
-    private static final int MOST_SPARE_BLOCKS = 16;
+    private static final int MOST_SPARE_BLOCKS = 128;
 
     private record Item(String server, TrunkFrame.OfCircuit frame, long waitNanos) {}
 
@@ -44,6 +44,13 @@ final class TrunkInbox {
         Slice copy = bytes.copyTo(blocks.getLast(), filled);
         filled += bytes.length();
         return copy;
+    }
+
+    /** Lets go of a quarter of its spare blocks, so that a burst's do not stay for ever. */
+    synchronized void trim() {
+        for (int left = spare.size() / 4; left > 0; left--) {
+            spare.removeLast();
+        }
     }
 
     /** Hands over all that waits, in order. Only on its own thread. */

@@ -54,6 +54,7 @@ final class Trunks implements Node {
         env.every(ALIVE_NANOS, () -> {
             unanswered.forEach(link -> link.send(new TrunkFrame.Alive()));
             unanswered.clear();
+            inbox.trim();
         });
     }
 

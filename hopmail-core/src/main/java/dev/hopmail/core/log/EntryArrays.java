@@ -12,7 +12,7 @@ final class EntryArrays {
     private static final int LEAST_BITS = 8;
     // Rounding a rare larger one up would waste more than using it again saves.
     private static final int MOST_BITS = 20;
-    private static final int MOST_SPARE_BYTES = 4 << 20;
+    private static final int MOST_SPARE_BYTES = 12 << 20;
 
     private final List<ArrayDeque<byte[]>> spare = new ArrayList<>();
     private int spareBytes;

@@ -1,5 +1,6 @@
 package dev.hopmail.core.log;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -33,12 +34,12 @@ class SpareFollowerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"s1", "s2"})
-    void whenEitherFollowerStopsTheOtherSoonGetsEachEntryAtOnce(String stopped) {
+    @CsvSource({"s1, 100", "s1, 101", "s1, 102", "s1, 103", "s2, 100", "s2, 101", "s2, 102", "s2, 103"})
+    void whenEitherFollowerStopsTheOtherSoonGetsEachEntryAtOnce(String stopped, int entriesBefore) {
         TestGroup group = TestGroup.running(1, 3);
-        mostUncommitted(group, 100);
+        mostUncommitted(group, entriesBefore);
         group.isolate(stopped);
-        assertThat(mostUncommitted(group, 10)).isLessThanOrEqualTo(3);
+        assertThat(mostUncommitted(group, 10)).isLessThanOrEqualTo(2);
         group.run(10);
         assertThat(mostUncommitted(group, 100)).isLessThanOrEqualTo(2);
     }
