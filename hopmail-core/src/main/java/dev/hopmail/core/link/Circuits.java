@@ -35,9 +35,9 @@ public final class Circuits {
             // Unlike those of an earlier start, yet short on the wire.
             halves = owner.random().nextInt(1 << 19);
             owner.every(TRIM_NANOS, () -> {
- open.values().forEach(Circuit::trim);
- inbox.trim();
-});
+                open.values().forEach(Circuit::trim);
+                inbox.trim();
+            });
             exchange.join(this);
         }
     }
