@@ -12,12 +12,30 @@ public final class Clocks {
         }
     }
 
+    private record Reading(long micros, long nanos) {}
+
+    // Each reading of the wall clock is a call into the JVM, and an object. So it is counted on from for this long.
+    private static final long READING_NANOS = 1_000_000;
+    private static volatile Reading reading = read();
+
     private volatile @Nullable Wrong wrong;
 
     /** The wall clock in microseconds since 1970, whatever the faults. */
     public static long trueMicros() {
+        Reading last = reading;
+        long age = System.nanoTime() - last.nanos();
+        if (age < READING_NANOS) {
+            return last.micros() + age / 1_000;
+        }
+        last = read();
+        reading = last;
+        return last.micros();
+    }
+
+    /** The wall clock first, so that no time that is counted on from it is ahead of the next reading. */
+    private static Reading read() {
         Instant now = Instant.now();
-        return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
+        return new Reading(now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000, System.nanoTime());
     }
 
     public long nanos() {

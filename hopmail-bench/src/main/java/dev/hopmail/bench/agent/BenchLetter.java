@@ -15,18 +15,18 @@ public record BenchLetter(int stream, int sender, int seq, long due, long luck) 
     static final int HEADER_BYTES = 28;
 
     public Payload seal(int receiver, int payloadBytes) {
-        return new Payload("", seal(receiver, new byte[HEADER_BYTES + payloadBytes]));
+        return new Payload("", seal(receiver, new byte[HEADER_BYTES + payloadBytes], new KeyedRandom(0)));
     }
 
     /** Fills the whole array. */
-    byte[] seal(int receiver, byte[] bytes) {
+    byte[] seal(int receiver, byte[] bytes, KeyedRandom spare) {
         BigEndian.INT.set(bytes, 0, stream);
         BigEndian.INT.set(bytes, 4, sender);
         BigEndian.INT.set(bytes, 8, seq);
         BigEndian.LONG.set(bytes, 12, due);
         BigEndian.LONG.set(bytes, 20, luck);
         // The payload depends on the receiver too, so that the wrong one would find it damaged.
-        return new KeyedRandom(KeyedRandom.fold(luck, (long) receiver << 32 | (bytes.length - HEADER_BYTES)))
+        return spare.seeded(KeyedRandom.fold(luck, (long) receiver << 32 | (bytes.length - HEADER_BYTES)))
                 .fill(bytes, HEADER_BYTES);
     }
 
@@ -40,7 +40,7 @@ public record BenchLetter(int stream, int sender, int seq, long due, long luck) 
     }
 
     boolean intact(int receiver, byte[] bytes, Scratch scratch) {
-        return Arrays.equals(seal(receiver, scratch.bytes(bytes.length)), bytes);
+        return Arrays.equals(seal(receiver, scratch.bytes(bytes.length), scratch.filler), bytes);
     }
 
     /** Names a message for good. Ids sort by sender, then in send order. */

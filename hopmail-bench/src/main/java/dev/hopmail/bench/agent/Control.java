@@ -22,6 +22,10 @@ public final class Control {
     boolean hopping;
 
     public Control(byte[] stored) {
+        read(stored);
+    }
+
+    void read(byte[] stored) {
         hash = (long) BigEndian.LONG.get(stored, 0);
         applied = (int) BigEndian.INT.get(stored, 8);
         sent = (int) BigEndian.INT.get(stored, 12);

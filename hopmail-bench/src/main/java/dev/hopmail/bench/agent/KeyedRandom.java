@@ -34,8 +34,23 @@ public final class KeyedRandom {
         state = seed;
     }
 
+    /** Starts again, as a new one with that seed would. */
+    KeyedRandom seeded(long seed) {
+        state = seed;
+        return this;
+    }
+
+    /** The first {@link #share} of a new one with that seed. */
+    static double firstShare(long seed) {
+        return share(scramble(seed + STEP));
+    }
+
+    static long seed(long seed, Purpose purpose, long who, long when) {
+        return fold(fold(fold(seed, purpose.ordinal()), who), when);
+    }
+
     public static KeyedRandom of(long seed, Purpose purpose, long who, long when) {
-        return new KeyedRandom(fold(fold(fold(seed, purpose.ordinal()), who), when));
+        return new KeyedRandom(seed(seed, purpose, who, when));
     }
 
     /** One step of a running hash, which depends on the order of its values. */
@@ -56,7 +71,11 @@ public final class KeyedRandom {
 
     /** Uniform from 0, and below 1. */
     public double share() {
-        return (next() >>> 11) * 0x1p-53;
+        return share(next());
+    }
+
+    private static double share(long bits) {
+        return (bits >>> 11) * 0x1p-53;
     }
 
     public int below(int bound) {

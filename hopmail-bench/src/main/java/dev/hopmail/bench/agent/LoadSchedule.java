@@ -74,7 +74,7 @@ public final class LoadSchedule {
     public int stateBytes(int agent) {
         return (int) group(agent)
                 .state()
-                .at(dice(KeyedRandom.Purpose.STATE, agent, -1).share());
+                .at(KeyedRandom.firstShare(KeyedRandom.seed(workload.seed(), KeyedRandom.Purpose.STATE, agent, -1)));
     }
 
     /** Each agent's first host. */
@@ -202,7 +202,7 @@ public final class LoadSchedule {
     }
 
     int payloadBytes(BenchLetter letter) {
-        return (int) workload.traffic().get(letter.stream()).payload().at(new KeyedRandom(~letter.luck()).share());
+        return (int) workload.traffic().get(letter.stream()).payload().at(KeyedRandom.firstShare(~letter.luck()));
     }
 
     long firstHop(int agent) {

@@ -42,10 +42,10 @@ final class Move {
     private final int self;
     private final long skew;
     private final Scratch scratch = Scratch.ofThisThread();
-    private final Note note = new Note(scratch);
+    private final Note note = scratch.note;
     private final boolean newborn;
     private final byte[] stored;
-    private final Control control;
+    private final Control control = scratch.control;
 
     Move(Surroundings world, Turn turn, int self) {
         this.world = world;
@@ -57,7 +57,8 @@ final class Move {
         Optional<byte[]> found = turn.get(Control.KEY);
         newborn = found.isEmpty();
         stored = newborn ? new byte[Control.BYTES] : found.get();
-        control = new Control(stored);
+        control.read(stored);
+        note.clear();
         if (newborn) {
             control.nextSend = script.firstSend(self);
             control.nextHop = script.firstHop(self);
@@ -71,7 +72,7 @@ final class Move {
         } else {
             control.save(turn, stored, scratch);
         }
-        turn.note(note.toBytes());
+        turn.note(note.toBytes(scratch));
     }
 
     private void grow(int firstPage) {
@@ -98,9 +99,13 @@ final class Move {
         control.applied++;
         int stateBytes = script.stateBytes(self);
         Pages.patch(
-                turn, Pages.Smudge.of(control.hash, stateBytes, scratch.bytes(Math.min(group.dirty(), stateBytes))));
+                turn,
+                Pages.Smudge.of(
+                        scratch.filler.seeded(control.hash),
+                        stateBytes,
+                        scratch.bytes(Math.min(group.dirty(), stateBytes))));
 
-        KeyedRandom dice = new KeyedRandom(letter.luck());
+        KeyedRandom dice = scratch.luck.seeded(letter.luck());
         block(group.work().at(dice.share()));
         boolean breaker = dice.share() < group.breaker().value();
         if (breaker) {
@@ -142,8 +147,8 @@ final class Move {
     /** Returns the message's size. */
     private int send(LoadSchedule.Send send, long due) {
         BenchLetter letter = new BenchLetter(send.stream(), self, ++control.sent, due, send.luck());
-        byte[] payload =
-                letter.seal(send.receiver(), scratch.bytes(BenchLetter.HEADER_BYTES + script.payloadBytes(letter)));
+        byte[] payload = letter.seal(
+                send.receiver(), scratch.bytes(BenchLetter.HEADER_BYTES + script.payloadBytes(letter)), scratch.filler);
         turn.send(script.name(send.receiver(), scratch.name), payload);
         note.sent(letter, send.receiver());
         return payload.length;

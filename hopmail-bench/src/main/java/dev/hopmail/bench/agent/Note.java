@@ -39,12 +39,9 @@ public final class Note {
         default void done() {}
     }
 
-    private final Scratch scratch;
-    private final Out out;
+    private final Out out = new Out(64);
 
-    Note(Scratch scratch) {
-        this.scratch = scratch;
-        out = scratch.note;
+    void clear() {
         out.clear();
     }
 
@@ -93,7 +90,7 @@ public final class Note {
         out.writeByte(DONE);
     }
 
-    byte[] toBytes() {
+    byte[] toBytes(Scratch scratch) {
         // The trace leaves out turns without a note, and the checker wants to see every turn.
         return out.size() == 0 ? new byte[] {NOTHING} : scratch.copy(out.array(), 0, out.size());
     }

@@ -20,11 +20,10 @@ public final class Pages {
     /** What one turn rewrites. It follows from the running hash, so it shows every message that came before. */
     public record Smudge(int offset, byte[] bytes) {
         public static Smudge of(long hash, int stateBytes, int dirty) {
-            return of(hash, stateBytes, new byte[Math.min(dirty, stateBytes)]);
+            return of(new KeyedRandom(hash), stateBytes, new byte[Math.min(dirty, stateBytes)]);
         }
 
-        static Smudge of(long hash, int stateBytes, byte[] room) {
-            KeyedRandom dice = new KeyedRandom(hash);
+        static Smudge of(KeyedRandom dice, int stateBytes, byte[] room) {
             return new Smudge(dice.below(stateBytes - room.length + 1), dice.fill(room, 0));
         }
     }

@@ -1,7 +1,5 @@
 package dev.hopmail.bench.agent;
 
-import dev.hopmail.core.codec.Out;
-
 /** One thread's buffers, so that the bench's own garbage is not counted as Hopmail's. A turn copies what it is given. */
 final class Scratch {
     private static final int MOST_KEPT_BYTES = 2 << 10;
@@ -9,7 +7,10 @@ final class Scratch {
     // Without the optimising compiler, a ThreadLocal calls into the JVM. A race only costs another lookup.
     private static Scratch latest = OF_THREAD.get();
 
-    final Out note = new Out(64);
+    final Note note = new Note();
+    final Control control = new Control(new byte[Control.BYTES]);
+    final KeyedRandom luck = new KeyedRandom(0);
+    final KeyedRandom filler = new KeyedRandom(0);
     final StringBuilder name = new StringBuilder();
     private final byte[][] byLength = new byte[MOST_KEPT_BYTES][];
 
