@@ -52,7 +52,7 @@ public final class Lanes {
     public void restore(Image image) {
         In in = image.last().bytes().in();
         int count = in.readCount();
-        agent.lanes = tables().create(count, in.remaining());
+        agent.lanes = tables(agent).create(count, in.remaining());
         for (Name sender = new Name(); count > 0; count--) {
             advance(sender.set(in.array(), in.skipBytes(), in.position()), in.readLong());
         }
@@ -66,11 +66,13 @@ public final class Lanes {
         Out out = new Out(USUAL_PACKED_BYTES * (size() + 1));
         out.writeInt(size());
         if (sorted) {
-            for (int lane : tables().sortedItems(agent.lanes)) {
+            for (int lane : tables(agent).sortedItems(agent.lanes)) {
                 write(lane, out);
             }
         } else {
-            for (int lane = tables().first(agent.lanes); lane != ABSENT; lane = tables().next(agent.lanes, lane)) {
+            for (int lane = tables(agent).first(agent.lanes);
+                    lane != ABSENT;
+                    lane = tables(agent).next(agent.lanes, lane)) {
                 write(lane, out);
             }
         }
@@ -80,16 +82,16 @@ public final class Lanes {
     }
 
     private void write(int lane, Out out) {
-        tables().writeName(agent.lanes, lane, out);
-        out.writeLong(lastOf(lane));
+        tables(agent).writeName(agent.lanes, lane, out);
+        out.writeLong(lastOf(agent, lane));
     }
 
-    private NameTables tables() {
+    private static NameTables tables(MailHeader agent) {
         return agent.store.tables;
     }
 
-    private long lastOf(int lane) {
-        return tables().number(agent.lanes, lane);
+    private static long lastOf(MailHeader agent, int lane) {
+        return tables(agent).number(agent.lanes, lane);
     }
 
     /**
@@ -99,7 +101,11 @@ public final class Lanes {
      * @param vouched the count of sweeps with which the sender vouched for it
      */
     public Verdict judge(Name sender, long seq, long prev, long vouched) {
-        long saved = last(sender);
+        return judge(agent, sender, seq, prev, vouched);
+    }
+
+    private static Verdict judge(MailHeader agent, Name sender, long seq, long prev, long vouched) {
+        long saved = last(agent, sender);
         if (seq <= saved) {
             return Verdict.REPEAT;
         }
@@ -131,28 +137,36 @@ public final class Lanes {
     }
 
     public void advance(Name sender, long seq) {
+        advance(agent, sender, seq);
+    }
+
+    private static void advance(MailHeader agent, Name sender, long seq) {
         Invariant.check(seq > NONE, "a positive number");
-        int lane = tables().find(agent.lanes, sender);
+        int lane = tables(agent).find(agent.lanes, sender);
         if (lane == ABSENT) {
-            agent.lanes = tables().put(agent.lanes, sender, NO_NUMBER, 0, Long.BYTES);
+            agent.lanes = tables(agent).put(agent.lanes, sender, NO_NUMBER, 0, Long.BYTES);
             agent.store.lanes++;
-            lane = tables().find(agent.lanes, sender);
+            lane = tables(agent).find(agent.lanes, sender);
         }
-        tables().setNumber(agent.lanes, lane, seq);
+        tables(agent).setNumber(agent.lanes, lane, seq);
     }
 
     /** Forgets a lane if its sender has settled all of it, and says whether it did. */
     public boolean forget(Name sender, long mark) {
-        int lane = tables().find(agent.lanes, sender);
-        if (lane == ABSENT || lastOf(lane) > mark) {
+        return forget(agent, sender, mark);
+    }
+
+    private static boolean forget(MailHeader agent, Name sender, long mark) {
+        int lane = tables(agent).find(agent.lanes, sender);
+        if (lane == ABSENT || lastOf(agent, lane) > mark) {
             return false;
         }
-        agent.floor = Math.max(agent.floor, lastOf(lane));
+        agent.floor = Math.max(agent.floor, lastOf(agent, lane));
         Long bar = agent.barred == null ? null : agent.barred.remove(sender.toString());
         if (bar != null) {
             agent.floor = Math.max(agent.floor, bar);
         }
-        agent.lanes = tables().remove(agent.lanes, lane);
+        agent.lanes = tables(agent).remove(agent.lanes, lane);
         agent.store.lanes--;
         agent.sweeps++;
         return true;
@@ -161,16 +175,22 @@ public final class Lanes {
     /** Numbers are drawn from clocks, so a lane's last number tells how long it has been idle. It must change no lane. */
     public void forEachIdle(long sinceMicros, Consumer<Name> action) {
         Name sender = new Name();
-        for (int lane = tables().first(agent.lanes); lane != ABSENT; lane = tables().next(agent.lanes, lane)) {
-            if (lastOf(lane) < sinceMicros) {
-                action.accept(tables().name(agent.lanes, lane, sender));
+        for (int lane = tables(agent).first(agent.lanes);
+                lane != ABSENT;
+                lane = tables(agent).next(agent.lanes, lane)) {
+            if (lastOf(agent, lane) < sinceMicros) {
+                action.accept(tables(agent).name(agent.lanes, lane, sender));
             }
         }
     }
 
     public long last(Name sender) {
-        int lane = tables().find(agent.lanes, sender);
-        return lane == ABSENT ? NONE : lastOf(lane);
+        return last(agent, sender);
+    }
+
+    private static long last(MailHeader agent, Name sender) {
+        int lane = tables(agent).find(agent.lanes, sender);
+        return lane == ABSENT ? NONE : lastOf(agent, lane);
     }
 
     public long last(String sender) {
@@ -179,33 +199,33 @@ public final class Lanes {
 
     /** As {@link NameTables#foreseeSlot}. */
     public void foreseeSlot(int senderHash) {
-        tables().foreseeSlot(agent.lanes, senderHash);
+        tables(agent).foreseeSlot(agent.lanes, senderHash);
     }
 
     /** As {@link NameTables#foreseeItem}. */
     public void foreseeLane(int senderHash) {
-        tables().foreseeItem(agent.lanes, senderHash);
+        tables(agent).foreseeItem(agent.lanes, senderHash);
     }
 
     /** As {@link NameTables#foreseeAll}. */
     public void foreseeAll() {
-        tables().foreseeAll(agent.lanes);
+        tables(agent).foreseeAll(agent.lanes);
     }
 
     /** Frees its block, when its agent leaves. */
     public void discard() {
         agent.store.lanes -= size();
-        agent.lanes = tables().clear(agent.lanes);
+        agent.lanes = tables(agent).clear(agent.lanes);
     }
 
     /** As {@link NameTables#move}. */
     public void move() {
-        agent.lanes = tables().move(agent.lanes);
+        agent.lanes = tables(agent).move(agent.lanes);
     }
 
     /** As {@link NameTables#usedBytes}. */
     public long usedBytes() {
-        return tables().usedBytes(agent.lanes);
+        return tables(agent).usedBytes(agent.lanes);
     }
 
     public long sweeps() {
@@ -213,6 +233,6 @@ public final class Lanes {
     }
 
     public int size() {
-        return tables().size(agent.lanes);
+        return tables(agent).size(agent.lanes);
     }
 }

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The fields of an agent's mailbox, outbox and lanes. They lie together in the agent's own object, since each further
- * object would cost every message a cache miss. {@link Mailbox}, {@link Outbox} and {@link Lanes} are views of them,
- * which the compiler does not allocate. Letters and lanes lie in the store's arena.
+ * object would cost every message a cache miss. {@link Mailbox}, {@link Outbox} and {@link Lanes} are views of them.
+ * A view hands long work to a static method, so that the compiler need not allocate it. Letters and lanes lie in the store's arena.
  */
 public abstract class MailHeader {
     public final String name;

@@ -34,12 +34,12 @@ public final class Mailbox {
         return new Image(entries, agent.numbered, agent.closed);
     }
 
-    private Arena arena() {
+    private static Arena arena(MailHeader agent) {
         return agent.store.arena;
     }
 
-    private StoredEntry at(int address) {
-        return new StoredEntry(arena(), address);
+    private static StoredEntry at(MailHeader agent, int address) {
+        return new StoredEntry(arena(agent), address);
     }
 
     /** A number for an entry that has no sender's number. */
@@ -51,30 +51,30 @@ public final class Mailbox {
         switch (entry) {
             case Entry.Letter letter ->
                 add(Name.of(letter.sender()), letter.seq(), letter.sentMicros(), EncodedContent.of(letter.content()));
-            case Entry.Notice notice -> append(StoredEntry.store(arena(), notice));
+            case Entry.Notice notice -> append(agent, StoredEntry.store(arena(agent), notice));
         }
     }
 
     /** Adds a letter, with a copy of its content. */
     public void add(Name sender, long seq, long sentMicros, EncodedContent content) {
-        append(StoredEntry.store(arena(), sender, seq, sentMicros, content));
+        append(agent, StoredEntry.store(arena(agent), sender, seq, sentMicros, content));
     }
 
-    private void append(int address) {
+    private static void append(MailHeader agent, int address) {
         if (agent.oldestEntry == NONE) {
             agent.oldestEntry = address;
         } else {
-            at(agent.newestEntry).link(address);
+            StoredEntry.link(arena(agent), agent.newestEntry, address);
         }
         agent.newestEntry = address;
         if (agent.oldestUnsent == NONE) {
             agent.oldestUnsent = address;
         }
-        count(address, 1);
+        count(agent, address, 1);
     }
 
-    private void count(int address, int sign) {
-        StoredEntry entry = at(address);
+    private static void count(MailHeader agent, int address, int sign) {
+        StoredEntry entry = new StoredEntry(arena(agent), address);
         agent.mailboxSize += sign;
         agent.mailboxBytes += sign * entry.bytes();
         agent.mailboxFootprint += (long) sign * entry.footprint();
@@ -85,31 +85,31 @@ public final class Mailbox {
     /** The entry that was just added. */
     public StoredEntry newest() {
         Invariant.check(size() > 0, "a mailbox has the entry that was just added");
-        return at(agent.newestEntry);
+        return at(agent, agent.newestEntry);
     }
 
     /** Nearly always the head. Mail that went to the host before it was saved may stand behind entries that run later. */
-    private int find(Name sender) {
+    private static int find(MailHeader agent, Name sender) {
         int address = agent.oldestEntry;
-        while (address != NONE && !at(address).hasPeer(sender)) {
-            address = at(address).next();
+        while (address != NONE && !StoredEntry.hasPeer(arena(agent), address, sender)) {
+            address = StoredEntry.next(arena(agent), address);
         }
         return address;
     }
 
     public boolean hasAnyFrom(Name sender) {
-        return find(sender) != NONE;
+        return find(agent, sender) != NONE;
     }
 
     /** Whether that is the number of the sender's oldest entry. */
     public boolean hasNextFrom(Name sender, long seq) {
-        int address = find(sender);
-        return address != NONE && at(address).seq() == seq;
+        int address = find(agent, sender);
+        return address != NONE && StoredEntry.seq(arena(agent), address) == seq;
     }
 
     public @Nullable StoredEntry oldestFrom(Name sender) {
-        int address = find(sender);
-        return address == NONE ? null : at(address);
+        int address = find(agent, sender);
+        return address == NONE ? null : at(agent, address);
     }
 
     public @Nullable StoredEntry oldestFrom(String sender) {
@@ -118,36 +118,40 @@ public final class Mailbox {
 
     /** The entry can be read until it is given to {@link #release}. */
     public StoredEntry takeOldestFrom(Name sender) {
+        return takeOldestFrom(agent, sender);
+    }
+
+    private static StoredEntry takeOldestFrom(MailHeader agent, Name sender) {
         int before = NONE;
         int address = agent.oldestEntry;
-        while (address != NONE && !at(address).hasPeer(sender)) {
+        while (address != NONE && !StoredEntry.hasPeer(arena(agent), address, sender)) {
             before = address;
-            address = at(address).next();
+            address = StoredEntry.next(arena(agent), address);
         }
         Invariant.check(address != NONE, "only mail that is there is taken");
-        unlink(before, address);
+        unlink(agent, before, address);
         agent.taken += before == NONE ? 1 : 0;
-        return at(address);
+        return at(agent, address);
     }
 
     public void release(StoredEntry taken) {
-        arena().free(taken.address, taken.length());
+        arena(agent).free(taken.address, taken.length());
     }
 
-    private void unlink(int before, int address) {
-        int next = at(address).next();
+    private static void unlink(MailHeader agent, int before, int address) {
+        int next = StoredEntry.next(arena(agent), address);
         if (before == NONE) {
             agent.oldestEntry = next;
         } else {
-            at(before).link(next);
+            StoredEntry.link(arena(agent), before, next);
         }
         if (next == NONE) {
             agent.newestEntry = before;
         }
         if (agent.oldestUnsent == address) {
-            skipSentFrom(next);
+            skipSentFrom(agent, next);
         }
-        count(address, -1);
+        count(agent, address, -1);
     }
 
     /** Drops its messages and returned mail. Word of hops and effects stays, since no agent could go on without it. */
@@ -155,7 +159,7 @@ public final class Mailbox {
         int before = NONE;
         for (StoredEntry entry : entries().toList()) {
             if (entry.isLetter() || entry.toEntry() instanceof Entry.Returned) {
-                unlink(before, entry.address);
+                unlink(agent, before, entry.address);
                 release(entry);
                 agent.taken++;
             } else {
@@ -167,18 +171,16 @@ public final class Mailbox {
     /** Frees its blocks, when its agent leaves. */
     public void discard() {
         while (agent.oldestEntry != NONE) {
-            StoredEntry entry = at(agent.oldestEntry);
-            unlink(NONE, entry.address);
+            StoredEntry entry = at(agent, agent.oldestEntry);
+            unlink(agent, NONE, entry.address);
             release(entry);
         }
     }
 
     /** For the leader: counts no entry as sent to the agent's host. */
     public void rewind() {
-        for (int address = agent.oldestEntry;
-                address != NONE;
-                address = at(address).next()) {
-            at(address).markSent(false);
+        for (int address = agent.oldestEntry; address != NONE; address = StoredEntry.next(arena(agent), address)) {
+            at(agent, address).markSent(false);
         }
         agent.oldestUnsent = agent.oldestEntry;
     }
@@ -188,31 +190,29 @@ public final class Mailbox {
     }
 
     public @Nullable StoredEntry nextUnsent() {
-        return hasUnsent() ? at(agent.oldestUnsent) : null;
+        return hasUnsent() ? at(agent, agent.oldestUnsent) : null;
     }
 
     public void markSent(StoredEntry entry) {
         entry.markSent(true);
-        skipSentFrom(agent.oldestUnsent);
+        skipSentFrom(agent, agent.oldestUnsent);
     }
 
-    private void skipSentFrom(int first) {
+    private static void skipSentFrom(MailHeader agent, int first) {
         int address = first;
-        while (address != NONE && at(address).isSent()) {
-            address = at(address).next();
+        while (address != NONE && new StoredEntry(arena(agent), address).isSent()) {
+            address = StoredEntry.next(arena(agent), address);
         }
         agent.oldestUnsent = address;
     }
 
     /** As {@link Arena#move}. */
     public void move() {
-        agent.oldestEntry = StoredEntry.moveList(arena(), agent.oldestEntry);
-        for (int address = agent.oldestEntry;
-                address != NONE;
-                address = at(address).next()) {
+        agent.oldestEntry = StoredEntry.moveList(arena(agent), agent.oldestEntry);
+        for (int address = agent.oldestEntry; address != NONE; address = StoredEntry.next(arena(agent), address)) {
             agent.newestEntry = address;
         }
-        skipSentFrom(agent.oldestEntry);
+        skipSentFrom(agent, agent.oldestEntry);
     }
 
     /** Its part of {@link Arena#usedBytes}. */
@@ -227,7 +227,7 @@ public final class Mailbox {
 
     /** As {@link Arena#foresee}, for the oldest entry. */
     public void foresee() {
-        StoredEntry.foresee(arena(), agent.oldestEntry);
+        StoredEntry.foresee(arena(agent), agent.oldestEntry);
     }
 
     public boolean full() {
@@ -247,7 +247,7 @@ public final class Mailbox {
     }
 
     public Stream<StoredEntry> entries() {
-        return StoredEntry.list(arena(), agent.oldestEntry);
+        return StoredEntry.list(arena(agent), agent.oldestEntry);
     }
 
     public int size() {

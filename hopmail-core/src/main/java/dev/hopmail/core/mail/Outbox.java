@@ -65,7 +65,7 @@ public final class Outbox {
         }
         Map<String, List<Outgoing>> queues = new LinkedHashMap<>();
         letters().sorted(Comparator.comparingLong(StoredEntry::seq)).forEach(letter -> {
-            ReceiverQueue queue = existingQueue(letter.peer(new Name()));
+            ReceiverQueue queue = existingQueue(agent, letter.peer(new Name()));
             queues.computeIfAbsent(letter.peer(), _ -> new ArrayList<>())
                     .add(
                             queue == null
@@ -77,17 +77,17 @@ public final class Outbox {
 
     private Stream<StoredEntry> letters() {
         return Stream.concat(
-                StoredEntry.list(arena(), agent.oldestListed),
+                StoredEntry.list(arena(agent), agent.oldestListed),
                 existingQueues().stream()
                         .flatMap(queue -> IntStream.range(0, queue.size()).mapToObj(queue::entry)));
     }
 
-    private Arena arena() {
+    private static Arena arena(MailHeader agent) {
         return agent.store.arena;
     }
 
-    private StoredEntry at(int address) {
-        return new StoredEntry(arena(), address);
+    private static StoredEntry at(MailHeader agent, int address) {
+        return new StoredEntry(arena(agent), address);
     }
 
     public long issue(long micros) {
@@ -101,50 +101,59 @@ public final class Outbox {
 
     /** Adds a letter, with a copy of its content. Says whether it is listed, and the only one to its receiver. */
     public boolean add(Name receiver, long seq, long sentMicros, EncodedContent content, @Nullable Spawn spawn) {
-        int address = StoredEntry.store(arena(), receiver, seq, sentMicros, content);
+        return add(agent, receiver, seq, sentMicros, content, spawn);
+    }
+
+    private static boolean add(
+            MailHeader agent, Name receiver, long seq, long sentMicros, EncodedContent content, @Nullable Spawn spawn) {
+        int address = StoredEntry.store(arena(agent), receiver, seq, sentMicros, content);
         int listed = 0;
         int last = NONE;
         boolean alone = true;
-        for (int other = agent.oldestListed; other != NONE; other = at(other).next()) {
+        for (int other = agent.oldestListed; other != NONE; other = StoredEntry.next(arena(agent), other)) {
             listed++;
             last = other;
-            alone &= !at(other).hasPeer(receiver);
+            alone &= !StoredEntry.hasPeer(arena(agent), other, receiver);
         }
-        if (spawn != null || listed == MOST_LISTED || existingQueue(receiver) != null) {
-            ReceiverQueue queue = queueFor(receiver);
-            addTo(queue == null ? newQueue(receiver.toString()) : queue, address, spawn);
+        if (spawn != null || listed == MOST_LISTED || existingQueue(agent, receiver) != null) {
+            new Outbox(agent).addToQueue(receiver, address, spawn);
             return false;
         }
-        link(last, address);
-        count(1, content.footprint + (alone ? Footprint.QUEUE : 0L));
+        link(agent, last, address);
+        count(agent, 1, content.footprint + (alone ? Footprint.QUEUE : 0L));
         return alone;
     }
 
-    private void link(int before, int address) {
+    private static void link(MailHeader agent, int before, int address) {
         if (before == NONE) {
             agent.oldestListed = address;
         } else {
-            at(before).link(address);
+            StoredEntry.link(arena(agent), before, address);
         }
     }
 
     /** The letter for which {@link #add} has just said yes. */
     public StoredEntry newestListed() {
+        return newestListed(agent);
+    }
+
+    private static StoredEntry newestListed(MailHeader agent) {
         int address = agent.oldestListed;
         Invariant.check(address != NONE, "an outbox has the letter that was just added");
-        while (at(address).next() != NONE) {
-            address = at(address).next();
+        while (StoredEntry.next(arena(agent), address) != NONE) {
+            address = StoredEntry.next(arena(agent), address);
         }
-        return at(address);
+        return at(agent, address);
     }
 
-    private void addTo(ReceiverQueue queue, int address, @Nullable Spawn spawn) {
+    private void addToQueue(Name receiver, int address, @Nullable Spawn spawn) {
+        ReceiverQueue queue = Objects.requireNonNullElseGet(queueFor(receiver), () -> newQueue(receiver.toString()));
         long before = queue.footprint();
         queue.add(address, spawn);
-        count(1, queue.footprint() - before);
+        count(agent, 1, queue.footprint() - before);
     }
 
-    private void count(int more, long moreFootprint) {
+    private static void count(MailHeader agent, int more, long moreFootprint) {
         agent.outboxSize += more;
         agent.outboxFootprint += moreFootprint;
         agent.store.inOutboxes += more;
@@ -164,12 +173,12 @@ public final class Outbox {
         if (slab.get(agent.queues) instanceof ReceiverQueue lone) {
             slab.set(agent.queues, new LinkedHashMap<>(Map.of(lone.receiver(), lone)));
         }
-        several().put(receiver, queue);
+        several(agent).put(receiver, queue);
         return queue;
     }
 
     @SuppressWarnings("unchecked")
-    private Map<String, ReceiverQueue> several() {
+    private static Map<String, ReceiverQueue> several(MailHeader agent) {
         return (Map<String, ReceiverQueue>) agent.store.slab.get(agent.queues);
     }
 
@@ -179,31 +188,31 @@ public final class Outbox {
         }
         return agent.store.slab.get(agent.queues) instanceof ReceiverQueue lone
                 ? List.of(lone)
-                : several().values();
+                : several(agent).values();
     }
 
-    private @Nullable ReceiverQueue existingQueue(Name receiver) {
+    private static @Nullable ReceiverQueue existingQueue(MailHeader agent, Name receiver) {
         if (agent.queues == Slab.NONE) {
             return null;
         }
         if (agent.store.slab.get(agent.queues) instanceof ReceiverQueue lone) {
             return lone.entry(0).hasPeer(receiver) ? lone : null;
         }
-        return several().get(receiver.toString());
+        return several(agent).get(receiver.toString());
     }
 
-    private int oldestListedTo(Name receiver) {
+    private static int oldestListedTo(MailHeader agent, Name receiver) {
         int address = agent.oldestListed;
-        while (address != NONE && !at(address).hasPeer(receiver)) {
-            address = at(address).next();
+        while (address != NONE && !StoredEntry.hasPeer(arena(agent), address, receiver)) {
+            address = StoredEntry.next(arena(agent), address);
         }
         return address;
     }
 
-    private int listedWith(long seq) {
+    private static int listedWith(MailHeader agent, long seq) {
         int address = agent.oldestListed;
-        while (address != NONE && at(address).seq() != seq) {
-            address = at(address).next();
+        while (address != NONE && StoredEntry.seq(arena(agent), address) != seq) {
+            address = StoredEntry.next(arena(agent), address);
         }
         return address;
     }
@@ -212,11 +221,9 @@ public final class Outbox {
     private ReceiverQueue enqueue(StoredEntry like) {
         ReceiverQueue queue = newQueue(like.peer());
         int before = NONE;
-        for (int address = agent.oldestListed;
-                address != NONE;
-                address = at(address).next()) {
-            if (at(address).hasPeerOf(like)) {
-                link(before, at(address).next());
+        for (int address = agent.oldestListed; address != NONE; address = StoredEntry.next(arena(agent), address)) {
+            if (StoredEntry.haveOnePeer(arena(agent), address, like.address)) {
+                link(agent, before, StoredEntry.next(arena(agent), address));
                 queue.add(address, null);
             } else {
                 before = address;
@@ -226,12 +233,12 @@ public final class Outbox {
     }
 
     public boolean hasMailFor(Name receiver) {
-        return oldestListedTo(receiver) != NONE || existingQueue(receiver) != null;
+        return oldestListedTo(agent, receiver) != NONE || existingQueue(agent, receiver) != null;
     }
 
     public @Nullable ReceiverQueue queueFor(Name receiver) {
-        int listed = oldestListedTo(receiver);
-        return listed == NONE ? existingQueue(receiver) : enqueue(at(listed));
+        int listed = oldestListedTo(agent, receiver);
+        return listed == NONE ? existingQueue(agent, receiver) : enqueue(at(agent, listed));
     }
 
     public @Nullable ReceiverQueue queueFor(String receiver) {
@@ -240,9 +247,9 @@ public final class Outbox {
 
     /** The queue that holds the letter with that number. It may look at each. */
     public @Nullable ReceiverQueue queueWith(long seq) {
-        int listed = listedWith(seq);
+        int listed = listedWith(agent, seq);
         if (listed != NONE) {
-            return enqueue(at(listed));
+            return enqueue(at(agent, listed));
         }
         for (ReceiverQueue queue : existingQueues()) {
             if (queue.indexOf(seq) >= 0) {
@@ -255,36 +262,40 @@ public final class Outbox {
     /** All its letters are in these. */
     public Collection<ReceiverQueue> queues() {
         while (agent.oldestListed != NONE) {
-            enqueue(at(agent.oldestListed));
+            enqueue(at(agent, agent.oldestListed));
         }
         return existingQueues();
     }
 
     /** As {@link #settle}, if the letter with that number is listed. Says whether it was. */
     public boolean settleListed(long seq) {
-        int saved = listedWith(seq);
+        return settleListed(agent, seq);
+    }
+
+    private static boolean settleListed(MailHeader agent, long seq) {
+        int saved = listedWith(agent, seq);
         if (saved == NONE) {
             return false;
         }
         boolean more = false;
         int before = NONE;
         for (int address = agent.oldestListed, next; address != NONE; address = next) {
-            StoredEntry letter = at(address);
-            next = letter.next();
-            boolean sameReceiver = address == saved || letter.hasPeerOf(at(saved));
-            if (sameReceiver && letter.seq() <= seq) {
-                link(before, next);
-                count(-1, -letter.footprint());
+            next = StoredEntry.next(arena(agent), address);
+            boolean sameReceiver = StoredEntry.haveOnePeer(arena(agent), address, saved);
+            if (sameReceiver && StoredEntry.seq(arena(agent), address) <= seq) {
+                StoredEntry letter = new StoredEntry(arena(agent), address);
+                link(agent, before, next);
+                count(agent, -1, -letter.footprint());
                 if (address != saved) {
-                    arena().free(address, letter.length());
+                    arena(agent).free(address, letter.length());
                 }
             } else {
                 more |= sameReceiver;
                 before = address;
             }
         }
-        arena().free(saved, at(saved).length());
-        count(0, more ? 0 : -Footprint.QUEUE);
+        arena(agent).free(saved, new StoredEntry(arena(agent), saved).length());
+        count(agent, 0, more ? 0 : -Footprint.QUEUE);
         return true;
     }
 
@@ -307,15 +318,15 @@ public final class Outbox {
     private void remove(ReceiverQueue queue, int from, int until) {
         long before = queue.footprint();
         queue.remove(from, until);
-        count(from - until, queue.footprint() - before);
+        count(agent, from - until, queue.footprint() - before);
         if (queue.size() > 0) {
             return;
         }
         if (agent.store.slab.get(agent.queues) instanceof ReceiverQueue
-                || several().size() == 1) {
+                || several(agent).size() == 1) {
             agent.queues = agent.store.slab.release(agent.queues);
         } else {
-            several().remove(queue.receiver());
+            several(agent).remove(queue.receiver());
         }
     }
 
@@ -326,7 +337,7 @@ public final class Outbox {
 
     /** As {@link Arena#move}. */
     public void move() {
-        agent.oldestListed = StoredEntry.moveList(arena(), agent.oldestListed);
+        agent.oldestListed = StoredEntry.moveList(arena(agent), agent.oldestListed);
         existingQueues().forEach(ReceiverQueue::move);
     }
 
@@ -338,7 +349,7 @@ public final class Outbox {
 
     /** As {@link Arena#foresee}, for the oldest listed letter. */
     public void foresee() {
-        StoredEntry.foresee(arena(), agent.oldestListed);
+        StoredEntry.foresee(arena(agent), agent.oldestListed);
     }
 
     /** False only if no queue is {@link ReceiverQueue#backlogged}. */
@@ -380,11 +391,11 @@ public final class Outbox {
 
     /** No number at or below the mark will ever be sent to that receiver again. */
     public long mark(Name receiver) {
-        int listed = oldestListedTo(receiver);
+        int listed = oldestListedTo(agent, receiver);
         if (listed != NONE) {
-            return at(listed).seq() - 1;
+            return StoredEntry.seq(arena(agent), listed) - 1;
         }
-        ReceiverQueue queue = existingQueue(receiver);
+        ReceiverQueue queue = existingQueue(agent, receiver);
         return queue == null ? agent.issued : queue.seq(0) - 1;
     }
 

@@ -78,15 +78,14 @@ public final class StoredEntry {
         return Stream.iterate(
                 new StoredEntry(arena, first),
                 entry -> entry.address != Arena.NONE,
-                entry -> new StoredEntry(arena, entry.next()));
+                entry -> new StoredEntry(arena, next(arena, entry.address)));
     }
 
     /** As {@link Arena#move}, for a whole list. Gives its new start. */
     static int moveList(Arena arena, int first) {
         int start = move(arena, first);
-        for (int at = start; at != Arena.NONE; at = new StoredEntry(arena, at).next()) {
-            StoredEntry entry = new StoredEntry(arena, at);
-            entry.link(move(arena, entry.next()));
+        for (int at = start; at != Arena.NONE; at = next(arena, at)) {
+            link(arena, at, move(arena, next(arena, at)));
         }
         return start;
     }
@@ -107,12 +106,27 @@ public final class StoredEntry {
         return Arena.offset(address) + field;
     }
 
-    int next() {
-        return Bytes.intAt(array, at(NEXT));
+    // A list is walked by addresses, which costs no objects however little the compiler inlines.
+
+    static int next(Arena arena, int address) {
+        return Bytes.intAt(arena.array(address), Arena.offset(address) + NEXT);
     }
 
-    void link(int next) {
-        Bytes.putInt(array, at(NEXT), next);
+    static void link(Arena arena, int address, int next) {
+        Bytes.putInt(arena.array(address), Arena.offset(address) + NEXT, next);
+    }
+
+    static long seq(Arena arena, int address) {
+        return Bytes.longAt(arena.array(address), Arena.offset(address) + SEQ);
+    }
+
+    static boolean hasPeer(Arena arena, int address, Name name) {
+        byte[] array = arena.array(address);
+        return name.is(array, Arena.offset(address) + PEER, Bytes.intAt(array, Arena.offset(address) + PEER_LENGTH));
+    }
+
+    static boolean haveOnePeer(Arena arena, int address, int other) {
+        return address == other || new StoredEntry(arena, address).hasPeerOf(new StoredEntry(arena, other));
     }
 
     int length() {
@@ -181,7 +195,7 @@ public final class StoredEntry {
         return name.is(array, at(PEER), peerLength());
     }
 
-    boolean hasPeerOf(StoredEntry other) {
+    private boolean hasPeerOf(StoredEntry other) {
         return Arrays.equals(array, at(PEER), contentFrom(), other.array, other.at(PEER), other.contentFrom());
     }
 

@@ -101,8 +101,12 @@ public final class DepotState {
         }
     }
 
+    boolean snapshotting() {
+        return snapshot != null;
+    }
+
     boolean awaitsSnapshot(Resident agent) {
-        return snapshot != null && agent.snapshot != snapshots;
+        return snapshotting() && agent.snapshot != snapshots;
     }
 
     /** The resident of that name and incarnation, ready for a change. */

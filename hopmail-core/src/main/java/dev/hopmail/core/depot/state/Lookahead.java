@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads what a batch of records or frames is about to touch, and changes nothing. Handled one by one, each would wait for a
  * chain of cache misses. Here each pass reads one link of every chain, in a loop so short that the processor overlaps the
- * misses of dozens of agents.
+ * misses of dozens of agents. Each pass has its own list of visits, since a test of what a visit needs would be mispredicted.
  *
  * <pre>index -> resident -> its tables, its oldest mail and its session -> a lane, a patched value</pre>
  */
@@ -33,20 +33,24 @@ public final class Lookahead {
 
     public static final int SESSION = 16;
 
-    private static final int VALUES = 32;
-    private static final int TIMER = 64;
-    /** It gets a letter from the agent of the visit before, which needs that one's name. */
-    private static final int FROM_PREVIOUS = 128;
-
-    private static final int TURN = 256;
-
     private static final int MOST_VISITS = 2 * WIDTH;
+
+    /** Some of the visits, by their numbers. */
+    private static final class Visits {
+        final int[] numbers = new int[MOST_VISITS + 1];
+        int size;
+
+        void addIf(boolean wanted, int visit) {
+            numbers[size] = visit;
+            size += wanted ? 1 : 0;
+        }
+    }
 
     private final Rules rules;
     private final Arena arena;
 
     // One element for each visit to an agent.
-    private final int[] needs = new int[MOST_VISITS];
+
     /** Its attachment or, if it needs its name, that name's hash. */
     private final long[] keys = new long[MOST_VISITS];
     /** The hash of a lane's sender, or of a timer's name. */
@@ -55,6 +59,21 @@ public final class Lookahead {
     private final int[] records = new int[MOST_VISITS];
 
     private int visits;
+
+    private final Visits byAttachment = new Visits();
+    private final Visits byName = new Visits();
+    private final Visits toMailbox = new Visits();
+    private final Visits toOutbox = new Visits();
+    private final Visits toLane = new Visits();
+    private final Visits toSession = new Visits();
+    private final Visits toTimer = new Visits();
+    private final Visits toValues = new Visits();
+    /** Each follows the visit of the turn that sends to it. */
+    private final Visits toReceiver = new Visits();
+
+    private final Visits[] lists = {
+        byAttachment, byName, toMailbox, toOutbox, toLane, toSession, toTimer, toValues, toReceiver
+    };
 
     // The names whose hints a leader will use.
     private final int[] hintHashes = new int[MOST_VISITS];
@@ -72,7 +91,13 @@ public final class Lookahead {
     public void visit(long key, int parts, int senderHash) {
         keys[visits] = key;
         inputHashes[visits] = senderHash;
-        needs[visits++] = parts;
+        byAttachment.addIf((parts & NAME) == 0, visits);
+        byName.addIf((parts & NAME) != 0, visits);
+        toMailbox.addIf((parts & MAILBOX) != 0, visits);
+        toOutbox.addIf((parts & OUTBOX) != 0, visits);
+        toLane.addIf((parts & LANE) != 0, visits);
+        toSession.addIf((parts & SESSION) != 0, visits);
+        visits++;
     }
 
     /** Plans a look at the leader's hint for the name with that hash, as often as {@link #visit}. */
@@ -82,11 +107,7 @@ public final class Lookahead {
 
     /** Makes the visits that have been planned. */
     public void read() {
-        if (visits > 1) {
-            readAgents(null);
-        }
-        visits = 0;
-        hints = 0;
+        readAgents(null);
     }
 
     /** An entry has left the cache while it waited for its commit, and parsing skips too much of it to be foreseen. */
@@ -116,8 +137,7 @@ public final class Lookahead {
 
     /** Takes records that are about to be applied. */
     void read(RecordWindow window) {
-        visits = 0;
-        hints = 0;
+        forget();
         int session = rules.listening() ? SESSION : 0;
         for (int i = 0; i < window.size(); i++) {
             ParsedRecord record = window.record(i);
@@ -133,19 +153,18 @@ public final class Lookahead {
                 }
             }
         }
-        if (visits > 1) {
-            readAgents(window);
-        }
-        visits = 0;
-        hints = 0;
+        readAgents(window);
     }
 
     private void planTurn(ParsedRecord turn, int session) {
-        int parts = TURN | session | (turn.inputKind() == Input.Kind.TIMER ? TIMER : turn.unsaved ? LANE : MAILBOX);
-        visit(turn.attachment, parts | (turn.write < 0 ? 0 : VALUES) | (turn.send < 0 ? 0 : OUTBOX), turn.keyHash);
+        boolean timer = turn.inputKind() == Input.Kind.TIMER;
+        toTimer.addIf(timer, visits);
+        toValues.addIf(turn.write >= 0, visits);
+        visit(turn.attachment, session | OUTBOX | (turn.unsaved ? LANE : MAILBOX), turn.keyHash);
         if (turn.send >= 0) {
             int receiverHash = turn.action(turn.send).nameHash;
-            visit(receiverHash, NAME | FROM_PREVIOUS | session, 0);
+            toReceiver.addIf(true, visits);
+            visit(receiverHash, NAME | session, 0);
             if (session != 0) {
                 hint(receiverHash);
             }
@@ -170,28 +189,40 @@ public final class Lookahead {
     }
 
     private void readAgents(@Nullable RecordWindow window) {
-        sink += readIndexes();
-        @Nullable Object[] agents = find();
-        sink += readHeaders(agents);
-        for (int i = 0; i < agents.length; i++) {
-            if (agents[i] instanceof Resident agent) {
-                foreseeBlocks(agent, i, window);
+        if (visits > 1) {
+            sink += readIndexes();
+            @Nullable Object[] agents = find();
+            sink += readHeaders(agents);
+            foreseeMail(agents);
+            if (window != null) {
+                sink += foreseeState(agents, window);
             }
-        }
-        sink += arena.readAhead() + readNamesAndSessions(agents);
-        for (int i = 0; i < agents.length; i++) {
-            if (agents[i] instanceof Resident agent) {
-                foreseeItems(agent, i, window);
+            sink += arena.readAhead() + readSessions(agents);
+            foreseeLanes(agents);
+            if (window != null) {
+                foreseePatches(agents, window);
             }
+            sink += arena.readAhead() + readSessionsMail(agents);
         }
-        sink += arena.readAhead() + (rules.listening() ? readSessionsMail(agents) : 0);
+        forget();
+    }
+
+    private void forget() {
+        visits = 0;
+        hints = 0;
+        for (Visits list : lists) {
+            list.size = 0;
+        }
     }
 
     private long readIndexes() {
         DepotState state = rules.state;
         long sum = 0;
-        for (int i = 0; i < visits; i++) {
-            sum += (needs[i] & NAME) != 0 ? state.peekNamed((int) keys[i]) : state.peekAttached(keys[i]);
+        for (int i = 0; i < byAttachment.size; i++) {
+            sum += state.peekAttached(keys[byAttachment.numbers[i]]);
+        }
+        for (int i = 0; i < byName.size; i++) {
+            sum += state.peekNamed((int) keys[byName.numbers[i]]);
         }
         for (int i = 0; i < hints; i++) {
             sum += rules.events.peekHint(hintHashes[i]);
@@ -203,70 +234,103 @@ public final class Lookahead {
     private @Nullable Object[] find() {
         DepotState state = rules.state;
         @Nullable Object[] agents = new Object[visits];
-        for (int i = 0; i < agents.length; i++) {
-            agents[i] = (needs[i] & NAME) != 0 ? state.guessNamed((int) keys[i]) : state.guessAttached(keys[i]);
+        for (int i = 0; i < byAttachment.size; i++) {
+            agents[byAttachment.numbers[i]] = state.guessAttached(keys[byAttachment.numbers[i]]);
+        }
+        for (int i = 0; i < byName.size; i++) {
+            agents[byName.numbers[i]] = state.guessNamed((int) keys[byName.numbers[i]]);
         }
         return agents;
     }
 
     private long readHeaders(@Nullable Object[] agents) {
-        boolean leading = rules.listening();
         long sum = 0;
-        for (int i = 0; i < agents.length; i++) {
-            if (agents[i] instanceof Resident agent) {
-                sum += agent.peekMailHeader();
-                if ((needs[i] & (TURN | SESSION)) != 0) {
-                    sum += agent.peekHeader() + (leading ? agent.peekRest() : 0);
-                }
-            }
+        for (Object found : agents) {
+            sum += found instanceof Resident agent ? agent.peekMailHeader() : 0;
+        }
+        for (int i = 0; i < toValues.size; i++) {
+            sum += agents[toValues.numbers[i]] instanceof Resident agent ? agent.peekHeader() : 0;
+        }
+        for (int i = 0; i < toSession.size; i++) {
+            sum += agents[toSession.numbers[i]] instanceof Resident agent ? agent.peekHeader() + agent.peekRest() : 0;
         }
         return sum;
     }
 
-    private void foreseeBlocks(Resident agent, int visit, @Nullable RecordWindow window) {
-        int need = needs[visit];
-        if (window != null && rules.state.awaitsSnapshot(agent)) {
-            sink += agent.foreseeAll();
+    private void foreseeMail(@Nullable Object[] agents) {
+        for (int i = 0; i < toLane.size; i++) {
+            if (agents[toLane.numbers[i]] instanceof Resident agent) {
+                agent.lanes().foreseeSlot(inputHashes[toLane.numbers[i]]);
+            }
         }
-        if ((need & LANE) != 0) {
-            agent.lanes().foreseeSlot(inputHashes[visit]);
-        } else if ((need & MAILBOX) != 0) {
-            agent.mailbox().foresee();
-        } else if ((need & TIMER) != 0) {
-            agent.memory().foreseeTimer(inputHashes[visit]);
+        for (int i = 0; i < toMailbox.size; i++) {
+            if (agents[toMailbox.numbers[i]] instanceof Resident agent) {
+                agent.mailbox().foresee();
+            }
         }
-        if ((need & OUTBOX) != 0) {
-            agent.outbox().foresee();
-        }
-        if ((need & VALUES) != 0 && window != null) {
-            ParsedRecord turn = window.record(records[visit]);
-            agent.memory().foreseeValue(turn.action(turn.write).nameHash);
+        for (int i = 0; i < toOutbox.size; i++) {
+            if (agents[toOutbox.numbers[i]] instanceof Resident agent) {
+                agent.outbox().foresee();
+            }
         }
     }
 
-    private void foreseeItems(Resident agent, int visit, @Nullable RecordWindow window) {
-        if ((needs[visit] & LANE) != 0) {
-            agent.lanes().foreseeLane(inputHashes[visit]);
+    private long foreseeState(@Nullable Object[] agents, RecordWindow window) {
+        for (int i = 0; i < toTimer.size; i++) {
+            if (agents[toTimer.numbers[i]] instanceof Resident agent) {
+                agent.memory().foreseeTimer(inputHashes[toTimer.numbers[i]]);
+            }
         }
-        if ((needs[visit] & VALUES) != 0 && window != null && !agent.memory().isSmall()) {
-            ParsedRecord turn = window.record(records[visit]);
-            ParsedAction write = turn.action(turn.write);
-            int offset = write.kind() == ActionReader.Kind.PATCH ? Math.clamp(write.offset, 0, Limits.STATE_BYTES) : 0;
-            int block = agent.memory().blockOf(window.name(write));
-            arena.foresee(block, offset);
-            arena.foresee(block, offset + write.dataLength - Integer.signum(write.dataLength));
+        for (int i = 0; i < toValues.size; i++) {
+            if (agents[toValues.numbers[i]] instanceof Resident agent) {
+                agent.memory().foreseeValue(firstWrite(window, toValues.numbers[i]).nameHash);
+            }
         }
-    }
-
-    private long readNamesAndSessions(@Nullable Object[] agents) {
         long sum = 0;
-        for (int i = 0; i < agents.length; i++) {
-            if (agents[i] instanceof Resident agent) {
-                int need = needs[i];
-                sum += (need & NAME) == 0 ? 0 : agent.peekName();
-                sum += (need & FROM_PREVIOUS) != 0 && agents[i - 1] instanceof Resident sender ? sender.peekName() : 0;
-                sum += (need & SESSION) == 0 || agent.session == null ? 0 : agent.session.peekHeader();
-                sum += (need & (TURN | SESSION)) == (TURN | SESSION) ? agent.name.length() : 0;
+        for (int i = 0; i < toReceiver.size; i++) {
+            int visit = toReceiver.numbers[i];
+            if (agents[visit] instanceof Resident receiver && agents[visit - 1] instanceof Resident sender) {
+                sum += receiver.peekName() + sender.peekName();
+            }
+        }
+        for (int i = 0; rules.state.snapshotting() && i < agents.length; i++) {
+            sum += agents[i] instanceof Resident agent && rules.state.awaitsSnapshot(agent) ? agent.foreseeAll() : 0;
+        }
+        return sum;
+    }
+
+    private ParsedAction firstWrite(RecordWindow window, int visit) {
+        ParsedRecord turn = window.record(records[visit]);
+        return turn.action(turn.write);
+    }
+
+    private void foreseeLanes(@Nullable Object[] agents) {
+        for (int i = 0; i < toLane.size; i++) {
+            if (agents[toLane.numbers[i]] instanceof Resident agent) {
+                agent.lanes().foreseeLane(inputHashes[toLane.numbers[i]]);
+            }
+        }
+    }
+
+    private void foreseePatches(@Nullable Object[] agents, RecordWindow window) {
+        for (int i = 0; i < toValues.size; i++) {
+            if (agents[toValues.numbers[i]] instanceof Resident agent
+                    && !agent.memory().isSmall()) {
+                ParsedAction write = firstWrite(window, toValues.numbers[i]);
+                int offset =
+                        write.kind() == ActionReader.Kind.PATCH ? Math.clamp(write.offset, 0, Limits.STATE_BYTES) : 0;
+                int block = agent.memory().blockOf(window.name(write));
+                arena.foresee(block, offset);
+                arena.foresee(block, offset + Math.max(0, write.dataLength - 1));
+            }
+        }
+    }
+
+    private long readSessions(@Nullable Object[] agents) {
+        long sum = 0;
+        for (int i = 0; i < toSession.size; i++) {
+            if (agents[toSession.numbers[i]] instanceof Resident agent && agent.session != null) {
+                sum += agent.session.peekHeader() + agent.peekName() + agent.name.length();
             }
         }
         return sum;
@@ -274,8 +338,8 @@ public final class Lookahead {
 
     private long readSessionsMail(@Nullable Object[] agents) {
         long sum = 0;
-        for (int i = 0; i < agents.length; i++) {
-            if ((needs[i] & SESSION) != 0 && agents[i] instanceof Resident agent && agent.session != null) {
+        for (int i = 0; i < toSession.size; i++) {
+            if (agents[toSession.numbers[i]] instanceof Resident agent && agent.session != null) {
                 sum += agent.session.peekQueues();
             }
         }

@@ -37,10 +37,6 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
         this.agent = agent;
     }
 
-    private NameTables tables() {
-        return agent.tables();
-    }
-
     /** Fills a new agent's. */
     void restore(Memory.Parts image) {
         int bytes = 0;
@@ -48,14 +44,14 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
             bytes += value.getKey().length()
                     + NameTables.inlineBytes(value.getValue().length());
         }
-        agent.values = tables().create(image.values().size(), bytes);
+        agent.values = agent.tables().create(image.values().size(), bytes);
         image.values().forEach((key, value) -> put(Name.of(key), value.array(), value.from(), value.length()));
         image.timers().forEach(this::apply);
     }
 
     @Override
     public void writeTo(Out out) {
-        NameTables tables = tables();
+        NameTables tables = agent.tables();
         out.writeInt(tables.size(agent.values));
         for (int item = tables.first(agent.values); item != ABSENT; item = tables.next(agent.values, item)) {
             tables.writeName(agent.values, item, out);
@@ -71,10 +67,13 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
 
     @Override
     public Memory.Parts parts() {
-        Map<String, Slice> values = LinkedHashMap.newLinkedHashMap(tables().size(agent.values));
+        Map<String, Slice> values =
+                LinkedHashMap.newLinkedHashMap(agent.tables().size(agent.values));
         Name key = new Name();
-        for (int item : tables().sortedItems(agent.values)) {
-            values.put(tables().name(agent.values, item, key).toString(), tables().data(agent.values, item));
+        for (int item : agent.tables().sortedItems(agent.values)) {
+            values.put(
+                    agent.tables().name(agent.values, item, key).toString(),
+                    agent.tables().data(agent.values, item));
         }
         return new Memory.Parts(values, timers());
     }
@@ -106,7 +105,7 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
     }
 
     /** Adds a value or a timer to the counts, or with a sign of -1 takes it out. */
-    private void count(Name name, int length, int sign) {
+    private static void count(AgentHeader agent, Name name, int length, int sign) {
         agent.growMemory(
                 sign * (int) Memory.size(name.chars(), length),
                 sign * (Footprint.ITEM + (int) Footprint.padding(length)));
@@ -114,45 +113,57 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
 
     /** Sets a value to a copy of that range. */
     void put(Name key, byte[] source, int from, int length) {
-        int item = tables().find(agent.values, key);
-        if (item != ABSENT && tables().dataLength(agent.values, item) == length) {
-            patch(key, 0, source, from, length);
+        put(agent, key, source, from, length);
+    }
+
+    private static void put(AgentHeader agent, Name key, byte[] source, int from, int length) {
+        int item = agent.tables().find(agent.values, key);
+        if (item != ABSENT && agent.tables().dataLength(agent.values, item) == length) {
+            agent.tables().overwrite(agent.values, key, 0, source, from, length);
             return;
         }
         if (item != ABSENT) {
-            count(key, tables().dataLength(agent.values, item), -1);
+            count(agent, key, agent.tables().dataLength(agent.values, item), -1);
         }
-        agent.values = tables().put(agent.values, key, source, from, length);
-        count(key, length, 1);
+        agent.values = agent.tables().put(agent.values, key, source, from, length);
+        count(agent, key, length, 1);
     }
 
     /** Copies that range into a value. A sound host has checked the range, and a faulty one's patch does nothing. */
     void patch(Name key, int offset, byte[] source, int from, int length) {
-        tables().overwrite(agent.values, key, offset, source, from, length);
+        agent.tables().overwrite(agent.values, key, offset, source, from, length);
     }
 
     private void remove(Name key) {
-        int item = tables().find(agent.values, key);
+        int item = agent.tables().find(agent.values, key);
         if (item != ABSENT) {
-            count(key, tables().dataLength(agent.values, item), -1);
-            agent.values = tables().remove(agent.values, item);
+            count(agent, key, agent.tables().dataLength(agent.values, item), -1);
+            agent.values = agent.tables().remove(agent.values, item);
         }
     }
 
     /** Takes the range of an encoded timer, whose payload has that many bytes. */
     void setTimer(Name name, byte[] source, int from, int end, int payloadBytes) {
-        cancel(name);
-        agent.timers = tables().put(agent.timers, name, source, from, end - from);
+        setTimer(agent, name, source, from, end, payloadBytes);
+    }
+
+    private static void setTimer(AgentHeader agent, Name name, byte[] source, int from, int end, int payloadBytes) {
+        cancel(agent, name);
+        agent.timers = agent.tables().put(agent.timers, name, source, from, end - from);
         agent.timerCount++;
-        count(name, payloadBytes, 1);
+        count(agent, name, payloadBytes, 1);
     }
 
     void cancel(Name name) {
-        int item = agent.timerCount == 0 ? ABSENT : tables().find(agent.timers, name);
+        cancel(agent, name);
+    }
+
+    private static void cancel(AgentHeader agent, Name name) {
+        int item = agent.timerCount == 0 ? ABSENT : agent.tables().find(agent.timers, name);
         if (item != ABSENT) {
-            count(name, payloadBytes(item), -1);
+            count(agent, name, payloadBytes(agent, item), -1);
             agent.timerCount--;
-            agent.timers = tables().remove(agent.timers, item);
+            agent.timers = agent.tables().remove(agent.timers, item);
         }
     }
 
@@ -160,44 +171,44 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
         timers().forEach(timer -> cancel(Name.of(timer.name())));
     }
 
-    private In timerData(int item) {
+    private static In timerData(AgentHeader agent, int item) {
         return new In(
-                tables().dataArray(agent.timers, item),
-                tables().dataFrom(agent.timers, item),
-                tables().dataLength(agent.timers, item));
+                agent.tables().dataArray(agent.timers, item),
+                agent.tables().dataFrom(agent.timers, item),
+                agent.tables().dataLength(agent.timers, item));
     }
 
     private static long readDue(In timer) {
         return Math.max(1, timer.readLong());
     }
 
-    private int payloadBytes(int item) {
-        In in = timerData(item);
+    private static int payloadBytes(AgentHeader agent, int item) {
+        In in = timerData(agent, item);
         in.readLong();
         in.skipBytes();
         return in.readCount();
     }
 
     private Action.SetTimer timerAt(int item) {
-        In in = timerData(item);
-        String name = tables().name(agent.timers, item, new Name()).toString();
+        In in = timerData(agent, item);
+        String name = agent.tables().name(agent.timers, item, new Name()).toString();
         return new Action.SetTimer(name, readDue(in), new Payload(in.readString(), in.readBytes()));
     }
 
     boolean hasTimer(Name name) {
-        return tables().find(agent.timers, name) != ABSENT;
+        return agent.tables().find(agent.timers, name) != ABSENT;
     }
 
     public Action.@Nullable SetTimer timer(String name) {
-        int item = tables().find(agent.timers, Name.of(name));
+        int item = agent.tables().find(agent.timers, Name.of(name));
         return item == ABSENT ? null : timerAt(item);
     }
 
     /** The timer that falls due first, or null. */
     public Action.@Nullable SetTimer nextTimer() {
-        int next = tables().first(agent.timers);
-        for (int item = next; item != ABSENT; item = tables().next(agent.timers, item)) {
-            next = readDue(timerData(item)) < readDue(timerData(next)) ? item : next;
+        int next = agent.tables().first(agent.timers);
+        for (int item = next; item != ABSENT; item = agent.tables().next(agent.timers, item)) {
+            next = readDue(timerData(agent, item)) < readDue(timerData(agent, next)) ? item : next;
         }
         return next == ABSENT ? null : timerAt(next);
     }
@@ -205,7 +216,7 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
     /** In the order of their names' bytes. */
     public List<Action.SetTimer> timers() {
         List<Action.SetTimer> all = new ArrayList<>(agent.timerCount);
-        for (int item : tables().sortedItems(agent.timers)) {
+        for (int item : agent.tables().sortedItems(agent.timers)) {
             all.add(timerAt(item));
         }
         return all;
@@ -222,14 +233,14 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
 
     @Override
     public long valueSize(String key) {
-        int item = tables().find(agent.values, Name.of(key));
-        return item == ABSENT ? 0 : Memory.size(key.length(), tables().dataLength(agent.values, item));
+        int item = agent.tables().find(agent.values, Name.of(key));
+        return item == ABSENT ? 0 : Memory.size(key.length(), agent.tables().dataLength(agent.values, item));
     }
 
     @Override
     public long timerSize(String name) {
-        int item = tables().find(agent.timers, Name.of(name));
-        return item == ABSENT ? 0 : Memory.size(name.length(), payloadBytes(item));
+        int item = agent.tables().find(agent.timers, Name.of(name));
+        return item == ABSENT ? 0 : Memory.size(name.length(), payloadBytes(agent, item));
     }
 
     @Override
@@ -248,37 +259,37 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
 
     /** Frees its blocks, when its agent leaves. Its sizes can still be read. */
     void discard() {
-        agent.values = tables().clear(agent.values);
-        agent.timers = tables().clear(agent.timers);
+        agent.values = agent.tables().clear(agent.values);
+        agent.timers = agent.tables().clear(agent.timers);
         agent.timerCount = 0;
         agent.uncountMemory();
     }
 
     /** As {@link NameTables#move}. */
     void move() {
-        agent.values = tables().move(agent.values);
-        agent.timers = tables().move(agent.timers);
+        agent.values = agent.tables().move(agent.values);
+        agent.timers = agent.tables().move(agent.timers);
     }
 
     /** As {@link NameTables#usedBytes}. */
     long usedBytes() {
-        return tables().usedBytes(agent.values) + tables().usedBytes(agent.timers);
+        return agent.tables().usedBytes(agent.values) + agent.tables().usedBytes(agent.timers);
     }
 
     /** As {@link NameTables#foreseeSlot}. */
     void foreseeValue(int keyHash) {
-        tables().foreseeSlot(agent.values, keyHash);
+        agent.tables().foreseeSlot(agent.values, keyHash);
     }
 
     /** The same for a timer. */
     void foreseeTimer(int nameHash) {
-        tables().foreseeSlot(agent.timers, nameHash);
+        agent.tables().foreseeSlot(agent.timers, nameHash);
     }
 
     /** As {@link NameTables#foreseeAll}. */
     void foreseeAll() {
-        tables().foreseeAll(agent.values);
-        tables().foreseeAll(agent.timers);
+        agent.tables().foreseeAll(agent.values);
+        agent.tables().foreseeAll(agent.timers);
     }
 
     boolean isSmall() {
@@ -287,7 +298,11 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
 
     /** The block that holds that value, unless it lies in the table. */
     int blockOf(Name key) {
-        int item = tables().find(agent.values, key);
-        return item == ABSENT ? Arena.NONE : tables().dataBlock(agent.values, item);
+        return blockOf(agent, key);
+    }
+
+    private static int blockOf(AgentHeader agent, Name key) {
+        int item = agent.tables().find(agent.values, key);
+        return item == ABSENT ? Arena.NONE : agent.tables().dataBlock(agent.values, item);
     }
 }
