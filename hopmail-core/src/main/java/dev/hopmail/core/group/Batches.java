@@ -107,7 +107,7 @@ final class Batches<R> implements OpenEntry {
     void flush(ReplicatedLog log) {
         if (urgent && uncommitted.size() < MAX_UNCOMMITTED) {
             long now = context.env().nanos();
-            long wait = pace.untilCut(now, uncommitted.size());
+            long wait = pace.untilCut(now, uncommitted.size(), context.gatherNanos());
             if (wait <= 0) {
                 pace.cut(now, records);
                 // The log takes its copy below, before anything else is added.

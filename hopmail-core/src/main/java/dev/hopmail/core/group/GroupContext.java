@@ -51,6 +51,11 @@ public interface GroupContext<R> {
 
     Headroom headroom();
 
+    /** As {@link LineQuality#gatherNanos}. */
+    default long gatherNanos() {
+        return 0;
+    }
+
     /** Sends to another group's leader, at best effort. */
     void send(int group, Frame frame);
 

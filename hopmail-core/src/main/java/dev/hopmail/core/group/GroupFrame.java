@@ -7,9 +7,9 @@ import java.util.List;
 
 /** How members keep track of leaders. */
 public sealed interface GroupFrame extends Frame {
-    /** From a leader to the other groups. */
+    /** From a leader to the other groups, whose frames to it should gather for as long as its own. */
     @Tag(40)
-    record Leading(long term, List<String> hostsDown, Grant grant) implements GroupFrame, Control {}
+    record Leading(long term, List<String> hostsDown, Grant grant, long gatherNanos) implements GroupFrame, Control {}
 
     /** From a follower to the other members. {@code well} is false while its lines make it unfit to lead, and {@code majorityNanos} is its round trip to a majority. */
     @Tag(41)

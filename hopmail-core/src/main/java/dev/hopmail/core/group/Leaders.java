@@ -32,6 +32,7 @@ final class Leaders {
         long announceAt;
         boolean linkLost;
         int searches;
+        long gatherNanos;
         Set<String> hostsDown = Set.of();
         Grant grant = Grant.NONE;
 
@@ -92,7 +93,7 @@ final class Leaders {
     void send(int group, Frame frame) {
         Leader leader = leaders.get(group);
         if (leader != null) {
-            peers.send(leader.peer, frame);
+            peers.send(leader.peer, frame, Math.max(leader.gatherNanos, context.gatherNanos()));
             if (!leader.confirmed) {
                 leader.kept.keep(frame, context.env().nanos());
             }
@@ -146,6 +147,7 @@ final class Leaders {
         leader.heardAt = context.env().nanos();
         leader.hostsDown = Set.copyOf(leading.hostsDown());
         leader.grant = leading.grant();
+        leader.gatherNanos = leading.gatherNanos();
         if (news && context.leading()) {
             peers.send(from, announcement());
         }
@@ -198,6 +200,6 @@ final class Leaders {
     }
 
     GroupFrame.Leading announcement() {
-        return new GroupFrame.Leading(context.term(), ownHostsDown, ownGrant);
+        return new GroupFrame.Leading(context.term(), ownHostsDown, ownGrant, context.gatherNanos());
     }
 }

@@ -11,8 +11,9 @@ import java.util.Set;
  * @param delayed those that have been, whatever the cause
  * @param congested those toward which a queue stands in the network now
  * @param roundTrips each line's, lately, in nanoseconds
+ * @param gatherNanos how long a small frame should wait to share a packet
  */
-public record LineQuality(Set<String> slow, Set<String> delayed, Set<String> congested, Map<String, Long> roundTrips) {
+public record LineQuality(Set<String> slow, Set<String> delayed, Set<String> congested, Map<String, Long> roundTrips, long gatherNanos) {
     /** How long it takes to hear from a majority of a group that includes this server. */
     long majorityNanos(List<String> members) {
         return members.stream()

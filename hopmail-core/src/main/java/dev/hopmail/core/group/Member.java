@@ -53,6 +53,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final EventLog events;
     private Topology topology;
     private boolean leading;
+    private long gatherNanos;
     private @Nullable Handover handover;
 
     public Member(
@@ -72,7 +73,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.observer = observer;
         this.tuning = tuning;
         this.events = new EventLog(env, server);
-        this.peers = new Peers(env, this::addressOf);
+        this.peers = new Peers(env, server, this::addressOf);
         this.leaders = new Leaders(this, peers);
         this.standbyLinks = new StandbyLinks(leaders);
         this.service = services.apply(this);
@@ -107,6 +108,12 @@ public final class Member<R> implements Node, GroupContext<R> {
         succession.setLines(
                 slow, lines.delayedFor(topology.members(group)), lines.majorityNanos(topology.members(group)));
         log.linesMeasured(slow, lines.congested());
+        gatherNanos = lines.gatherNanos();
+    }
+
+    @Override
+    public long gatherNanos() {
+        return gatherNanos;
     }
 
     private @Nullable String addressOf(String name) {

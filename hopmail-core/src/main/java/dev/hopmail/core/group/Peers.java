@@ -19,6 +19,7 @@ public final class Peers {
     private static final long REPLACE_NANOS = 1_000_000_000;
     // TCP backs off for minutes after a long outage, so an unanswered link is dialled afresh.
     private static final long UNANSWERED_NANOS = 4_000_000_000L;
+    private static final long LULL_NANOS = 80_000_000;
     private static final long NEVER = Long.MIN_VALUE;
 
     /** Another node. */
@@ -26,6 +27,8 @@ public final class Peers {
         final String server;
         final int group;
         private @Nullable Link link;
+        private @Nullable Link dialled;
+        private long sentAt;
         private long heardAt;
         private long unansweredSince = NEVER;
         private long linkUnansweredSince = NEVER;
@@ -46,6 +49,7 @@ public final class Peers {
     private record Key(String server, int group) {}
 
     private final Env env;
+    private final String self;
     private final Function<String, @Nullable String> addressOf;
     private final Map<Key, Peer> peers = new LinkedHashMap<>();
     private final Map<Link, Peer> byLink = new HashMap<>();
@@ -53,8 +57,9 @@ public final class Peers {
     private long now;
     private @Nullable Peer lastHeard;
 
-    public Peers(Env env, Function<String, @Nullable String> addressOf) {
+    public Peers(Env env, String self, Function<String, @Nullable String> addressOf) {
         this.env = env;
+        this.self = self;
         this.addressOf = addressOf;
         this.now = env.nanos();
     }
@@ -75,6 +80,7 @@ public final class Peers {
             return false;
         }
         link.send(frame, waitNanos);
+        peer.sentAt = now;
         if (peer.unansweredSince == NEVER) {
             peer.unansweredSince = now;
         }
@@ -105,6 +111,7 @@ public final class Peers {
         Link link = env.connect(peer.server, address, peer.group);
         byLink.put(link, peer);
         peer.link = link;
+        peer.dialled = link;
         peer.heardAt = now;
         return link;
     }
@@ -121,10 +128,11 @@ public final class Peers {
             peer = peer(link.peer().name(), link.peerGroup());
             byLink.put(link, peer);
         }
-        // Two that dial at once have two links. A change from one that is merely idle would reorder what it carries.
+        // Two that dial at once have two links. A change from one that is in use would reorder what it carries.
         long silentSince = fresh ? peer.heardAt : peer.linkUnansweredSince;
         if (peer.link == null
                 || link.equals(peer.link)
+                || givesWay(peer)
                 || (silentSince != NEVER && now - silentSince > REPLACE_NANOS)) {
             peer.link = link;
             peer.heardAt = now;
@@ -134,6 +142,15 @@ public final class Peers {
         peer.redialNanos = 0;
         lastHeard = peer;
         return peer;
+    }
+
+    /** On two links, each used one way, TCP's acknowledgments would find no packets to ride on. One side changes, in a lull. */
+    private boolean givesWay(Peer peer) {
+        return peer.dialled != null
+                && peer.dialled.equals(peer.link)
+                && self.compareTo(peer.server) > 0
+                && now - peer.sentAt >= LULL_NANOS
+                && peer.dialled.backlogBytes() == 0;
     }
 
     /** The node whose link this was, or null if it was nobody's current link. */

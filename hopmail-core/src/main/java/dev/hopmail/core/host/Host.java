@@ -50,6 +50,7 @@ public final class Host implements Node {
 
     private @Nullable Link uplink;
     private long term;
+    private long gatherNanos;
     private boolean heardUplink;
     private int turnsThisBeat;
     private int turnsLastBeat;
@@ -173,6 +174,7 @@ public final class Host implements Node {
         switch (frame) {
             case DepotFrame.Pulse pulse -> {
                 if (pulse.term() == term) {
+ gatherNanos = pulse.gatherNanos();
                     window.granted(pulse, scheduler.timersLateMicros());
                 }
             }
@@ -255,8 +257,8 @@ public final class Host implements Node {
     /** Out of session a frame is lost, and the next offer or release makes up for it. */
     private void send(HostFrame frame) {
         if (uplink != null && inSession) {
-            uplink.send(frame);
             turnsThisBeat++;
+            uplink.send(frame, gatherNanos);
             if (frame instanceof HostFrame.Turned turn) {
                 window.sent(turn);
             }

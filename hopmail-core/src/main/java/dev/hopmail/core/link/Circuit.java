@@ -2,6 +2,7 @@ package dev.hopmail.core.link;
 
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.link.TrunkFrame.Carriage;
+import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Frame.Priority;
 import dev.hopmail.core.node.Identity;
 
@@ -35,7 +36,7 @@ final class Circuit extends StreamLink {
     private long ordinaryReported;
     private long bulkReported;
     private boolean due;
-    private boolean urgent;
+    private long trunkWaitNanos = TRUNK_WAIT_NANOS;
     private boolean ended;
 
     Circuit(LinkOwner owner, Circuits circuits, Key key, long half) {
@@ -64,9 +65,17 @@ final class Circuit extends StreamLink {
         return ended;
     }
 
+    /** Only a patient frame waits here. Others wait on the trunk, where all circuits to that server share a packet. */
     @Override
-    protected void writeSoon(boolean waited) {
-        urgent |= !waited;
+    public void send(Frame frame, long mayWaitNanos) {
+        if (!frame.patient()) {
+            trunkWaitNanos = Math.min(trunkWaitNanos, mayWaitNanos);
+        }
+        super.send(frame, 0);
+    }
+
+    @Override
+    protected void writeSoon() {
         if (!due) {
             due = true;
             circuits.writeSoon(this);
@@ -83,7 +92,7 @@ final class Circuit extends StreamLink {
             consign(Priority.CONTROL, NO_BYTES, 0, 0);
         }
         due = false;
-        urgent = false;
+        trunkWaitNanos = TRUNK_WAIT_NANOS;
         backlogFell();
     }
 
@@ -94,7 +103,7 @@ final class Circuit extends StreamLink {
         circuits.consign(
                 key.server(),
                 new Carriage(ends(), lane, queue.taken(lane) - length, ordinaryReported, bulkReported, slice),
-                urgent ? 0 : TRUNK_WAIT_NANOS);
+                trunkWaitNanos);
     }
 
     private TrunkFrame.Ends ends() {
@@ -148,7 +157,8 @@ final class Circuit extends StreamLink {
             backlogFell();
         }
         if (owesCredit() || (credited && queue.bytes() > 0 && !holding())) {
-            writeSoon(false);
+            trunkWaitNanos = 0;
+            writeSoon();
         }
         reader.lend(bytes.array(), bytes.from(), bytes.length());
         readFrames();

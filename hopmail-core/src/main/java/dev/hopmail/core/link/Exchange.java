@@ -26,7 +26,7 @@ public final class Exchange {
 
     /** Returns the node to run on that thread, which must accept the links that want {@link #GROUP}. */
     public Node open(Env thread) {
-        Trunks made = new Trunks(this, thread, addresses::get);
+        Trunks made = new Trunks(this, thread, server, addresses::get);
         trunks = made;
         return made;
     }

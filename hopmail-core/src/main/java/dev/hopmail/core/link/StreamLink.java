@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public abstract class StreamLink implements Link {
     private static final long RECEIPT_NANOS = 250_000_000;
     // More than this is worth a packet, and a window may be waiting for it.
-    private static final int MOST_HELD_BYTES = 8 << 10;
+    private static final int MOST_HELD_BYTES = 4 << 10;
     private static final long NEVER = Long.MIN_VALUE;
 
     private record Waiter(long bytes, Runnable task) {}
@@ -37,8 +37,8 @@ public abstract class StreamLink implements Link {
 
     public abstract boolean ended();
 
-    /** Something has joined the queue. If it has {@code waited} for company, none has come. */
-    protected abstract void writeSoon(boolean waited);
+    /** Something has joined the queue. */
+    protected abstract void writeSoon();
 
     /** What has left the queue and still counts as backlog. */
     protected abstract long unwrittenBytes();
@@ -55,7 +55,7 @@ public abstract class StreamLink implements Link {
     }
 
     @Override
-    public final void send(Frame frame, long mayWaitNanos) {
+    public void send(Frame frame, long mayWaitNanos) {
         if (ended()) {
             return;
         }
@@ -71,7 +71,7 @@ public abstract class StreamLink implements Link {
             wakeIn(waitNanos, until);
         } else {
             heldUntil = NEVER;
-            writeSoon(false);
+            writeSoon();
         }
     }
 
@@ -100,7 +100,7 @@ public abstract class StreamLink implements Link {
             wakeIn(left, heldUntil);
         } else {
             heldUntil = NEVER;
-            writeSoon(true);
+            writeSoon();
         }
     }
 
@@ -146,7 +146,7 @@ public abstract class StreamLink implements Link {
             if (progress && owner.nanos() - receiptAt >= RECEIPT_NANOS) {
                 receiptAt = owner.nanos();
                 queue.addReceipt();
-                writeSoon(false);
+                writeSoon();
             }
             heard = true;
             owner.node().arriving(this);

@@ -22,10 +22,10 @@ final class Trunks implements Node {
     private final Set<Link> unanswered = new LinkedHashSet<>();
     private final Set<String> unreached = new LinkedHashSet<>();
 
-    Trunks(Exchange exchange, Env env, Function<String, @Nullable String> addresses) {
+    Trunks(Exchange exchange, Env env, String server, Function<String, @Nullable String> addresses) {
         this.exchange = exchange;
         this.env = env;
-        peers = new Peers(env, addresses);
+        peers = new Peers(env, server, addresses);
     }
 
     /** From any thread. */
@@ -52,7 +52,7 @@ final class Trunks implements Node {
     public void start() {
         env.every(TICK_NANOS, () -> peers.tick(this::closed));
         env.every(ALIVE_NANOS, () -> {
-            unanswered.forEach(link -> link.send(new TrunkFrame.Alive()));
+            unanswered.forEach(link -> link.send(new TrunkFrame.Alive(), Frame.PATIENCE_NANOS));
             unanswered.clear();
             inbox.trim();
         });

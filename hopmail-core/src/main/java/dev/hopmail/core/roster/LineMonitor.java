@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 final class LineMonitor {
     // In beats: how long the logs' growth is summed, and how long its effect on the lines may take to show or to pass.
     private static final int WINDOW = 20;
+    private static final int WINDOW_SECONDS = 4;
     private static final int ONSET = 5;
     private static final int SPELL = 8;
     private static final int DRAINING = 50;
@@ -38,6 +39,7 @@ final class LineMonitor {
     private final Map<Integer, Long> burstEnds = new HashMap<>();
     private final List<Long> appendedByBeat = new ArrayList<>();
     private final Map<String, String> addresses = new HashMap<>();
+    private final Gathering gathering = new Gathering();
     private long appendedBytes;
     private long carriedBytes;
     private int quickBeats;
@@ -47,7 +49,7 @@ final class LineMonitor {
         this.env = env;
         this.server = server;
         this.members = members;
-        this.peers = new Peers(env, addresses::get);
+        this.peers = new Peers(env, server, addresses::get);
     }
 
     void update(Topology topology) {
@@ -72,7 +74,8 @@ final class LineMonitor {
                 fellowsThat(trips -> trips.slow() && excusedBeats == 0),
                 fellowsThat(RoundTrips::slow),
                 fellowsThat(trips -> trips.congested(now)),
-                roundTrips));
+                roundTrips,
+ gathering.review(fellows.values(), appendedInWindow(0) / WINDOW_SECONDS)));
         peers.tick(peers::closed);
         fellows.forEach((name, trips) -> {
             trips.sent(now);

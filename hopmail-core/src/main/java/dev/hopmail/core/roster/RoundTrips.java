@@ -45,12 +45,18 @@ final class RoundTrips {
 
     /** The median of the last few answers. */
     OptionalLong latelyNanos() {
-        long[] last = recent.reversed().stream()
-                .limit(LATELY)
-                .mapToLong(Sample::nanos)
-                .sorted()
-                .toArray();
+        long[] last = lastSorted(LATELY);
         return last.length == 0 ? OptionalLong.empty() : OptionalLong.of(last[last.length / 2]);
+    }
+
+    /** From the quickest of the last answers to their upper quartile. A queue varies, unlike a long line or one pause. */
+    long spreadNanos() {
+        long[] last = lastSorted(2 * LATELY);
+        return last.length == 0 ? 0 : last[(last.length - 1) * 3 / 4] - last[0];
+    }
+
+    private long[] lastSorted(int count) {
+        return recent.reversed().stream().limit(count).mapToLong(Sample::nanos).sorted().toArray();
     }
 
     boolean delayed() {

@@ -97,7 +97,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     }
 
     @Override
-    protected void writeSoon(boolean patient) {
+    protected void writeSoon() {
         markDirty();
     }
 

@@ -61,7 +61,7 @@ final class SimLink extends StreamLink {
     }
 
     @Override
-    protected void writeSoon(boolean patient) {
+    protected void writeSoon() {
         if (!dirty) {
             dirty = true;
             owner.flushLater(this);
@@ -136,7 +136,7 @@ final class SimLink extends StreamLink {
 
     private void resume() {
         if (queue.bytes() > 0) {
-            owner.deliver(() -> writeSoon(false));
+            owner.deliver(() -> writeSoon());
         }
     }
 

@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameDraft;
 import java.util.ArrayDeque;
@@ -28,12 +29,14 @@ public final class HostSession {
 
     public final Deliveries deliveries;
 
+    private final GroupContext<?> context;
     // This session's turns, by weight.
     long turnsReceived;
     long turnsPulsed;
     long turnsApplied;
 
-    HostSession(String host, FrameDraft delivery) {
+    HostSession(String host, FrameDraft delivery, GroupContext<?> context) {
+ this.context = context;
         this.host = host;
         this.deliveries = new Deliveries(this, delivery);
     }
@@ -52,7 +55,7 @@ public final class HostSession {
 
     void send(Frame frame) {
         if (uplink != null && inSession()) {
-            uplink.link.send(frame);
+            uplink.link.send(frame, context.gatherNanos());
         }
     }
 }

@@ -73,7 +73,7 @@ public final class HostSessions {
     }
 
     public HostSession session(String host) {
-        return sessions.computeIfAbsent(host, _ -> new HostSession(host, delivery));
+        return sessions.computeIfAbsent(host, _ -> new HostSession(host, delivery, context));
     }
 
     public Collection<HostSession> sessions() {
