@@ -13,7 +13,8 @@ import java.util.Set;
  * @param roundTrips each line's, lately, in nanoseconds
  * @param gatherNanos how long a small frame should wait to share a packet
  */
-public record LineQuality(Set<String> slow, Set<String> delayed, Set<String> congested, Map<String, Long> roundTrips, long gatherNanos) {
+public record LineQuality(
+        Set<String> slow, Set<String> delayed, Set<String> congested, Map<String, Long> roundTrips, long gatherNanos) {
     /** How long it takes to hear from a majority of a group that includes this server. */
     long majorityNanos(List<String> members) {
         return members.stream()

@@ -174,7 +174,7 @@ public final class Host implements Node {
         switch (frame) {
             case DepotFrame.Pulse pulse -> {
                 if (pulse.term() == term) {
- gatherNanos = pulse.gatherNanos();
+                    gatherNanos = pulse.gatherNanos();
                     window.granted(pulse, scheduler.timersLateMicros());
                 }
             }

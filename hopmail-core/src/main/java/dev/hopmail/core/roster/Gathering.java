@@ -18,7 +18,8 @@ final class Gathering {
 
     /** Takes the middle line, since a queue on one line alone is the other server's. Called at each beat. */
     long review(Collection<RoundTrips> lines, long logBytesPerSecond) {
-        long[] spreads = lines.stream().mapToLong(RoundTrips::spreadNanos).sorted().toArray();
+        long[] spreads =
+                lines.stream().mapToLong(RoundTrips::spreadNanos).sorted().toArray();
         long wanted = spreads.length == 0 || logBytesPerSecond < LEAST_LOG_BYTES
                 ? 0
                 : Math.clamp(spreads[(spreads.length - 1) / 2] - USUAL_SPREAD_NANOS, 0, MOST_NANOS);

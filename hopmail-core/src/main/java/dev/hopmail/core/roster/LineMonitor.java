@@ -75,7 +75,7 @@ final class LineMonitor {
                 fellowsThat(RoundTrips::slow),
                 fellowsThat(trips -> trips.congested(now)),
                 roundTrips,
- gathering.review(fellows.values(), appendedInWindow(0) / WINDOW_SECONDS)));
+                gathering.review(fellows.values(), appendedInWindow(0) / WINDOW_SECONDS)));
         peers.tick(peers::closed);
         fellows.forEach((name, trips) -> {
             trips.sent(now);

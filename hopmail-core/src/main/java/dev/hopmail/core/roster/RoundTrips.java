@@ -56,7 +56,11 @@ final class RoundTrips {
     }
 
     private long[] lastSorted(int count) {
-        return recent.reversed().stream().limit(count).mapToLong(Sample::nanos).sorted().toArray();
+        return recent.reversed().stream()
+                .limit(count)
+                .mapToLong(Sample::nanos)
+                .sorted()
+                .toArray();
     }
 
     boolean delayed() {

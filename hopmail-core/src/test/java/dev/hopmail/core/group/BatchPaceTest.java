@@ -31,12 +31,12 @@ class BatchPaceTest {
     @CsvSource({"0, 1000", "4, 1000", "8, 2000", "100, 3000"})
     void slowCommitsSpaceOutBatches(int uncommitted, long micros) {
         cutOften(0, 1);
-        assertThat(pace.untilCut(now, uncommitted)).isEqualTo(micros * 1_000);
+        assertThat(pace.untilCut(now, uncommitted, 0)).isEqualTo(micros * 1_000);
     }
 
     @Test
     void aPacedReadThatComesALittleEarlyStillCuts() {
         cutOften(100, 1);
-        assertThat(pace.untilCut(now + MILLI * 9 / 10, 1)).isNotPositive();
+        assertThat(pace.untilCut(now + MILLI * 9 / 10, 1, 0)).isNotPositive();
     }
 }

@@ -95,7 +95,8 @@ public final class Admission {
     }
 
     private DepotFrame.Pulse pulse(HostSession session, long ping) {
-        return new DepotFrame.Pulse(context.term(), session.turnsApplied, closed ? 0 : turnBytes, ping, context.gatherNanos());
+        return new DepotFrame.Pulse(
+                context.term(), session.turnsApplied, closed ? 0 : turnBytes, ping, context.gatherNanos());
     }
 
     /** Agents that are created here or rescued were not attracted, so they are no sign of swelling. */

@@ -36,7 +36,7 @@ public final class HostSession {
     long turnsApplied;
 
     HostSession(String host, FrameDraft delivery, GroupContext<?> context) {
- this.context = context;
+        this.context = context;
         this.host = host;
         this.deliveries = new Deliveries(this, delivery);
     }
