@@ -27,6 +27,7 @@ class CompactRecordsTest {
             for (long other : NUMBERS) {
                 records.add(new DepotRecord.Settle(one, other));
                 records.add(new DepotRecord.Forget(one, "é", other));
+                records.add(new DepotRecord.Forget(one, "sender", other));
                 for (Input.Kind kind : Input.Kind.values()) {
                     HostFrame.Turned turn =
                             new HostFrame.Turned(other, one, new Input(kind, "key", one), List.of(new Action.Retire()));
@@ -40,6 +41,31 @@ class CompactRecordsTest {
         assertThat(records)
                 .allSatisfy(record -> assertThat(layout.read(in, MICROS)).isEqualTo(record));
         assertThat(in.hasMore()).isFalse();
+        assertThat(readInPlace(new In(encode(records)))).isEqualTo(records);
+    }
+
+    private static List<DepotRecord> readInPlace(In in) {
+        List<DepotRecord> records = new ArrayList<>();
+        RecordWindow window = new RecordWindow(7);
+        while (in.hasMore()) {
+            window.read(in, MICROS);
+            for (int i = 0; i < window.size(); i++) {
+                ParsedRecord record = window.record(i);
+                records.add(
+                        switch (record.type) {
+                            case ParsedRecord.TURN ->
+                                record.unsaved
+                                        ? new DepotRecord.SaveAndCommit(record.frame(), record.prev, record.vouched)
+                                        : new DepotRecord.Commit(record.frame());
+                            case ParsedRecord.SETTLE -> new DepotRecord.Settle(record.attachment, record.seq);
+                            case ParsedRecord.FORGET ->
+                                new DepotRecord.Forget(
+                                        record.attachment, record.key().toString(), record.seq);
+                            default -> window.takeDecoded(i);
+                        });
+            }
+        }
+        return records;
     }
 
     @Test
