@@ -16,6 +16,7 @@ public final class Printer {
         return switch (value) {
             case null -> "-";
             case byte[] bytes -> bytes.length + "B";
+            case long[] numbers -> Arrays.toString(numbers);
             case List<?> list -> list.stream().map(Printer::print).collect(Collectors.joining(", ", "[", "]"));
             case Map<?, ?> map -> print(List.copyOf(map.entrySet()));
             case Map.Entry<?, ?> entry -> print(entry.getKey()) + ":" + print(entry.getValue());
