@@ -50,14 +50,22 @@ public final class Mailbox {
     public void add(Entry entry) {
         switch (entry) {
             case Entry.Letter letter ->
-                add(Name.of(letter.sender()), letter.seq(), letter.sentMicros(), EncodedContent.of(letter.content()));
+                append(
+                        agent,
+                        StoredEntry.store(
+                                arena(agent),
+                                Name.of(letter.sender()),
+                                letter.seq(),
+                                letter.sentMicros(),
+                                EncodedContent.of(letter.content())));
             case Entry.Notice notice -> append(agent, StoredEntry.store(arena(agent), notice));
         }
     }
 
-    /** Adds a letter, with a copy of its content. */
-    public void add(Name sender, long seq, long sentMicros, EncodedContent content) {
-        append(agent, StoredEntry.store(arena(agent), sender, seq, sentMicros, content));
+    /** Adds a letter from an agent of the same depot, with a copy of its content. */
+    public void add(MailHeader sender, long seq, long sentMicros, EncodedContent content) {
+        byte[] name = sender.nameBytes;
+        append(agent, StoredEntry.store(arena(agent), name, 0, name.length, seq, sentMicros, content));
     }
 
     private static void append(MailHeader agent, int address) {

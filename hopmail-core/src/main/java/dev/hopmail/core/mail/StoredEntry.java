@@ -51,7 +51,12 @@ public final class StoredEntry {
 
     /** Gives the address of a new block, which is in no list. */
     static int store(Arena arena, Name peer, long seq, long sentMicros, EncodedContent content) {
-        int length = PEER + peer.length() + content.length;
+        return store(arena, peer.array(), peer.from(), peer.length(), seq, sentMicros, content);
+    }
+
+    static int store(
+            Arena arena, byte[] peer, int peerFrom, int peerLength, long seq, long sentMicros, EncodedContent content) {
+        int length = PEER + peerLength + content.length;
         int address = arena.allocate(length);
         byte[] array = arena.array(address);
         int at = Arena.offset(address);
@@ -61,10 +66,10 @@ public final class StoredEntry {
         Bytes.putLong(array, at + SENT_MICROS, sentMicros);
         Bytes.putInt(array, at + BYTES, content.bytes);
         Bytes.putInt(array, at + FOOTPRINT, content.footprint);
-        Bytes.putInt(array, at + PEER_LENGTH, peer.length());
+        Bytes.putInt(array, at + PEER_LENGTH, peerLength);
         array[at + FLAGS] = 0;
-        peer.copyTo(array, at + PEER);
-        System.arraycopy(content.array, content.from, array, at + PEER + peer.length(), content.length);
+        System.arraycopy(peer, peerFrom, array, at + PEER, peerLength);
+        System.arraycopy(content.array, content.from, array, at + PEER + peerLength, content.length);
         return address;
     }
 

@@ -1,6 +1,7 @@
 package dev.hopmail.core.parcel;
 
 import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.node.Invariant;
@@ -22,7 +23,7 @@ public final class Inbound {
     public record Partial(
             Parcel.Id id,
             int count,
-            List<byte[]> pieces,
+            List<Slice> pieces,
             @Since(3) int format) {}
 
     private static final class Channel {
@@ -30,8 +31,24 @@ public final class Inbound {
         final Set<Long> above = new TreeSet<>();
     }
 
+    /** A parcel's first pieces, which lie end to end in an array with room for all, so that the last needs no joining. */
+    private static final class Assembly {
+        final Partial partial;
+        final Out bytes;
+
+        Assembly(Parcel.Id id, int count, int format, Slice first) {
+            partial = new Partial(id, count, new ArrayList<>(), format);
+            bytes = new Out(Math.multiplyExact(count, first.length()));
+        }
+
+        void add(Slice piece) {
+            bytes.writeRaw(piece.array(), piece.from(), piece.length());
+            partial.pieces().add(new Slice(bytes.array(), bytes.size() - piece.length(), piece.length()));
+        }
+    }
+
     private final Map<Integer, Channel> channels = new TreeMap<>();
-    private final Map<Parcel.Id, Partial> partials = new LinkedHashMap<>();
+    private final Map<Parcel.Id, Assembly> partials = new LinkedHashMap<>();
 
     /** As {@link ParcelFrame.Have#pieces}. */
     public int have(Parcel.Id id) {
@@ -44,10 +61,10 @@ public final class Inbound {
         if (channel != null && (id.number() <= channel.low || channel.above.contains(id.number()))) {
             return ParcelFrame.Have.ALL;
         }
-        Partial partial = partials.get(id);
-        return partial == null || partial.format() != format
+        Assembly begun = partials.get(id);
+        return begun == null || begun.partial.format() != format
                 ? 0
-                : partial.pieces().size();
+                : begun.partial.pieces().size();
     }
 
     /** Takes a piece if it is the next, and gives the cargo if that completes it. That may borrow from the piece. */
@@ -71,14 +88,14 @@ public final class Inbound {
 
     /** Keeps a piece, and gives all of them if it is the last. */
     private @Nullable Slice join(Parcel.Id id, ParcelFrame.Piece piece) {
-        Partial partial = partials.compute(
+        Assembly assembly = partials.compute(
                 id,
                 (_, begun) -> begun != null && piece.index() > 0
                         ? begun
-                        : new Partial(id, piece.count(), new ArrayList<>(), piece.format()));
-        Invariant.check(partial.count() == piece.count(), "a parcel is always cut into the same pieces");
-        partial.pieces().add(piece.bytes().toBytes());
-        return partial.pieces().size() < partial.count() ? null : Slice.of(Pieces.join(partial.pieces()));
+                        : new Assembly(id, piece.count(), piece.format(), piece.bytes()));
+        Invariant.check(assembly.partial.count() == piece.count(), "a parcel is always cut into the same pieces");
+        assembly.add(piece.bytes());
+        return piece.index() + 1 < piece.count() ? null : new Slice(assembly.bytes.array(), 0, assembly.bytes.size());
     }
 
     public List<Landed> landed() {
@@ -89,6 +106,7 @@ public final class Inbound {
 
     public List<Partial> partials() {
         return partials.values().stream()
+                .map(assembly -> assembly.partial)
                 .map(partial ->
                         new Partial(partial.id(), partial.count(), List.copyOf(partial.pieces()), partial.format()))
                 .toList();
@@ -101,17 +119,21 @@ public final class Inbound {
     }
 
     public void restore(Partial partial) {
-        partials.put(
+        Assembly assembly = new Assembly(
                 partial.id(),
-                new Partial(partial.id(), partial.count(), new ArrayList<>(partial.pieces()), partial.format()));
+                partial.count(),
+                partial.format(),
+                partial.pieces().getFirst());
+        partial.pieces().forEach(assembly::add);
+        partials.put(partial.id(), assembly);
     }
 
-    /** There are few partials, and all their pieces but the last are the same size. */
+    /** There are few partials. */
     public long footprint() {
         long bytes = 0;
         if (!partials.isEmpty()) {
-            for (Partial partial : partials.values()) {
-                bytes += (long) partial.count() * partial.pieces().getFirst().length;
+            for (Assembly assembly : partials.values()) {
+                bytes += assembly.bytes.array().length;
             }
         }
         return bytes;

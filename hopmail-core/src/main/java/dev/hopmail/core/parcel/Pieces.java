@@ -3,8 +3,6 @@ package dev.hopmail.core.parcel;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
-import java.nio.ByteBuffer;
-import java.util.List;
 
 /** An encoded value, cut up so that a large one shares its link and its log with mail. */
 public final class Pieces {
@@ -28,15 +26,5 @@ public final class Pieces {
 
     public int bytes() {
         return encoded.size();
-    }
-
-    public static byte[] join(List<byte[]> pieces) {
-        if (pieces.size() == 1) {
-            return pieces.getFirst();
-        }
-        ByteBuffer whole = ByteBuffer.allocate(
-                pieces.stream().mapToInt(piece -> piece.length).sum());
-        pieces.forEach(whole::put);
-        return whole.array();
     }
 }

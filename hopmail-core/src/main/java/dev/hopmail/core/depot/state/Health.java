@@ -28,7 +28,8 @@ public record Health(
 
     public @SuppressWarnings("ReferenceEquality") // Nearly every agent has the constant, which then need not be read.
     boolean fine() {
-        return this == FINE || equals(FINE);
+        return this == FINE
+                || (paused.isEmpty() && failed == null && starting == null && (attempts | losses | strikes) == 0);
     }
 
     public boolean isPaused() {

@@ -2,7 +2,6 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.mail.EncodedContent;
 import dev.hopmail.core.mail.Entry;
-import dev.hopmail.core.store.Name;
 
 /** What every rule shares: the state, its listener, and the steps that several kinds of record take. */
 public final class Rules {
@@ -36,7 +35,7 @@ public final class Rules {
     }
 
     /** Saves a letter that is sent now. */
-    void save(Resident agent, Name sender, long seq, EncodedContent content) {
+    void save(Resident agent, Resident sender, long seq, EncodedContent content) {
         agent.mailbox().add(sender, seq, micros, content);
         saved(agent);
     }

@@ -8,7 +8,6 @@ import dev.hopmail.core.mail.Content;
 import dev.hopmail.core.mail.EncodedContent;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
-import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.Spawn;
@@ -29,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class TurnRules {
     private static final byte[] NO_NOTE = {};
 
-    private final Name senderName = new Name();
     private final Rules rules;
     private final DepotState state;
     private final GroupContext<DepotRecord> context;
@@ -245,23 +243,23 @@ final class TurnRules {
     }
 
     private void send(Resident sender, Name to, EncodedContent content, @Nullable Spawn spawn) {
-        Outbox outbox = sender.outbox();
-        long seq = outbox.issue(rules.micros);
+        long seq = sender.outbox().issue(rules.micros);
         Resident receiver = spawn == null ? state.agent(to) : null;
         if (receiver != null
                 && !receiver.mailbox().closed()
                 && rules.takesLocalMail(receiver, sender.name)
-                && !outbox.hasMailFor(to)) {
+                && !sender.outbox().hasMailFor(to)) {
             // Never transmitted, so it can have no repeats and needs no lane.
             state.edit(receiver);
-            rules.save(receiver, sender.name(senderName), seq, content);
+            rules.save(receiver, sender, seq, content);
             return;
         }
-        boolean alone = outbox.add(to, seq, rules.micros, content, spawn);
+        boolean alone = sender.outbox().add(to, seq, rules.micros, content, spawn);
         if (rules.listening() && alone) {
-            rules.events.sentAlone(sender, outbox.newestListed());
+            rules.events.sentAlone(sender, sender.outbox().newestListed());
         } else if (rules.listening()) {
-            rules.events.outboxChanged(sender, Objects.requireNonNull(outbox.queueFor(to)));
+            rules.events.outboxChanged(
+                    sender, Objects.requireNonNull(sender.outbox().queueFor(to)));
         }
     }
 
