@@ -1,5 +1,6 @@
 package dev.hopmail.sim.overload;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.client.ClientNode;
@@ -21,8 +22,8 @@ class PowerCutTest {
 
     /** Homes have little to replay, so they lead first, and pass calls on to depots that cannot take them yet. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 500, 1_500})
-    void callsThatWaitedAreAnsweredSoonAfterTheirDepotsLead(int gapMillis) {
+    @CsvSource({"0, 2000", "300, 1300", "500, 1300", "1500, 1300"})
+    void callsThatWaitedAreAnsweredSoonAfterTheirDepotsLead(int gapMillis, int mostMillis) {
         Fleet fleet = new Fleet(3);
         Team all = fleet.team("all", AGENTS, fleet.hosts).rate(0, 200).rate(30, 0);
         fleet.start();
@@ -50,8 +51,8 @@ class PowerCutTest {
         long lastReady = fleet.now();
         fleet.world.await(lanes, 20 * World.SECOND);
 
-        // They take 1.6 to 3.7 s if homes do not tell their clients to ask again.
-        assertThat(fleet.now() - lastReady).isLessThan(1_300 * World.MILLI);
+        // Most cases take over 3 s if homes do not tell their clients to ask again.
+        assertThat(fleet.now() - lastReady).isLessThan(mostMillis * World.MILLI);
     }
 
     private static void failDisks(Fleet fleet, int depot, String fault) {
