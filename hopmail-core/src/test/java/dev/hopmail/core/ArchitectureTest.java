@@ -48,6 +48,11 @@ final class ArchitectureTest {
     }
 
     @Test
+    void theLeadersPackagesFormNoCycle() {
+        slices().matching("..depot.leader.(*)..").should().beFreeOfCycles().check(CORE);
+    }
+
+    @Test
     void replicatedStateKnowsNothingOfTheLeader() {
         noClasses()
                 .that()

@@ -1,6 +1,5 @@
 package dev.hopmail.sim.overload;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.client.ClientNode;
@@ -14,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How long a cluster waits, for no reason but its own constants, once the power is back. */
 class PowerCutTest {

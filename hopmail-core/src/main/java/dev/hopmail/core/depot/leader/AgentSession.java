@@ -1,12 +1,11 @@
 package dev.hopmail.core.depot.leader;
 
-import dev.hopmail.core.depot.leader.hop.HopDelay;
+import dev.hopmail.core.depot.leader.host.EarlyPosts;
+import dev.hopmail.core.depot.leader.host.EnvelopePool;
 import dev.hopmail.core.depot.leader.host.HeldTurns;
 import dev.hopmail.core.depot.leader.host.HostSession;
+import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.leader.host.Releases;
-import dev.hopmail.core.depot.leader.mail.EarlyPosts;
-import dev.hopmail.core.depot.leader.mail.EnvelopePool;
-import dev.hopmail.core.depot.leader.mail.PooledEnvelope;
 import dev.hopmail.core.depot.leader.query.Inquiries;
 import dev.hopmail.core.depot.state.Resident;
 import java.util.List;

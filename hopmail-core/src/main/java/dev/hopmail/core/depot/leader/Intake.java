@@ -1,9 +1,9 @@
 package dev.hopmail.core.depot.leader;
 
+import dev.hopmail.core.depot.leader.host.EnvelopePool;
+import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.leader.host.Uplinks;
-import dev.hopmail.core.depot.leader.mail.EnvelopePool;
 import dev.hopmail.core.depot.leader.mail.OutboxSender;
-import dev.hopmail.core.depot.leader.mail.PooledEnvelope;
 import dev.hopmail.core.depot.state.Lookahead;
 import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.route.EnvelopeBytes;

@@ -6,6 +6,7 @@ import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.HopDelay;
 import dev.hopmail.core.depot.leader.hop.WaitingHops.Kind;
 import dev.hopmail.core.depot.leader.hop.WaitingHops.Reason;
 import dev.hopmail.core.depot.leader.host.HostSessions;

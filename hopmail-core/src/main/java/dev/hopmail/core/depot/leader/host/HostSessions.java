@@ -2,8 +2,6 @@ package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.leader.AgentSession;
-import dev.hopmail.core.depot.leader.mail.EarlyDelivery;
-import dev.hopmail.core.depot.leader.mail.EarlyPosts;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;

@@ -3,6 +3,8 @@ package dev.hopmail.core.depot.leader.mail;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.MemoryGuard;
+import dev.hopmail.core.depot.leader.host.EarlyDelivery;
+import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;

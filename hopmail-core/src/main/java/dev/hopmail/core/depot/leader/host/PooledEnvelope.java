@@ -1,4 +1,4 @@
-package dev.hopmail.core.depot.leader.mail;
+package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.route.EnvelopeBytes;
 

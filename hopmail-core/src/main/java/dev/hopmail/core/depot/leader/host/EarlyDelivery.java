@@ -1,4 +1,4 @@
-package dev.hopmail.core.depot.leader.mail;
+package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.leader.AgentSession;
@@ -49,7 +49,7 @@ public final class EarlyDelivery {
     }
 
     /** Hands over mail that its lane has not saved, or says that it must be logged. {@code byLane} is that lane's verdict. */
-    boolean hand(Resident agent, PooledEnvelope mail, Lanes.Verdict byLane) {
+    public boolean hand(Resident agent, PooledEnvelope mail, Lanes.Verdict byLane) {
         AgentSession stay = AgentSession.of(agent);
         if (!mail.missed() && receptive(agent, mail.payloadBytes())) {
             PooledEnvelope ahead = null;
@@ -115,7 +115,7 @@ public final class EarlyDelivery {
         return pool.find(mail.next);
     }
 
-    boolean hasMailFrom(Resident agent, Name sender) {
+    public boolean hasMailFrom(Resident agent, Name sender) {
         PooledEnvelope mail = first(AgentSession.of(agent));
         while (mail != null && !mail.peer().is(sender)) {
             mail = after(mail);

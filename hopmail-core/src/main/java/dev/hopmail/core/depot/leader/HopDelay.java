@@ -1,6 +1,5 @@
-package dev.hopmail.core.depot.leader.hop;
+package dev.hopmail.core.depot.leader;
 
-import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.Releases;
 import dev.hopmail.core.depot.state.Effects;
@@ -51,12 +50,12 @@ public final class HopDelay {
     }
 
     /** A turn that asks for a hop has itself made headway with the mail or the timers, unless it is the arrival. */
-    void asked(Input.Kind by) {
+    public void asked(Input.Kind by) {
         askedBy = askedBy == Input.Kind.ARRIVAL ? askedBy : by;
     }
 
     /** {@code handlerNanos} is how long one handler may run. */
-    boolean holdBack(Resident agent, long now, long handlerNanos) {
+    public boolean holdBack(Resident agent, long now, long handlerNanos) {
         if (!AgentSession.of(agent).loaded) {
             return false;
         }
@@ -96,7 +95,7 @@ public final class HopDelay {
     }
 
     /** The hop is waiting for the agent's own work. Gives how soon time alone may change that, once for each such time. */
-    OptionalLong held(long now, long handlerNanos) {
+    public OptionalLong held(long now, long handlerNanos) {
         if (heldNanos == null) {
             heldNanos = now;
         }
@@ -116,7 +115,7 @@ public final class HopDelay {
     }
 
     /** No hop waits any longer. */
-    void over() {
+    public void over() {
         heldNanos = null;
         overdue = false;
     }

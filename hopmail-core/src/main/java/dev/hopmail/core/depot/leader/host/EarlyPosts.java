@@ -1,9 +1,8 @@
-package dev.hopmail.core.depot.leader.mail;
+package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.leader.AgentSession;
-import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
