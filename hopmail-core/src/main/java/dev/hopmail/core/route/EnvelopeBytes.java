@@ -191,6 +191,11 @@ public class EnvelopeBytes extends FrameCopy {
         write(out, 1, length());
     }
 
+    /** Brings its parts and its peer's name into the cache. The result means nothing. */
+    public final long peek() {
+        return seq + round + peer.array()[peer.from()] + peer.array()[peer.end()];
+    }
+
     /** For rare paths. */
     public final Envelope decode() {
         return (Envelope) decodeFrame();

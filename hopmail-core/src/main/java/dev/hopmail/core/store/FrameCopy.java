@@ -74,9 +74,4 @@ public abstract class FrameCopy {
     public final boolean oversized() {
         return bytes.length > MOST_KEPT_BYTES;
     }
-
-    /** Brings its first bytes into the cache. The result means nothing. */
-    public final long peek() {
-        return bytes[0];
-    }
 }

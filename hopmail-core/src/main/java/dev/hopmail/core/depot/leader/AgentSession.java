@@ -79,13 +79,13 @@ public final class AgentSession implements Resident.LeaderData {
 
     @Override
     public long peekHeader() {
-        return effectsSeen + (host == null ? 0 : 1);
+        return lastLoneRound + firstHanded + (host == null ? 0 : 1) + waiters.size();
     }
 
     @Override
     public long peekQueues() {
         PooledEnvelope first = pool.find(firstHanded);
-        return first == null ? 0 : first.slot + first.peek() + first.peer().hash();
+        return first == null ? 0 : first.slot + first.peek();
     }
 
     public boolean timersWait() {

@@ -112,6 +112,9 @@ public final class DepotLeader implements DepotEvents {
     private final AgentScan rounds;
     private final AlertEvents alertEvents;
     private long ticks;
+    // The clocks as the present entry began to be applied. Reading them for each message took a twentieth of its time.
+    private long entryNanos;
+    private long entryMicros;
 
     public DepotLeader(
             GroupContext<DepotRecord> context,
@@ -133,7 +136,7 @@ public final class DepotLeader implements DepotEvents {
         admission = new Admission(context, state, uplinks);
         outboxes = new OutboxSender(context, state, router);
         earlyDelivery = new EarlyDelivery(context, state, pool);
-        intake = new Intake(lookahead, pool, this::takeTurn, this::takeEnvelope);
+        intake = new Intake(state, lookahead, pool, this::takeTurn, this::takeEnvelope);
         mailroom = new Mailroom(context, router, earlyDelivery, memory);
         hosts = new HostSessions(context, state, earlyDelivery, outboxes::loaded);
         windDown = new WindDown(context, hosts, admission);
@@ -459,6 +462,11 @@ public final class DepotLeader implements DepotEvents {
         }
     }
 
+    public void beforeEntry() {
+        entryNanos = context.env().nanos();
+        entryMicros = context.env().micros();
+    }
+
     @Override
     public long peekHint(int nameHash) {
         return router.peekHint(nameHash);
@@ -571,14 +579,18 @@ public final class DepotLeader implements DepotEvents {
             distributions.landed(handed.legs());
             mailroom.savedByTurn(agent, handed);
         }
-        releases.turned(agent);
         departures.review(agent);
         inquiries.review(agent);
     }
 
     private void applied(long sentMicros) {
         context.count(Counter.MESSAGES_APPLIED);
-        distributions.applied(context.env().micros() - sentMicros);
+        distributions.applied(entryMicros - sentMicros);
+    }
+
+    @Override
+    public void acted(Resident agent) {
+        releases.turned(agent);
     }
 
     @Override
@@ -600,7 +612,7 @@ public final class DepotLeader implements DepotEvents {
 
     @Override
     public void sentAlone(Resident sender, StoredEntry letter) {
-        outboxes.sentAlone(sender, letter);
+        outboxes.sentAlone(sender, letter, entryNanos);
     }
 
     @Override

@@ -2,6 +2,9 @@ package dev.hopmail.core.depot.leader;
 
 import dev.hopmail.core.depot.leader.host.EnvelopePool;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
+import dev.hopmail.core.depot.state.DepotState;
+import org.jspecify.annotations.Nullable;
+import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.leader.mail.OutboxSender;
 import dev.hopmail.core.depot.state.Lookahead;
@@ -15,7 +18,8 @@ import java.util.function.Consumer;
 
 /** Turns and envelopes wait here for the end of their burst, so that their agents can be read ahead together. */
 public final class Intake {
-    private final Lookahead lookahead;
+    private final DepotState state;
+private final Lookahead lookahead;
     private final EnvelopePool pool;
     private final BiConsumer<Uplinks.Uplink, TurnBytes> takeTurn;
     private final Consumer<PooledEnvelope> takeEnvelope;
@@ -28,13 +32,15 @@ public final class Intake {
     private final int[] envelopes = new int[Lookahead.WIDTH];
 
     private int envelopeCount;
+// Stored, so that the compiler keeps the reads.
+long sink;
 
-    Intake(
-            Lookahead lookahead,
+    Intake(DepotState state, Lookahead lookahead,
             EnvelopePool pool,
             BiConsumer<Uplinks.Uplink, TurnBytes> takeTurn,
             Consumer<PooledEnvelope> takeEnvelope) {
-        this.lookahead = lookahead;
+        this.state = state;
+this.lookahead = lookahead;
         this.pool = pool;
         this.takeTurn = takeTurn;
         this.takeEnvelope = takeEnvelope;
@@ -80,13 +86,32 @@ public final class Intake {
     }
 
     private void readAhead() {
-        for (int i = 0; i < turnCount; i++) {
-            lookahead.visit(turns[i].attachment(), Lookahead.SESSION, 0);
-        }
+        readSessions();
         for (int i = 0; i < envelopeCount; i++) {
             plan(pool.get(envelopes[i]));
         }
         lookahead.read();
+    }
+
+    /** As {@link Lookahead}, but a turn needs nothing of its agent yet besides its session. */
+    private void readSessions() {
+        long sum = 0;
+        for (int i = 0; i < turnCount; i++) {
+            sum += state.peekAttached(turns[i].attachment());
+        }
+        // Objects, since storing into an array of any other class would read each one.
+@Nullable Object[] sessions = new Object[turnCount];
+        for (int i = 0; i < sessions.length; i++) {
+            Resident agent = state.attached(turns[i].attachment());
+            sessions[i] = agent == null ? null : agent.session;
+        }
+        for (Object found : sessions) {
+            sum += found instanceof AgentSession session ? session.peekHeader() : 0;
+        }
+        for (Object found : sessions) {
+            sum += found instanceof AgentSession session ? session.peekQueues() : 0;
+        }
+        sink += sum;
     }
 
     private void plan(EnvelopeBytes envelope) {

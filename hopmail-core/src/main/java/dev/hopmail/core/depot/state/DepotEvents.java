@@ -50,6 +50,9 @@ public interface DepotEvents {
     /** {@code consumed} is null unless the input was in the mailbox. */
     default void turned(Resident agent, Input.Kind kind, Name key, long seq, @Nullable StoredEntry consumed) {}
 
+    /** Comes before {@link #turned}, for a turn that may have recorded an effect. */
+    default void acted(Resident agent) {}
+
     default void turnFenced() {}
 
     default void failed(Resident agent) {}

@@ -73,7 +73,7 @@ public final class DepotState {
     }
 
     /** As {@link NumberIndex#peek}. */
-    long peekAttached(long attachment) {
+    public long peekAttached(long attachment) {
         return attached.peek(attachment);
     }
 

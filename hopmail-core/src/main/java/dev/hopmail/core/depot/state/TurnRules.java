@@ -84,6 +84,9 @@ final class TurnRules {
         if (!turn.plain || fromOutside || ailing || agent.outbox().mayBeBacklogged()) {
             state.recount(agent);
         }
+        if (!turn.plain) {
+            rules.events.acted(agent);
+        }
         rules.events.turned(agent, kind, key, turn.seq, consumed);
         if (consumed != null) {
             agent.mailbox().release(consumed);

@@ -87,14 +87,14 @@ public final class OutboxSender {
     }
 
     /** A letter has been sent to a receiver for whom no other waits. */
-    public void sentAlone(Resident sender, StoredEntry letter) {
-        if (!transmitAlone(sender, letter.peer(receiverName), letter)) {
+    public void sentAlone(Resident sender, StoredEntry letter, long now) {
+        if (!transmitAlone(sender, letter.peer(receiverName), letter, now)) {
             changed(sender, Objects.requireNonNull(sender.outbox().queueWith(letter.seq())));
         }
     }
 
     /** False if it must wait, or has anything else unusual about it. */
-    private boolean transmitAlone(Resident sender, Name receiver, StoredEntry letter) {
+    private boolean transmitAlone(Resident sender, Name receiver, StoredEntry letter, long now) {
         if (letter.bytes() >= BULK_BYTES || sender.outbox().size() > FEW_LETTERS || waitlists.bars(receiver)) {
             return false;
         }
@@ -106,7 +106,7 @@ public final class OutboxSender {
         }
         LoneLetters.Sent sent = lone.add(AgentSession.of(sender), letter.seq());
         sent.attachment = sender.attachment;
-        sent.sentAt = context.env().nanos();
+        sent.sentAt = now;
         sent.depot = place.depot();
         sent.incarnation = place.incarnation();
         sent.channel = channel.number;
