@@ -61,10 +61,9 @@ public final class Depot implements Service<DepotRecord> {
 
     @Override
     public void applyAll(In records, long micros) {
-        if (leader != null) {
-            leader.beforeEntry();
-        }
-        machine.apply(records, micros);
+        if (leader != null) { leader.beforeEntry(); }
+machine.apply(records, micros);
+if (leader != null) { leader.afterEntry(); }
     }
 
     @Override

@@ -39,7 +39,8 @@ public class EnvelopeBytes extends FrameCopy {
     private final Name peer = new Name();
     // An ordinal, since storing a reference into a long-lived object costs a memory fence.
     private int kind;
-    private int legs;
+    private long seek;
+private int legs;
     private boolean missed;
     private int bodyFrom;
     private int depot;
@@ -56,8 +57,7 @@ public class EnvelopeBytes extends FrameCopy {
 
     @Override
     protected final void parse(In in) {
-        readName(in, to);
-        in.readLong();
+        readName(in, to); seek = in.readLong();
         in.readOrdinal(VIAS);
         legs = in.readInt();
         in.readInt();
@@ -134,7 +134,9 @@ public class EnvelopeBytes extends FrameCopy {
         return to;
     }
 
-    public final int legs() {
+    public final long seek() { return seek; }
+
+public final int legs() {
         return legs;
     }
 

@@ -33,8 +33,8 @@ public final class Hints {
         this.agedAt = now;
     }
 
-    /** Its upper half, which picks the bucket, comes from {@link Name#hash} alone, so that {@link #peek} needs no more. */
-    private static long hash(Name agent) {
+    /** What it knows a name by. The upper half, which picks the bucket, comes from {@link Name#hash} alone, so that {@link #peek} needs no more. */
+    public static long key(Name agent) {
         byte[] bytes = agent.array();
         long hash = 0;
         for (int at = agent.from(); at < agent.end(); at++) {
@@ -63,35 +63,42 @@ public final class Hints {
     }
 
     public @Nullable Place get(String agent) {
-        return get(Name.of(agent));
+        return get(key(Name.of(agent)));
     }
 
-    public @Nullable Place get(Name agent) {
-        return get(agent, FRESH_AGE);
-    }
+    
+
+public @Nullable Place get(long key) { return get(key, FRESH_AGE); }
+
+/** Whether it has a hint that learning it again would not prolong. */
+public boolean isRenewed(long key) { return find(key, 0) != 0; }
 
     /** Also gives a hint that has just lapsed, for what is in no hurry. */
     public @Nullable Place getEvenIfLapsed(Name agent) {
-        return get(agent, KEPT_AGE);
+        return get(key(agent), KEPT_AGE);
     }
 
-    private @Nullable Place get(Name agent, int mostAge) {
-        long hash = hash(agent);
-        for (int i = bucket(hash), end = i + BUCKET_LONGS; i < end; i += 2) {
-            if (table[i] == hash && age(table[i + 1]) <= mostAge) {
-                return new Place((int) (table[i + 1] >>> 8) & 0xFFFF, table[i + 1] >>> 24);
+private @Nullable Place get(long key, int mostAge) {
+        long entry = find(key, mostAge);
+        return entry == 0 ? null : new Place((int) (entry >>> 8) & 0xFFFF, entry >>> 24);
+    }
+
+    private long find(long key, int mostAge) {
+        for (int i = bucket(key), end = i + BUCKET_LONGS; i < end; i += 2) {
+            if (table[i] == key && age(table[i + 1]) <= mostAge) {
+                return table[i + 1];
             }
         }
-        return null;
+        return 0;
     }
 
     public void learn(String agent, int depot, long incarnation) {
-        learn(Name.of(agent), depot, incarnation);
+        learn(key(Name.of(agent)), depot, incarnation);
     }
 
-    public void learn(Name agent, int depot, long incarnation) {
+    public void learn(long key, int depot, long incarnation) {
         if (incarnation != 0) {
-            store(hash(agent), incarnation << 24 | (long) (depot & 0xFFFF) << 8 | (period & 0xFF));
+            store(key, incarnation << 24 | (long) (depot & 0xFFFF) << 8 | (period & 0xFF));
         }
         growIfCrowded();
     }

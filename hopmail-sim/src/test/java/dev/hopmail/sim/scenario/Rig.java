@@ -2,6 +2,7 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Connector;
@@ -235,7 +236,7 @@ final class Rig {
     }
 
     static boolean carries(Frame frame, Class<? extends Body> body) {
-        return frame instanceof Envelope envelope && body.isInstance(envelope.body());
+        return frame instanceof Envelope envelope ? body.isInstance(envelope.body()) : frame instanceof RouteFrame.Saved && body == Body.Response.class;
     }
 
     private static StateKey<String> line(int number) {

@@ -224,7 +224,8 @@ public final class DepotLeader implements DepotEvents {
                 }
             }
             case ParcelFrame.Piece piece -> takePiece(group, piece);
-            case RouteFrame.Room room -> outboxes.room(room);
+            case RouteFrame.Saved saved -> outboxes.savedAlone(saved);
+case RouteFrame.Room room -> outboxes.room(room);
             case ParcelFrame.Probe probe -> context.afterCommit(() -> answerProbe(group, probe));
             case ParcelFrame.Missing missing -> shipper.missing(group, missing);
             case ParcelFrame.Have have -> shipper.acknowledged(group, have);
@@ -467,8 +468,9 @@ public final class DepotLeader implements DepotEvents {
         entryMicros = context.env().micros();
     }
 
-    @Override
-    public long peekHint(int nameHash) {
+public void afterEntry() { mailroom.afterEntry(); }
+
+@Override public long peekHint(int nameHash) {
         return router.peekHint(nameHash);
     }
 

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.mail;
 
+import org.agrona.collections.Long2ObjectHashMap;
 import dev.hopmail.core.depot.leader.AgentSession;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -26,6 +27,9 @@ final class LoneLetters {
         // Its receiver's place.
         int depot;
         long incarnation;
+/** The key of its receiver's hint if an answer should renew that, and otherwise 0. */
+long hintKey;
+
         boolean saved;
 
         boolean unanswered() {
@@ -34,9 +38,12 @@ final class LoneLetters {
     }
 
     /** Above all rounds that transmissions start. */
-    static final long LEAST_ROUND = 1L << 32;
+    private static final long LEAST_ROUND = 1L << 32;
 
-    private Sent[] ring = {new Sent()};
+    /** By their rounds here, the transmissions that await the answer to a letter that they have taken over. */
+final Long2ObjectHashMap<Transmission> takenOver = new Long2ObjectHashMap<>();
+
+private Sent[] ring = {new Sent()};
     private long oldest;
     private long next;
 
@@ -46,7 +53,9 @@ final class LoneLetters {
         oldest = next;
     }
 
-    /** The caller fills in the rest. */
+    static boolean isRound(long round) { return round >= LEAST_ROUND; }
+
+/** The caller fills in the rest. */
     Sent add(AgentSession sender, long seq) {
         if (next - oldest == ring.length) {
             grow();

@@ -24,12 +24,14 @@ public final class Mailroom {
     private final Router router;
     private final MemoryGuard memory;
     private final EarlyDelivery earlyDelivery;
+private final Acknowledgments acknowledgments;
 
     public Mailroom(GroupContext<DepotRecord> context, Router router, EarlyDelivery earlyDelivery, MemoryGuard memory) {
         this.memory = memory;
         this.context = context;
         this.earlyDelivery = earlyDelivery;
         this.router = router;
+this.acknowledgments = new Acknowledgments(context);
     }
 
     public void mail(Resident agent, PooledEnvelope mail) {
@@ -49,9 +51,9 @@ public final class Mailroom {
 
     /** The turn on mail that was handed over has committed, and so saved it. */
     public void savedByTurn(Resident agent, EnvelopeBytes mail) {
-        context.count(Counter.MESSAGES_EXPRESS);
-        router.answerSaved(agent, mail);
-    }
+        context.count(Counter.MESSAGES_EXPRESS); if (!acknowledgments.add(agent, mail)) { router.answerSaved(agent, mail); } }
+
+public void afterEntry() { acknowledgments.send(); }
 
     /** A closed mailbox returns mail even when full, or retiring could not end two agents' deadlock. */
     private boolean refuses(Resident agent, Body.Awaited awaited) {

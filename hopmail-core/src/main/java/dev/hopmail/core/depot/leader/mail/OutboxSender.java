@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.mail;
 
+import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.depot.leader.AgentSession;
@@ -98,7 +99,8 @@ public final class OutboxSender {
         if (letter.bytes() >= BULK_BYTES || sender.outbox().size() > FEW_LETTERS || waitlists.bars(receiver)) {
             return false;
         }
-        Place place = router.bestPlace(receiver, Place.UNKNOWN);
+        long hintKey = Hints.key(receiver);
+Place place = router.bestPlace(receiver, hintKey, Place.UNKNOWN);
         int group = place.incarnation() == 0 ? context.topology().homeOf(receiver.toString()) : place.depot();
         Channel channel = channel(group, false);
         if (group == context.group() || !channel.hasCredit() || channel.waiting.size() > 0) {
@@ -109,7 +111,8 @@ public final class OutboxSender {
         sent.sentAt = now;
         sent.depot = place.depot();
         sent.incarnation = place.incarnation();
-        sent.channel = channel.number;
+        sent.hintKey = router.hints().isRenewed(hintKey) ? 0 : hintKey;
+sent.channel = channel.number;
         sent.charge = (int) Transmission.cost(letter.bytes());
         channel.charge(sent.charge);
         router.sendMail(group, receiver, place, sender, letter, Lanes.NONE, Lanes.UNVOUCHED, sent.round);
@@ -118,7 +121,7 @@ public final class OutboxSender {
 
     /** Whether mail of that round was sent as a lone letter. */
     public static boolean wentAlone(long round) {
-        return round >= LoneLetters.LEAST_ROUND;
+        return LoneLetters.isRound(round);
     }
 
     /** Takes an acknowledgment if it is for a lone letter, which needs no look at its sender. */
@@ -128,12 +131,34 @@ public final class OutboxSender {
             return false;
         }
         router.learn(answer);
+settleAlone(sent, context.env().nanos());
+        return true;
+    }
+
+    public void savedAlone(RouteFrame.Saved saved) {
+        long now = context.env().nanos();
+        for (int i = 0; i < saved.rounds().size(); i++) { long round = saved.rounds().get(i);
+            LoneLetters.Sent sent = lone.inRound(round);
+            if (sent != null && sent.unanswered()) {
+                if (sent.hintKey != 0) {
+                    router.hints().learn(sent.hintKey, sent.depot, sent.incarnation);
+                }
+                settleAlone(sent, now);
+            } else if (lone.takenOver.get(round) instanceof Transmission transmission) {
+                long seq = transmission.loneSeq;
+                Channel channel = Objects.requireNonNull(transmission.channel);
+                saved(transmission, answer(transmission, seq), seq);
+                serve(channel);
+            }
+        }
+    }
+
+    private void settleAlone(LoneLetters.Sent sent, long now) {
         sent.saved = true;
         CompactRecords.writeSettle(context.proposeInPlace(false), sent.attachment, sent.seq);
         Channel channel = returnCredit(sent);
-        channel.answeredAfter(context.env().nanos() - sent.sentAt);
+        channel.answeredAfter(now - sent.sentAt);
         serve(channel);
-        return true;
     }
 
     private Channel returnCredit(LoneLetters.Sent sent) {
@@ -172,7 +197,7 @@ public final class OutboxSender {
             queue.tracker = transmission;
             LoneLetters.Sent sent = lone.find(AgentSession.of(sender), queue.seq(0));
             if (sent != null) {
-                transmission.takeOver(sent, channels.get(sent.channel));
+                transmission.takeOver(lone, sent, channels.get(sent.channel));
             }
         }
         if (transmission.backlogged || queue.backlogged()) {
@@ -385,7 +410,7 @@ public final class OutboxSender {
         switch (response.verdict()) {
             case SAVED -> saved(transmission, envelope, response.seq());
             case GAP, MOVED, FULL, NO_SUCH_AGENT -> {
-                if (response.detail() == transmission.round) {
+                if (transmission.isIn(response.detail())) {
                     goBack(transmission, response);
                 }
             }
@@ -429,14 +454,18 @@ public final class OutboxSender {
         for (ReceiverQueue queue : sender.outbox().queues()) {
             Transmission transmission = tracked(sender, queue);
             if (transmission.acknowledgedSeq >= queue.seq(0)) {
-                Body saved = new Body.Response(
-                        queue.receiver(), transmission.place, Body.Verdict.SAVED, transmission.acknowledgedSeq, 0);
-                context.proposeLazily(new DepotRecord.Accept(Envelope.of(sender.name, sender.incarnation, saved)));
+                context.proposeLazily(new DepotRecord.Accept(answer(transmission, transmission.acknowledgedSeq)));
             }
         }
     }
 
-    /** The mail was not saved, and nobody has kept it. */
+    /** The answer that its receiver would give, having saved that much. */
+private static Envelope answer(Transmission transmission, long seq) {
+ Body saved = new Body.Response(transmission.queue.receiver(), transmission.place, Body.Verdict.SAVED, seq, 0);
+ return Envelope.of(transmission.sender.name, transmission.sender.incarnation, saved);
+}
+
+/** The mail was not saved, and nobody has kept it. */
     private void goBack(Transmission transmission, Body.Response response) {
         Channel used = transmission.channel;
         boolean wasSent = transmission.unansweredLetters > 0;

@@ -36,7 +36,12 @@ public final class Transmission implements ReceiverQueue.Tracker {
 
     /** Rises whenever it goes back, so that it does so once for each loss and not once for each letter. */
     long round;
-    /** The newest place known of the receiver. A hint would expire during a long wait. */
+    // While its first letter is unanswered and went alone, under a round of its own.
+private @Nullable LoneLetters lone;
+private long loneRound;
+long loneSeq;
+
+/** The newest place known of the receiver. A hint would expire during a long wait. */
     Place place = Place.UNKNOWN;
 
     /** The letter whose round trip is being timed, or 0. */
@@ -100,14 +105,17 @@ public final class Transmission implements ReceiverQueue.Tracker {
     }
 
     /** Carries on from where the first letter of its queue got by itself. */
-    void takeOver(LoneLetters.Sent sent, Channel used) {
+    void takeOver(LoneLetters from, LoneLetters.Sent sent, Channel used) {
         place = new Place(sent.depot, sent.incarnation);
         highestSentSeq = sent.seq;
         if (sent.saved) {
             acknowledgedSeq = sent.seq;
             sentSeq = sent.seq;
         } else if (sent.unanswered()) {
-            round = sent.round;
+            lone = from;
+loneRound = sent.round;
+loneSeq = sent.seq;
+from.takenOver.put(loneRound, this);
             sentSeq = sent.seq;
             channel = used;
             unansweredLetters = 1;
@@ -120,7 +128,12 @@ public final class Transmission implements ReceiverQueue.Tracker {
         }
     }
 
-    /** Adds unanswered letters, or takes them away. */
+    /** Whether it has not gone back since it sent mail in that round. */
+boolean isIn(long sentIn) { return sentIn == round || (lone != null && sentIn == loneRound); }
+
+private void endLoneRound() { if (lone != null) { lone.takenOver.remove(loneRound); lone = null; } }
+
+/** Adds unanswered letters, or takes them away. */
     void charge(int letters, long bytes) {
         unansweredLetters += letters;
         unansweredBytes += bytes;
@@ -144,7 +157,8 @@ public final class Transmission implements ReceiverQueue.Tracker {
         if (seq <= acknowledgedSeq) {
             return false;
         }
-        long through = Math.min(seq, sentSeq);
+        endLoneRound();
+long through = Math.min(seq, sentSeq);
         if (through == sentSeq) {
             charge(-unansweredLetters, -unansweredBytes);
         } else {
@@ -168,6 +182,7 @@ public final class Transmission implements ReceiverQueue.Tracker {
         sentSeq = acknowledgedSeq;
         timedSeq = 0;
         round = newRound;
+endLoneRound();
     }
 
     static long cost(int payloadBytes) {
