@@ -28,7 +28,9 @@ public class Leaders {
     static final Codec<Frame> FRAMES = Codec.of(Frame.class);
     static final int HOME = 1, FIRST_DEPOT = 2, DEPOTS = 3, HOSTS = 6, COMMIT_ROUNDS = 2;
     static final Random RANDOM = new Random(1);
+    // As bytes, since their records differ between builds.
     static final Frame EMPTY_OFFER = FRAMES.decode(new byte[] {71, 2, 0});
+    static final Frame BEAT = FRAMES.read(new In(new byte[] {70, 0, 2, 0, 0}));
     static final Payload PAYLOAD = new Payload("", new byte[280]);
     static final Map<Integer, Place> GROUPS = new TreeMap<>();
     static final Meter LEADING = new Meter(), FOLLOWING = new Meter();
@@ -144,7 +146,7 @@ public class Leaders {
                     turn(deliver.attachment(), Input.of(deliver.entry()), RANDOM.nextInt(10) > 0);
                 } else if (frame instanceof DepotFrame.Evict) throw new IllegalStateException("a turn was fenced");
             });
-            every(100_000_000, () -> uplink.send(new HostFrame.Beat(micros(), 1, Long.MAX_VALUE)));
+            every(100_000_000, () -> uplink.send(BEAT));
         }
 
         void load(DepotFrame.Load load) {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot;
 
+import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.codec.In;
@@ -125,7 +126,8 @@ if (leader != null) { leader.afterEntry(); }
                 }
             }
         } else if (fromServer && leader != null) {
-            drain();
+            // Acknowledgments come with most bursts, and have no order to keep.
+            if (!(frame instanceof RouteFrame.Saved)) { drain(); }
             leader.fromGroup(link.peerGroup(), frame);
         } else if (!fromServer && frame instanceof HostFrame hostFrame) {
             fromHost(link, hostFrame);

@@ -120,6 +120,11 @@ public final class Lanes {
                 : Verdict.NEXT;
     }
 
+    /** False only if no mail with that number can be in doubt, whatever its lane. */
+    public boolean mayDoubt(long seq) {
+        return seq <= agent.floor || agent.barred != null;
+    }
+
     public Verdict judge(String sender, long seq, long prev, long vouched) {
         return judge(Name.of(sender), seq, prev, vouched);
     }

@@ -30,7 +30,7 @@ public abstract sealed class Actions {
 
     /** Reads actions from an array that will never change, without copying them. */
     public static Encoded borrow(In in, ActionReader reader) {
-        return new Encoded(in, reader);
+        return new Encoded().scan(in, reader);
     }
 
     /** On a depot this decodes them, so it is for rare paths. */
@@ -206,17 +206,20 @@ public abstract sealed class Actions {
 
     /** Actions that are known to be well-formed, with what one pass over them has found. */
     public static final class Encoded extends Actions {
-        private byte[] bytes;
-        private int from;
-        private final int length;
-        private int count;
-        private long weight;
-        private boolean plain = true;
+private static final byte[] NO_BYTES = {};
+
+        private byte[] bytes = NO_BYTES; private int from;
+        private int length; private int count; private long weight; private boolean plain;
         private boolean hops;
 
-        private Encoded(In in, ActionReader action) {
-            bytes = in.array();
-            from = in.position();
+        Encoded() {}
+
+/** Stands for the actions at that place from now on, and passes over them. */
+@SuppressWarnings("ReferenceEquality") // The very same array, not an equal one.
+Encoded scan(In in, ActionReader action) {
+ // Storing a reference into a long-lived object costs a memory fence.
+ if (bytes != in.array()) { bytes = in.array(); }
+ from = in.position(); count = 0; weight = 0; plain = true; hops = false;
             action.open(bytes, from, in.remaining());
             for (; action.next(); count++) {
                 weight += action.weight();
@@ -224,8 +227,7 @@ public abstract sealed class Actions {
                 hops = action.hops();
             }
             in.seek(action.position());
-            length = in.position() - from;
-        }
+            length = in.position() - from; return this; }
 
         private Encoded copyBytes() {
             bytes = Arrays.copyOfRange(bytes, from, from + length);

@@ -13,15 +13,15 @@ public final class TurnBytes extends FrameCopy {
 
     private final ActionReader reader;
     private final Name key = new Name();
+/** Only for what it has found, since its bytes were the link's. */
+private final Actions.Encoded actions = new Actions.Encoded();
+
     private long attachment;
     private long number;
     private int kind;
     private long seq;
     private int actionsFrom;
-    private int actions;
-    private long weight;
-    private boolean plainAndSmall;
-    private boolean hops;
+    private boolean shortKey;
     private HostFrame.@Nullable Turned decoded;
 
     public TurnBytes(ActionReader reader) {
@@ -36,15 +36,11 @@ public final class TurnBytes extends FrameCopy {
         kind = in.readOrdinal(KINDS.length);
         int keyFrom = in.position();
         readName(in, key);
-        boolean shortKey = in.position() - keyFrom <= Limits.NAME_CHARS;
+        shortKey = in.position() - keyFrom <= Limits.NAME_CHARS;
         seq = in.readLong();
         actionsFrom = offset(in);
-        Actions.Encoded scanned = Actions.borrow(in, reader);
-        actions = scanned.count();
-        weight = HostFrame.Turned.OVERHEAD + scanned.weight();
-        plainAndSmall = shortKey && scanned.plainAndSmall();
-        hops = scanned.hops();
-    }
+actions.scan(in, reader);
+}
 
     public long attachment() {
         return attachment;
@@ -69,22 +65,22 @@ public final class TurnBytes extends FrameCopy {
     }
 
     public int actions() {
-        return actions;
+        return actions.count();
     }
 
     /** As {@link HostFrame.Turned#weight}. */
     public long weight() {
-        return weight;
+        return HostFrame.Turned.OVERHEAD + actions.weight();
     }
 
     /** Whether it is certain to be within every limit that a turn by itself can break. */
     public boolean plainAndSmall() {
-        return plainAndSmall;
+        return shortKey && actions.plainAndSmall();
     }
 
     /** Whether its last action is a hop. */
     public boolean hops() {
-        return hops;
+        return actions.hops();
     }
 
     public void writeActions(Out out) {

@@ -1,5 +1,7 @@
 package dev.hopmail.sim.world;
 
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.route.RouteFrame;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,8 +28,10 @@ final class Processor {
         capacity = next;
     }
 
-    void charge(int frameBytes) {
-        spentNanos += capacity.nanosFor(frameBytes);
+    /** Answers that share a frame cost as much as they would apart, since each is still settled by itself. */
+void charge(Frame frame, int frameBytes) {
+ int others = frame instanceof RouteFrame.Saved saved ? saved.rounds().size() - 1 : 0;
+ spentNanos += capacity.nanosFor(frameBytes) + others * capacity.nanosFor(0);
     }
 
     /** The time spent since the last call. */

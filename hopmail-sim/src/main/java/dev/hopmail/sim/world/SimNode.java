@@ -114,7 +114,7 @@ public final class SimNode implements LinkOwner {
     @Override
     public void sent(Frame frame, int bytes) {
         if (!(frame instanceof TrunkFrame)) {
-            processor.charge(bytes);
+            processor.charge(frame, bytes);
         }
     }
 
@@ -130,7 +130,7 @@ public final class SimNode implements LinkOwner {
         if (frame instanceof TrunkFrame) {
             node().receive(link, frame);
         } else {
-            processor.charge(bytes);
+            processor.charge(frame, bytes);
             network.deliver(this, link, frame, bytes);
         }
     }

@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.leader;
 
 import dev.hopmail.core.depot.leader.host.EnvelopePool;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
+import dev.hopmail.core.depot.leader.mail.Mailroom;
 import dev.hopmail.core.depot.state.DepotState;
 import org.jspecify.annotations.Nullable;
 import dev.hopmail.core.depot.state.Resident;
@@ -116,8 +117,7 @@ this.lookahead = lookahead;
 
     private void plan(EnvelopeBytes envelope) {
         switch (envelope.kind()) {
-            case MAIL -> {
-                visit(envelope, Lookahead.LANE | Lookahead.SESSION);
+            case MAIL -> { visit(envelope, Lookahead.SESSION | (Mailroom.isFirstCopy(envelope) ? 0 : Lookahead.LANE));
                 lookahead.hint(envelope.peer().hash());
             }
             case SAVED -> {

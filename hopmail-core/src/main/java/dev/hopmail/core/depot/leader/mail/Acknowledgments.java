@@ -22,8 +22,7 @@ private final IntArrayList owed = new IntArrayList();
 
     /** Takes mail that has been saved, unless its sender needs a whole answer, with the receiver's place. */
     boolean add(Resident receiver, EnvelopeBytes mail) {
-        if (!LoneLetters.isRound(mail.round())
-                || mail.legs() != 1
+        if (!Mailroom.isFirstCopy(mail)
                 || mail.seek() != receiver.incarnation
                 || mail.depot() == context.group()) {
             return false;

@@ -37,7 +37,7 @@ this.acknowledgments = new Acknowledgments(context);
     public void mail(Resident agent, PooledEnvelope mail) {
         // A reply is likely, and this spares it a lookup.
         router.learn(mail);
-        Lanes.Verdict byLane = agent.lanes().judge(mail.peer(), mail.seq(), mail.prev(), mail.vouched());
+        Lanes.Verdict byLane = isFirstCopy(mail) && !agent.lanes().mayDoubt(mail.seq()) ? Lanes.Verdict.NEXT : agent.lanes().judge(mail.peer(), mail.seq(), mail.prev(), mail.vouched());
         boolean tight = memory.isShort() || agent.mailbox().halfFull();
         if (byLane == Lanes.Verdict.REPEAT) {
             context.count(Counter.MESSAGES_DUPLICATE);
@@ -49,7 +49,15 @@ this.acknowledgments = new Acknowledgments(context);
         }
     }
 
-    /** The turn on mail that was handed over has committed, and so saved it. */
+    /**
+ * Whether it is a lone letter straight from its sender, which is spared a look at its lane until its commit. If a
+ * repeat has overtaken it after all, that commit fences its turn.
+ */
+public static boolean isFirstCopy(EnvelopeBytes mail) {
+    return LoneLetters.isRound(mail.round()) && mail.legs() == 1;
+}
+
+/** The turn on mail that was handed over has committed, and so saved it. */
     public void savedByTurn(Resident agent, EnvelopeBytes mail) {
         context.count(Counter.MESSAGES_EXPRESS); if (!acknowledgments.add(agent, mail)) { router.answerSaved(agent, mail); } }
 
