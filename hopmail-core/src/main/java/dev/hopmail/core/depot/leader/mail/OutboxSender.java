@@ -139,12 +139,13 @@ settleAlone(sent, context.env().nanos());
         long now = context.env().nanos();
         for (int i = 0; i < saved.rounds().size(); i++) { long round = saved.rounds().get(i);
             LoneLetters.Sent sent = lone.inRound(round);
+Transmission transmission = lone.takenOver.get(round);
             if (sent != null && sent.unanswered()) {
                 if (sent.hintKey != 0) {
                     router.hints().learn(sent.hintKey, sent.depot, sent.incarnation);
                 }
                 settleAlone(sent, now);
-            } else if (lone.takenOver.get(round) instanceof Transmission transmission) {
+            } else if (transmission != null) {
                 long seq = transmission.loneSeq;
                 Channel channel = Objects.requireNonNull(transmission.channel);
                 saved(transmission, answer(transmission, seq), seq);
