@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot;
 
-import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.codec.In;
@@ -24,6 +23,7 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.Hints;
+import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.Iterator;
@@ -62,9 +62,13 @@ public final class Depot implements Service<DepotRecord> {
 
     @Override
     public void applyAll(In records, long micros) {
-        if (leader != null) { leader.beforeEntry(); }
-machine.apply(records, micros);
-if (leader != null) { leader.afterEntry(); }
+        if (leader != null) {
+            leader.beforeEntry();
+        }
+        machine.apply(records, micros);
+        if (leader != null) {
+            leader.afterEntry();
+        }
     }
 
     @Override
@@ -127,7 +131,9 @@ if (leader != null) { leader.afterEntry(); }
             }
         } else if (fromServer && leader != null) {
             // Acknowledgments come with most bursts, and have no order to keep.
-            if (!(frame instanceof RouteFrame.Saved)) { drain(); }
+            if (!(frame instanceof RouteFrame.Saved)) {
+                drain();
+            }
             leader.fromGroup(link.peerGroup(), frame);
         } else if (!fromServer && frame instanceof HostFrame hostFrame) {
             fromHost(link, hostFrame);

@@ -35,15 +35,18 @@ final class DueTimers {
 
     void add(Guest guest, long micros) {
         boolean wasRepeating = guest.repeating;
-guest.repeating = guest.dueMicros - AT_ONCE_MICROS <= guest.firedMicros;
+        guest.repeating = guest.dueMicros - AT_ONCE_MICROS <= guest.firedMicros;
         Queue queue = queueOf(guest);
         if (queue.guests.isEmpty()) {
             queue.waitingSince = micros;
             queue.lateMicros = 0;
         }
         if (guest.repeating && !wasRepeating) {
-// Once may be chance, which must not cost a punctual agent a whole round of the flooders.
-queue.guests.addFirst(guest); } else { queue.guests.add(guest); }
+            // Once may be chance, which must not cost a punctual agent a whole round of the flooders.
+            queue.guests.addFirst(guest);
+        } else {
+            queue.guests.add(guest);
+        }
     }
 
     Guest remove(long micros) {

@@ -40,7 +40,7 @@ public class EnvelopeBytes extends FrameCopy {
     // An ordinal, since storing a reference into a long-lived object costs a memory fence.
     private int kind;
     private long seek;
-private int legs;
+    private int legs;
     private boolean missed;
     private int bodyFrom;
     private int depot;
@@ -57,7 +57,8 @@ private int legs;
 
     @Override
     protected final void parse(In in) {
-        readName(in, to); seek = in.readLong();
+        readName(in, to);
+        seek = in.readLong();
         in.readOrdinal(VIAS);
         legs = in.readInt();
         in.readInt();
@@ -134,9 +135,11 @@ private int legs;
         return to;
     }
 
-    public final long seek() { return seek; }
+    public final long seek() {
+        return seek;
+    }
 
-public final int legs() {
+    public final int legs() {
         return legs;
     }
 

@@ -66,19 +66,21 @@ public final class Hints {
         return get(key(Name.of(agent)));
     }
 
-    
+    public @Nullable Place get(long key) {
+        return get(key, FRESH_AGE);
+    }
 
-public @Nullable Place get(long key) { return get(key, FRESH_AGE); }
-
-/** Whether it has a hint that learning it again would not prolong. */
-public boolean isRenewed(long key) { return find(key, 0) != 0; }
+    /** Whether it has a hint that learning it again would not prolong. */
+    public boolean isRenewed(long key) {
+        return find(key, 0) != 0;
+    }
 
     /** Also gives a hint that has just lapsed, for what is in no hurry. */
     public @Nullable Place getEvenIfLapsed(Name agent) {
         return get(key(agent), KEPT_AGE);
     }
 
-private @Nullable Place get(long key, int mostAge) {
+    private @Nullable Place get(long key, int mostAge) {
         long entry = find(key, mostAge);
         return entry == 0 ? null : new Place((int) (entry >>> 8) & 0xFFFF, entry >>> 24);
     }

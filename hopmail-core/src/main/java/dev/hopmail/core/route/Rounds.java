@@ -1,11 +1,11 @@
 package dev.hopmail.core.route;
 
-import java.util.Arrays;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.CodedBy;
 import dev.hopmail.core.codec.In;
-import java.util.Objects;
 import dev.hopmail.core.codec.Out;
+import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * A list of letters' rounds. Those of one sender's leader are close together, so most take one byte.

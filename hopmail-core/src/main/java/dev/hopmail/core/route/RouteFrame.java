@@ -14,12 +14,13 @@ public sealed interface RouteFrame extends Frame
                 RouteFrame.Report,
                 RouteFrame.Retired,
                 RouteFrame.Recorded,
-                RouteFrame.Room, RouteFrame.Saved {
+                RouteFrame.Room,
+                RouteFrame.Saved {
     /** Answers a {@link Body.RoomRequest}: the receiver will take this much. */
     @Tag(47)
     record Room(String receiver, String sender, Place place, int messages, long bytes) implements RouteFrame, Control {}
 
-/** Stands for the answers to lone letters that were saved just where their sender believed their receivers to be. */
+    /** Stands for the answers to lone letters that were saved just where their sender believed their receivers to be. */
     @Tag(48)
     record Saved(Rounds rounds) implements RouteFrame, Control {
         @Override

@@ -206,20 +206,30 @@ public abstract sealed class Actions {
 
     /** Actions that are known to be well-formed, with what one pass over them has found. */
     public static final class Encoded extends Actions {
-private static final byte[] NO_BYTES = {};
+        private static final byte[] NO_BYTES = {};
 
-        private byte[] bytes = NO_BYTES; private int from;
-        private int length; private int count; private long weight; private boolean plain;
+        private byte[] bytes = NO_BYTES;
+        private int from;
+        private int length;
+        private int count;
+        private long weight;
+        private boolean plain;
         private boolean hops;
 
         Encoded() {}
 
-/** Stands for the actions at that place from now on, and passes over them. */
-@SuppressWarnings("ReferenceEquality") // The very same array, not an equal one.
-Encoded scan(In in, ActionReader action) {
- // Storing a reference into a long-lived object costs a memory fence.
- if (bytes != in.array()) { bytes = in.array(); }
- from = in.position(); count = 0; weight = 0; plain = true; hops = false;
+        /** Stands for the actions at that place from now on, and passes over them. */
+        @SuppressWarnings("ReferenceEquality") // The very same array, not an equal one.
+        Encoded scan(In in, ActionReader action) {
+            // Storing a reference into a long-lived object costs a memory fence.
+            if (bytes != in.array()) {
+                bytes = in.array();
+            }
+            from = in.position();
+            count = 0;
+            weight = 0;
+            plain = true;
+            hops = false;
             action.open(bytes, from, in.remaining());
             for (; action.next(); count++) {
                 weight += action.weight();
@@ -227,7 +237,9 @@ Encoded scan(In in, ActionReader action) {
                 hops = action.hops();
             }
             in.seek(action.position());
-            length = in.position() - from; return this; }
+            length = in.position() - from;
+            return this;
+        }
 
         private Encoded copyBytes() {
             bytes = Arrays.copyOfRange(bytes, from, from + length);

@@ -13,8 +13,8 @@ public final class TurnBytes extends FrameCopy {
 
     private final ActionReader reader;
     private final Name key = new Name();
-/** Only for what it has found, since its bytes were the link's. */
-private final Actions.Encoded actions = new Actions.Encoded();
+    /** Only for what it has found, since its bytes were the link's. */
+    private final Actions.Encoded actions = new Actions.Encoded();
 
     private long attachment;
     private long number;
@@ -39,8 +39,8 @@ private final Actions.Encoded actions = new Actions.Encoded();
         shortKey = in.position() - keyFrom <= Limits.NAME_CHARS;
         seq = in.readLong();
         actionsFrom = offset(in);
-actions.scan(in, reader);
-}
+        actions.scan(in, reader);
+    }
 
     public long attachment() {
         return attachment;

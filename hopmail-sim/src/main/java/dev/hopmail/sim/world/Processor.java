@@ -29,9 +29,9 @@ final class Processor {
     }
 
     /** Answers that share a frame cost as much as they would apart, since each is still settled by itself. */
-void charge(Frame frame, int frameBytes) {
- int others = frame instanceof RouteFrame.Saved saved ? saved.rounds().size() - 1 : 0;
- spentNanos += capacity.nanosFor(frameBytes) + others * capacity.nanosFor(0);
+    void charge(Frame frame, int frameBytes) {
+        int others = frame instanceof RouteFrame.Saved saved ? saved.rounds().size() - 1 : 0;
+        spentNanos += capacity.nanosFor(frameBytes) + others * capacity.nanosFor(0);
     }
 
     /** The time spent since the last call. */

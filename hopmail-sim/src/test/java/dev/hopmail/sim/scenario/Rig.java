@@ -2,7 +2,6 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Connector;
@@ -26,6 +25,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimHost;
@@ -236,7 +236,9 @@ final class Rig {
     }
 
     static boolean carries(Frame frame, Class<? extends Body> body) {
-        return frame instanceof Envelope envelope ? body.isInstance(envelope.body()) : frame instanceof RouteFrame.Saved && body == Body.Response.class;
+        return frame instanceof Envelope envelope
+                ? body.isInstance(envelope.body())
+                : frame instanceof RouteFrame.Saved && body == Body.Response.class;
     }
 
     private static StateKey<String> line(int number) {

@@ -225,7 +225,7 @@ public final class DepotLeader implements DepotEvents {
             }
             case ParcelFrame.Piece piece -> takePiece(group, piece);
             case RouteFrame.Saved saved -> outboxes.savedAlone(saved);
-case RouteFrame.Room room -> outboxes.room(room);
+            case RouteFrame.Room room -> outboxes.room(room);
             case ParcelFrame.Probe probe -> context.afterCommit(() -> answerProbe(group, probe));
             case ParcelFrame.Missing missing -> shipper.missing(group, missing);
             case ParcelFrame.Have have -> shipper.acknowledged(group, have);
@@ -468,9 +468,12 @@ case RouteFrame.Room room -> outboxes.room(room);
         entryMicros = context.env().micros();
     }
 
-public void afterEntry() { mailroom.afterEntry(); }
+    public void afterEntry() {
+        mailroom.afterEntry();
+    }
 
-@Override public long peekHint(int nameHash) {
+    @Override
+    public long peekHint(int nameHash) {
         return router.peekHint(nameHash);
     }
 

@@ -8,7 +8,12 @@ import org.jspecify.annotations.Nullable;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.leader.mail.OutboxSender;
+import dev.hopmail.core.depot.leader.host.Uplinks;
+import dev.hopmail.core.depot.leader.mail.Mailroom;
+import dev.hopmail.core.depot.leader.mail.OutboxSender;
+import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Lookahead;
+import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.route.EnvelopeBytes;
 import dev.hopmail.core.uplink.ActionReader;
@@ -16,11 +21,12 @@ import dev.hopmail.core.uplink.TurnBytes;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Turns and envelopes wait here for the end of their burst, so that their agents can be read ahead together. */
 public final class Intake {
     private final DepotState state;
-private final Lookahead lookahead;
+    private final Lookahead lookahead;
     private final EnvelopePool pool;
     private final BiConsumer<Uplinks.Uplink, TurnBytes> takeTurn;
     private final Consumer<PooledEnvelope> takeEnvelope;
@@ -33,15 +39,17 @@ private final Lookahead lookahead;
     private final int[] envelopes = new int[Lookahead.WIDTH];
 
     private int envelopeCount;
-// Stored, so that the compiler keeps the reads.
-long sink;
+    // Stored, so that the compiler keeps the reads.
+    long sink;
 
-    Intake(DepotState state, Lookahead lookahead,
+    Intake(
+            DepotState state,
+            Lookahead lookahead,
             EnvelopePool pool,
             BiConsumer<Uplinks.Uplink, TurnBytes> takeTurn,
             Consumer<PooledEnvelope> takeEnvelope) {
         this.state = state;
-this.lookahead = lookahead;
+        this.lookahead = lookahead;
         this.pool = pool;
         this.takeTurn = takeTurn;
         this.takeEnvelope = takeEnvelope;
@@ -101,7 +109,7 @@ this.lookahead = lookahead;
             sum += state.peekAttached(turns[i].attachment());
         }
         // Objects, since storing into an array of any other class would read each one.
-@Nullable Object[] sessions = new Object[turnCount];
+        @Nullable Object[] sessions = new Object[turnCount];
         for (int i = 0; i < sessions.length; i++) {
             Resident agent = state.attached(turns[i].attachment());
             sessions[i] = agent == null ? null : agent.session;
@@ -117,7 +125,8 @@ this.lookahead = lookahead;
 
     private void plan(EnvelopeBytes envelope) {
         switch (envelope.kind()) {
-            case MAIL -> { visit(envelope, Lookahead.SESSION | (Mailroom.isFirstCopy(envelope) ? 0 : Lookahead.LANE));
+            case MAIL -> {
+                visit(envelope, Lookahead.SESSION | (Mailroom.isFirstCopy(envelope) ? 0 : Lookahead.LANE));
                 lookahead.hint(envelope.peer().hash());
             }
             case SAVED -> {

@@ -1,20 +1,20 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import dev.hopmail.core.route.EnvelopeBytes;
-import dev.hopmail.core.group.GroupContext;
-import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntArrayList;
-import java.util.Objects;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.route.EnvelopeBytes;
 import dev.hopmail.core.route.Rounds;
 import dev.hopmail.core.route.RouteFrame;
+import java.util.Objects;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 
 /** Gathers what one entry has saved of each depot's lone letters into one {@link RouteFrame.Saved}. */
 final class Acknowledgments {
     private final GroupContext<?> context;
-private final Int2ObjectHashMap<Rounds> byDepot = new Int2ObjectHashMap<>();
-/** The depots for which there are any. */
-private final IntArrayList owed = new IntArrayList();
+    private final Int2ObjectHashMap<Rounds> byDepot = new Int2ObjectHashMap<>();
+    /** The depots for which there are any. */
+    private final IntArrayList owed = new IntArrayList();
 
     Acknowledgments(GroupContext<?> context) {
         this.context = context;
@@ -22,12 +22,10 @@ private final IntArrayList owed = new IntArrayList();
 
     /** Takes mail that has been saved, unless its sender needs a whole answer, with the receiver's place. */
     boolean add(Resident receiver, EnvelopeBytes mail) {
-        if (!Mailroom.isFirstCopy(mail)
-                || mail.seek() != receiver.incarnation
-                || mail.depot() == context.group()) {
+        if (!Mailroom.isFirstCopy(mail) || mail.seek() != receiver.incarnation || mail.depot() == context.group()) {
             return false;
         }
-Rounds rounds = byDepot.computeIfAbsent(mail.depot(), (int _) -> new Rounds(8));
+        Rounds rounds = byDepot.computeIfAbsent(mail.depot(), (int _) -> new Rounds(8));
         if (rounds.size() == 0) {
             owed.addInt(mail.depot());
         }

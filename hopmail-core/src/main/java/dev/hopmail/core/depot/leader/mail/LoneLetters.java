@@ -1,9 +1,9 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import org.agrona.collections.Long2ObjectHashMap;
 import dev.hopmail.core.depot.leader.AgentSession;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +27,8 @@ final class LoneLetters {
         // Its receiver's place.
         int depot;
         long incarnation;
-/** The key of its receiver's hint if an answer should renew that, and otherwise 0. */
-long hintKey;
+        /** The key of its receiver's hint if an answer should renew that, and otherwise 0. */
+        long hintKey;
 
         boolean saved;
 
@@ -41,9 +41,9 @@ long hintKey;
     private static final long LEAST_ROUND = 1L << 32;
 
     /** By their rounds here, the transmissions that await the answer to a letter that they have taken over. */
-final Long2ObjectHashMap<Transmission> takenOver = new Long2ObjectHashMap<>();
+    final Long2ObjectHashMap<Transmission> takenOver = new Long2ObjectHashMap<>();
 
-private Sent[] ring = {new Sent()};
+    private Sent[] ring = {new Sent()};
     private long oldest;
     private long next;
 
@@ -53,9 +53,11 @@ private Sent[] ring = {new Sent()};
         oldest = next;
     }
 
-    static boolean isRound(long round) { return round >= LEAST_ROUND; }
+    static boolean isRound(long round) {
+        return round >= LEAST_ROUND;
+    }
 
-/** The caller fills in the rest. */
+    /** The caller fills in the rest. */
     Sent add(AgentSession sender, long seq) {
         if (next - oldest == ring.length) {
             grow();

@@ -24,20 +24,22 @@ public final class Mailroom {
     private final Router router;
     private final MemoryGuard memory;
     private final EarlyDelivery earlyDelivery;
-private final Acknowledgments acknowledgments;
+    private final Acknowledgments acknowledgments;
 
     public Mailroom(GroupContext<DepotRecord> context, Router router, EarlyDelivery earlyDelivery, MemoryGuard memory) {
         this.memory = memory;
         this.context = context;
         this.earlyDelivery = earlyDelivery;
         this.router = router;
-this.acknowledgments = new Acknowledgments(context);
+        this.acknowledgments = new Acknowledgments(context);
     }
 
     public void mail(Resident agent, PooledEnvelope mail) {
         // A reply is likely, and this spares it a lookup.
         router.learn(mail);
-        Lanes.Verdict byLane = isFirstCopy(mail) && !agent.lanes().mayDoubt(mail.seq()) ? Lanes.Verdict.NEXT : agent.lanes().judge(mail.peer(), mail.seq(), mail.prev(), mail.vouched());
+        Lanes.Verdict byLane = isFirstCopy(mail) && !agent.lanes().mayDoubt(mail.seq())
+                ? Lanes.Verdict.NEXT
+                : agent.lanes().judge(mail.peer(), mail.seq(), mail.prev(), mail.vouched());
         boolean tight = memory.isShort() || agent.mailbox().halfFull();
         if (byLane == Lanes.Verdict.REPEAT) {
             context.count(Counter.MESSAGES_DUPLICATE);
@@ -50,18 +52,24 @@ this.acknowledgments = new Acknowledgments(context);
     }
 
     /**
- * Whether it is a lone letter straight from its sender, which is spared a look at its lane until its commit. If a
- * repeat has overtaken it after all, that commit fences its turn.
- */
-public static boolean isFirstCopy(EnvelopeBytes mail) {
-    return LoneLetters.isRound(mail.round()) && mail.legs() == 1;
-}
+     * Whether it is a lone letter straight from its sender, which is spared a look at its lane until its commit. If a
+     * repeat has overtaken it after all, that commit fences its turn.
+     */
+    public static boolean isFirstCopy(EnvelopeBytes mail) {
+        return LoneLetters.isRound(mail.round()) && mail.legs() == 1;
+    }
 
-/** The turn on mail that was handed over has committed, and so saved it. */
+    /** The turn on mail that was handed over has committed, and so saved it. */
     public void savedByTurn(Resident agent, EnvelopeBytes mail) {
-        context.count(Counter.MESSAGES_EXPRESS); if (!acknowledgments.add(agent, mail)) { router.answerSaved(agent, mail); } }
+        context.count(Counter.MESSAGES_EXPRESS);
+        if (!acknowledgments.add(agent, mail)) {
+            router.answerSaved(agent, mail);
+        }
+    }
 
-public void afterEntry() { acknowledgments.send(); }
+    public void afterEntry() {
+        acknowledgments.send();
+    }
 
     /** A closed mailbox returns mail even when full, or retiring could not end two agents' deadlock. */
     private boolean refuses(Resident agent, Body.Awaited awaited) {

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.depot.leader.AgentSession;
@@ -16,6 +15,7 @@ import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.EnvelopeBytes;
+import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.store.Name;
@@ -100,7 +100,7 @@ public final class OutboxSender {
             return false;
         }
         long hintKey = Hints.key(receiver);
-Place place = router.bestPlace(receiver, hintKey, Place.UNKNOWN);
+        Place place = router.bestPlace(receiver, hintKey, Place.UNKNOWN);
         int group = place.incarnation() == 0 ? context.topology().homeOf(receiver.toString()) : place.depot();
         Channel channel = channel(group, false);
         if (group == context.group() || !channel.hasCredit() || channel.waiting.size() > 0) {
@@ -112,7 +112,7 @@ Place place = router.bestPlace(receiver, hintKey, Place.UNKNOWN);
         sent.depot = place.depot();
         sent.incarnation = place.incarnation();
         sent.hintKey = router.hints().isRenewed(hintKey) ? 0 : hintKey;
-sent.channel = channel.number;
+        sent.channel = channel.number;
         sent.charge = (int) Transmission.cost(letter.bytes());
         channel.charge(sent.charge);
         router.sendMail(group, receiver, place, sender, letter, Lanes.NONE, Lanes.UNVOUCHED, sent.round);
@@ -131,15 +131,16 @@ sent.channel = channel.number;
             return false;
         }
         router.learn(answer);
-settleAlone(sent, context.env().nanos());
+        settleAlone(sent, context.env().nanos());
         return true;
     }
 
     public void savedAlone(RouteFrame.Saved saved) {
         long now = context.env().nanos();
-        for (int i = 0; i < saved.rounds().size(); i++) { long round = saved.rounds().get(i);
+        for (int i = 0; i < saved.rounds().size(); i++) {
+            long round = saved.rounds().get(i);
             LoneLetters.Sent sent = lone.inRound(round);
-Transmission transmission = lone.takenOver.get(round);
+            Transmission transmission = lone.takenOver.get(round);
             if (sent != null && sent.unanswered()) {
                 if (sent.hintKey != 0) {
                     router.hints().learn(sent.hintKey, sent.depot, sent.incarnation);
@@ -461,12 +462,12 @@ Transmission transmission = lone.takenOver.get(round);
     }
 
     /** The answer that its receiver would give, having saved that much. */
-private static Envelope answer(Transmission transmission, long seq) {
- Body saved = new Body.Response(transmission.queue.receiver(), transmission.place, Body.Verdict.SAVED, seq, 0);
- return Envelope.of(transmission.sender.name, transmission.sender.incarnation, saved);
-}
+    private static Envelope answer(Transmission transmission, long seq) {
+        Body saved = new Body.Response(transmission.queue.receiver(), transmission.place, Body.Verdict.SAVED, seq, 0);
+        return Envelope.of(transmission.sender.name, transmission.sender.incarnation, saved);
+    }
 
-/** The mail was not saved, and nobody has kept it. */
+    /** The mail was not saved, and nobody has kept it. */
     private void goBack(Transmission transmission, Body.Response response) {
         Channel used = transmission.channel;
         boolean wasSent = transmission.unansweredLetters > 0;

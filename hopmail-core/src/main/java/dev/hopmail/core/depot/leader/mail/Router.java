@@ -63,9 +63,12 @@ public final class Router {
 
     /** Notes where mail or an answer came from. */
     void learn(EnvelopeBytes envelope) {
-        hints.learn(Hints.key(envelope.peer()), envelope.depot(), envelope.incarnation()); }
+        hints.learn(Hints.key(envelope.peer()), envelope.depot(), envelope.incarnation());
+    }
 
-Hints hints() { return hints; }
+    Hints hints() {
+        return hints;
+    }
 
     /** As {@link Hints#peek}. */
     public long peekHint(int nameHash) {
@@ -77,9 +80,12 @@ Hints hints() { return hints; }
     }
 
     /** The newest place known of an agent, or {@link Place#UNKNOWN} if its home must be asked. */
-    Place bestPlace(Name agent, Place known) { return bestPlace(agent, Hints.key(agent), known); }
+    Place bestPlace(Name agent, Place known) {
+        return bestPlace(agent, Hints.key(agent), known);
+    }
 
-Place bestPlace(Name agent, long hintKey, Place known) { Place hint = hints.get(hintKey);
+    Place bestPlace(Name agent, long hintKey, Place known) {
+        Place hint = hints.get(hintKey);
         Place best = hint != null && hint.incarnation() > known.incarnation() ? hint : known;
         if (best.incarnation() != 0 && best.depot() != context.group()) {
             return best;

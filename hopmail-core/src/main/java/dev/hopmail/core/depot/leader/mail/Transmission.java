@@ -37,11 +37,11 @@ public final class Transmission implements ReceiverQueue.Tracker {
     /** Rises whenever it goes back, so that it does so once for each loss and not once for each letter. */
     long round;
     // While its first letter is unanswered and went alone, under a round of its own.
-private @Nullable LoneLetters lone;
-private long loneRound;
-long loneSeq;
+    private @Nullable LoneLetters lone;
+    private long loneRound;
+    long loneSeq;
 
-/** The newest place known of the receiver. A hint would expire during a long wait. */
+    /** The newest place known of the receiver. A hint would expire during a long wait. */
     Place place = Place.UNKNOWN;
 
     /** The letter whose round trip is being timed, or 0. */
@@ -113,9 +113,9 @@ long loneSeq;
             sentSeq = sent.seq;
         } else if (sent.unanswered()) {
             lone = from;
-loneRound = sent.round;
-loneSeq = sent.seq;
-from.takenOver.put(loneRound, this);
+            loneRound = sent.round;
+            loneSeq = sent.seq;
+            from.takenOver.put(loneRound, this);
             sentSeq = sent.seq;
             channel = used;
             unansweredLetters = 1;
@@ -129,11 +129,18 @@ from.takenOver.put(loneRound, this);
     }
 
     /** Whether it has not gone back since it sent mail in that round. */
-boolean isIn(long sentIn) { return sentIn == round || (lone != null && sentIn == loneRound); }
+    boolean isIn(long sentIn) {
+        return sentIn == round || (lone != null && sentIn == loneRound);
+    }
 
-private void endLoneRound() { if (lone != null) { lone.takenOver.remove(loneRound); lone = null; } }
+    private void endLoneRound() {
+        if (lone != null) {
+            lone.takenOver.remove(loneRound);
+            lone = null;
+        }
+    }
 
-/** Adds unanswered letters, or takes them away. */
+    /** Adds unanswered letters, or takes them away. */
     void charge(int letters, long bytes) {
         unansweredLetters += letters;
         unansweredBytes += bytes;
@@ -158,7 +165,7 @@ private void endLoneRound() { if (lone != null) { lone.takenOver.remove(loneRoun
             return false;
         }
         endLoneRound();
-long through = Math.min(seq, sentSeq);
+        long through = Math.min(seq, sentSeq);
         if (through == sentSeq) {
             charge(-unansweredLetters, -unansweredBytes);
         } else {
@@ -182,7 +189,7 @@ long through = Math.min(seq, sentSeq);
         sentSeq = acknowledgedSeq;
         timedSeq = 0;
         round = newRound;
-endLoneRound();
+        endLoneRound();
     }
 
     static long cost(int payloadBytes) {
