@@ -2,12 +2,6 @@ package dev.hopmail.core.depot.leader;
 
 import dev.hopmail.core.depot.leader.host.EnvelopePool;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
-import dev.hopmail.core.depot.leader.mail.Mailroom;
-import dev.hopmail.core.depot.state.DepotState;
-import org.jspecify.annotations.Nullable;
-import dev.hopmail.core.depot.state.Resident;
-import dev.hopmail.core.depot.leader.host.Uplinks;
-import dev.hopmail.core.depot.leader.mail.OutboxSender;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.leader.mail.Mailroom;
 import dev.hopmail.core.depot.leader.mail.OutboxSender;
