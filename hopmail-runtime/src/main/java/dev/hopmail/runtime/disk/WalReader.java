@@ -12,15 +12,14 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Reads entries back from the write-ahead log, on any thread. Most reads go past the page cache, since filling it with
- * gigabytes that are read once takes cores and disk time from the mail. See journal/replay-reads.md.
+ * gigabytes that are read once takes cores and disk time from the mail. See journal/takeover.md.
  */
 final class WalReader {
-    private static final int STEP_BYTES = 256 << 10;
-    /** Other groups' bytes that are read along, because a further request would cost more. */
-    private static final int GAP_BYTES = 16 << 10;
-
-    private static final int SMALL_READ_BYTES = 8 << 10;
-    private static final int CROWDED_BYTES = 128 << 10;
+    private static final int STEP_BYTES = 512 << 10;
+    /** A request takes about as long as reading this much more would. */
+    private static final int REQUEST_BYTES = 128 << 10;
+    /** How many times the wanted bytes may be read, to save requests. */
+    private static final int MOST_EXCESS = 4;
 
     private final Set<Long> readAlready = ConcurrentHashMap.newKeySet();
     private final Disk disk;
@@ -36,8 +35,17 @@ final class WalReader {
             return (int) (places.getLast().offset() + places.getLast().bytes() - offset());
         }
 
-        boolean reaches(WalPosition next) {
-            return next.offset() - offset() - bytes() <= GAP_BYTES && bytes() + next.bytes() <= STEP_BYTES;
+        /** Each part ends within that many bytes of its start, or is one entry. */
+        List<Run> split(int mostBytes) {
+            List<Run> parts = new ArrayList<>();
+            for (WalPosition place : places) {
+                if (parts.isEmpty()
+                        || place.offset() + place.bytes() - parts.getLast().offset() > mostBytes) {
+                    parts.add(new Run(new ArrayList<>()));
+                }
+                parts.getLast().places().add(place);
+            }
+            return parts;
         }
     }
 
@@ -53,34 +61,23 @@ final class WalReader {
         if (segment == null) {
             return List.of();
         }
-        List<Run> runs = runsIn(segment, places);
+        Run all = new Run(places.stream()
+                .takeWhile(place -> place.segment() == segment.number())
+                .toList());
+        long wanted = all.places().stream().mapToLong(WalPosition::bytes).sum();
         try {
-            return smallAndCrowded(runs) ? readCached(segment, runs) : readUncached(segment, runs);
+            if (all.bytes() <= MOST_EXCESS * wanted) {
+                return readUncached(segment, all.split(STEP_BYTES));
+            }
+            // As on a server with dozens of quiet groups, where each would wait for thousands of requests.
+            boolean crowded = all.bytes() < (all.places().size() - 1L) * REQUEST_BYTES;
+            return crowded ? readCached(segment, all.split(0)) : readUncached(segment, all.split(0));
         } catch (IOException e) {
             if (segments.find(segment.number()) == null) {
                 return List.of();
             }
             throw e;
         }
-    }
-
-    private static List<Run> runsIn(Segment segment, List<WalPosition> places) {
-        List<Run> runs = new ArrayList<>();
-        for (WalPosition place : places) {
-            if (place.segment() != segment.number()) {
-                break;
-            } else if (runs.isEmpty() || !runs.getLast().reaches(place)) {
-                runs.add(new Run(new ArrayList<>()));
-            }
-            runs.getLast().places().add(place);
-        }
-        return runs;
-    }
-
-    /** As on a server with dozens of quiet groups, where each would wait for thousands of requests. */
-    private static boolean smallAndCrowded(List<Run> runs) {
-        return runs.getLast().offset() - runs.getFirst().offset() < (runs.size() - 1L) * CROWDED_BYTES
-                && runs.stream().mapToLong(Run::bytes).sum() < (long) runs.size() * SMALL_READ_BYTES;
     }
 
     private List<LogEntry> readUncached(Segment segment, List<Run> runs) throws IOException {

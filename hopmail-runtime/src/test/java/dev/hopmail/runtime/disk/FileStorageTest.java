@@ -126,8 +126,8 @@ class FileStorageTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1000, 17000, 1", "1000, 100, 0", "10000, 17000, 0"})
-    void aFinishedFileIsReadAheadOnceAndOnlyForSmallEntriesThatLieApart(int entryBytes, int othersBytes, int passes)
+    @CsvSource({"1000, 17000, 1", "1000, 140000, 0", "10000, 17000, 0"})
+    void aFinishedFileIsReadAheadOnceAndOnlyForManySmallEntriesAmongOthers(int entryBytes, int othersBytes, int passes)
             throws IOException {
         Path recorded = folder.resolve("reads.jfr");
         DiskTuning roomy = new DiskTuning(256 << 10, 100 << 20, 300 << 20, 8, Duration.ofDays(1));
