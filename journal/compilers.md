@@ -68,11 +68,25 @@ It also keeps the flat state's views from being optimised away. So a method now 
 | **1** | 4,675, 4,970 | 1,665, 1,662 | 3.4 | 0.73 |
 | 0 | 5,375, 5,263 | 1,849, 1,792 | 3.3 | |
 
-The first two columns are from `experiments/leader/Leaders.java`. So the choice costs the depots' own code about 7%.
+The first two columns are from `experiments/leader/Leaders.java`. So a limit of 1 costs the depots' own code about 7%.
+
+## Inlining, out and in again
+
+One noisy pair of runs had a server allocate 3,392 B a message with less inlining, and 1,791 without, so the limits were taken out. Their snapshots had differed too. Measured apart from those,
+the limits cost the depots' own code 3 to 5%, and 60 B a replica. Without them the compiler kept three cores for 20 s after each start. The third round was on `fa1b4fe`:
+
+| Inlining, and `PerMethodTrapLimit` | Power cut | Host | Host | Leader | Leader |
+|---|---|---|---|---|---|
+| 0.2.0 | 21.0 | | | | |
+| Full, 100 | 17.5 | 3.8 | 3.3 | 36 | 0.92 |
+| Full, 1 | 19.1 | 3.6 | 4.6 | 22 | 2.45 |
+| Full, 0 | 18.0 | 3.3 | 2.8 | 16 | 1.37 |
+| **Less, 1** | | 2.2 | 2.2 | | |
+
+The first leader's column never got over its cold start. So the limits are back. This round shows no clear gain from a trap limit of 1, and less inlining with the JVM's own limit was not run in it.
 
 ## What failed
 
-- Less inlining on servers. Once the state was flat, it kept views from being optimised away, and a message's allocation rose from 1,791 to 3,392 B.
 - `CompilerThreadPriority` does nothing on Linux without `ThreadPriorityPolicy=1`, which changes other threads too. It would also slow the quick compiler, and a process
   cannot raise a priority again, so a saturated server would stay cold. It was not measured.
 - Fewer compiler threads help on 8 cores, and [did harm on 32](returning-server.md#four-compilers). Their number is still the JVM's choice.

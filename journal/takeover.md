@@ -38,9 +38,25 @@ The simulator has no such callers, so it does not show what the longer queue gai
 ## Reading the log back
 
 Small entries had their whole file read ahead, and every home has small entries. So a restart read all of the log into the page cache, which on a virtual machine means fresh memory.
-Reads now go past the cache, and entries within 16 KiB of each other share one. Files are read ahead only where small entries lie too far apart for that and too close to be read one by one.
+Reads now go past the cache. A group that has a quarter of the bytes or more reads the others' along with its own. Files are read ahead only where entries are too few for that, and too
+many to be read one by one.
 
-In one run each, the disk threads took 2.9 core-seconds above their usual share while a server came back, and then 0.8.
+The first version joined only entries within 16 KiB of each other. In one run each, the disk threads took 2.9 core-seconds above their usual share while a server came back, and with it 0.8.
+But a virtual disk gave 70 to 240 MB/s in requests of 32 KiB, and 760 to 2,100 in requests of 1 MiB. On the slowest, a depot needed 12 s to lead after a power cut, where the others needed 4.
+The present rule came of that, and has not run on those disks.
+
+## On separate machines
+
+Three servers had 8 cores each, and three machines for hosts and the driver's had 4. These are single runs of `fa1b4fe`, which had full inlining and the first version of the reads.
+
+| | `fa1b4fe` | 0.2.0 |
+|---|---|---|
+| A host with 25,000 agents is killed: recovery, s | 1.55 | 2.53 |
+| A server is killed at 100,000 messages a second: recovery, s | 0.46 | |
+| The worst wait at the kill, at the restart and at the hand-back, s | 0.57, 0.14, 1.37 | |
+| `power-cut.toml`: recovery, s | 29 | Not recorded |
+
+The hosts' machines were full in the last row, and the cluster was 20 s behind before its cut. The hand-back is now the worst moment of a return: the server has never run a leader's code.
 
 ## Not built
 
