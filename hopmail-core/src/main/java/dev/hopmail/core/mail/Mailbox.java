@@ -28,10 +28,14 @@ public final class Mailbox {
         agent.closed = image.closed();
     }
 
-    public Image image() {
-        List<Entry> entries =
-                size() == 0 ? List.of() : entries().map(StoredEntry::toEntry).toList();
-        return new Image(entries, agent.numbered, agent.closed);
+    /** Unless it is frozen it borrows from the arena, and must be encoded at once. */
+    public Image image(boolean frozen) {
+        if (size() == 0) {
+            return new Image(List.of(), agent.numbered, agent.closed);
+        }
+        CopyingList<Entry> entries = new CopyingList<>(StoredEntry::toEntry);
+        entries().forEach(entries.stored::add);
+        return new Image(frozen ? List.copyOf(entries) : entries, agent.numbered, agent.closed);
     }
 
     private static Arena arena(MailHeader agent) {

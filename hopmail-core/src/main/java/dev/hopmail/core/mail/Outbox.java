@@ -8,7 +8,6 @@ import dev.hopmail.core.store.Arena;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.store.Slab;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -58,21 +57,28 @@ public final class Outbox {
         image.recalls().forEach(this::keep);
     }
 
-    /** In the order of each queue's oldest letter, so that every member encodes a parcel to the same bytes. */
-    public Image image() {
+    /**
+     * In the order of each queue's oldest letter, so that every member encodes a parcel to the same bytes. Unless it is
+     * frozen it borrows from the arena, and must be encoded at once.
+     */
+    public Image image(boolean frozen) {
         if (isEmpty()) {
             return new Image(Map.of(), agent.issued, List.of());
         }
+        Map<String, CopyingList<Outgoing>> letters = new LinkedHashMap<>();
+        letters()
+                .sorted(Comparator.comparingLong(StoredEntry::seq))
+                .forEach(letter -> letters.computeIfAbsent(letter.peer(), _ -> new CopyingList<>(this::copy))
+                        .stored
+                        .add(letter));
         Map<String, List<Outgoing>> queues = new LinkedHashMap<>();
-        letters().sorted(Comparator.comparingLong(StoredEntry::seq)).forEach(letter -> {
-            ReceiverQueue queue = existingQueue(agent, letter.peer(new Name()));
-            queues.computeIfAbsent(letter.peer(), _ -> new ArrayList<>())
-                    .add(
-                            queue == null
-                                    ? new Outgoing(letter.toLetter(agent.name), null)
-                                    : queue.get(queue.indexOf(letter.seq())));
-        });
+        letters.forEach((receiver, waiting) -> queues.put(receiver, frozen ? List.copyOf(waiting) : waiting));
         return new Image(queues, agent.issued, agent.recalls == null ? List.of() : List.copyOf(agent.recalls.values()));
+    }
+
+    private Outgoing copy(StoredEntry letter) {
+        ReceiverQueue queue = existingQueue(agent, letter.peer(new Name()));
+        return queue == null ? new Outgoing(letter.toLetter(agent.name), null) : queue.get(queue.indexOf(letter.seq()));
     }
 
     private Stream<StoredEntry> letters() {

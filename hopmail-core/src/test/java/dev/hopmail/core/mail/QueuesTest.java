@@ -95,7 +95,7 @@ class QueuesTest {
             compactAndCount(step);
             StoredEntry next = mailbox.nextUnsent();
             assertThat(next == null ? null : next.toEntry()).isEqualTo(unsent.isEmpty() ? null : unsent.getFirst());
-            assertThat(mailbox.image().entries()).isEqualTo(model);
+            assertThat(mailbox.image(step % 2 == 0).entries()).isEqualTo(model);
             assertThat(mailbox.footprint())
                     .isEqualTo(model.stream().mapToLong(Entry::footprint).sum());
         }
@@ -140,7 +140,7 @@ class QueuesTest {
             Map<String, List<Outbox.Outgoing>> expected = new LinkedHashMap<>();
             model.forEach(sent -> expected.computeIfAbsent(sent.receiver(), _ -> new ArrayList<>())
                     .add(sent.outgoing()));
-            assertThat(outbox.image().queues()).containsExactlyEntriesOf(expected);
+            assertThat(outbox.image(step % 2 == 0).queues()).containsExactlyEntriesOf(expected);
             assertThat(outbox.hasMailFor(Name.of(receiver))).isEqualTo(expected.containsKey(receiver));
             assertThat(outbox.mark(Name.of(receiver)))
                     .isEqualTo(

@@ -5,7 +5,6 @@ import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.mail.Entry;
-import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.MailStore;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.ReceiverQueue;
@@ -13,7 +12,6 @@ import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Input;
-import dev.hopmail.core.uplink.Memory;
 import dev.hopmail.core.uplink.WorkingCopy;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -110,15 +108,15 @@ public final class Resident extends AgentHeader {
 
     /** For a parcel. It shares the large values, so this resident must never change again. */
     AgentImage frozenImage() {
-        return image(memory().frozenImage(), lanes().image(true));
+        return image(true);
     }
 
     /** For a snapshot, which must encode it at once. */
     AgentImage view() {
-        return image(memory(), lanes().image(false));
+        return image(false);
     }
 
-    private AgentImage image(Memory.Image memoryImage, Lanes.Image lanesImage) {
+    private AgentImage image(boolean frozen) {
         Map<String, OutsideLane.Image> outsideImages = outside.isEmpty() ? Map.of() : new LinkedHashMap<>();
         outside.forEach((sender, lane) -> outsideImages.put(sender, lane.image()));
         return new AgentImage(
@@ -127,10 +125,10 @@ public final class Resident extends AgentHeader {
                 incarnation,
                 host,
                 turns,
-                memoryImage,
-                mailbox().image(),
-                lanesImage,
-                outbox().image(),
+                frozen ? memory().frozenImage() : memory(),
+                mailbox().image(frozen),
+                lanes().image(frozen),
+                outbox().image(frozen),
                 outsideImages,
                 epochs,
                 effects.image(),

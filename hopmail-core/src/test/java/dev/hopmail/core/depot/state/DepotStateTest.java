@@ -59,7 +59,7 @@ class DepotStateTest {
         }
         assertThat(state.footprint()).isEqualTo(estimate);
         for (int number = 0; number < agents.size(); number++) {
-            assertThat(agents.get(number).mailbox().image().entries()).containsExactly(letter(number, 20));
+            assertThat(agents.get(number).mailbox().image(true).entries()).containsExactly(letter(number, 20));
         }
     }
 

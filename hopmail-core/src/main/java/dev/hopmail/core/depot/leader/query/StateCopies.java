@@ -8,11 +8,11 @@ import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,13 +87,14 @@ public final class StateCopies {
 
     private static Copy copy(Resident agent) {
         Copy copy = new Copy(agent);
-        agent.memory().values().forEach((key, value) -> {
-            for (int from = 0; from == 0 || from < value.length; from += PART_BYTES) {
+        agent.memory().parts().values().forEach((key, value) -> {
+            for (int from = 0; from == 0 || from < value.length(); from += PART_BYTES) {
                 if (copy.bytes >= 2L * PART_BYTES * copy.pages.size()) {
                     copy.pages.add(new ArrayList<>());
                 }
-                byte[] part = Arrays.copyOfRange(value, from, Math.min(value.length, from + PART_BYTES));
-                copy.pages.getLast().add(new AgentAnswer.Part(key, value.length, from, part));
+                byte[] part = new Slice(value.array(), value.from() + from, Math.min(value.length() - from, PART_BYTES))
+                        .toBytes();
+                copy.pages.getLast().add(new AgentAnswer.Part(key, value.length(), from, part));
                 copy.bytes += Footprint.ITEM + part.length;
             }
         });
