@@ -22,6 +22,8 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [A server's memory budget](memory-budget.md) |
 | | [What a message costs](cost-of-a-message.md) |
 | | [What a host costs](host-cost.md) |
+| | [A turn's path through a busy host](host-path.md) |
+| | [The optimising compiler on a small host](host-compiler.md) |
 | | [Applying turns in place](in-place.md) |
 | | [Where a message waited](waiting-stages.md) |
 | | [The collector, and a cold process](collector.md) |
@@ -55,6 +57,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Caveats that were wrong answers](safe-defaults.md) |
 | | [Finding hosts, and staying on one](knowing-the-fleet.md) |
 | | [The gateway](gateway.md) |
+| | [The other interfaces](interfaces.md) |
 | | [What one key can do](one-key.md) |
 | | [When a client repeats a call](client-repeats.md) |
 | | [Naming a failure, and remembering trouble](skips-and-events.md) |

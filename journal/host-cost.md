@@ -70,7 +70,7 @@ than its gain was worth, since the tail under hops and crashes comes before cost
 | The first minute of `crash.toml`, 30 hosts | 68, 120 | 77, 87 | 4,694, 11,141 |
 
 With it, 5,000 hosts on 75 machines started in 73 and 89 s against 42, and saturated those machines for two minutes. Once warm
-they used about 0.033 cores each, against 0.050. It stays as the profile `warm-host`.
+they used about 0.033 cores each, against 0.050. It has [since been turned on, late](host-compiler.md).
 
 ## Heavy turns
 

@@ -38,11 +38,11 @@ public final class Jvm {
 
     public static List<String> flags(Profile profile) {
         String name = profile.name().toLowerCase(Locale.ROOT).replace('_', '-');
-        return Stream.concat(read("common"), read(name)).toList();
+        return Stream.concat(read("common.args"), read(name + ".args")).toList();
     }
 
     private static Stream<String> read(String name) {
-        try (InputStream file = Objects.requireNonNull(Jvm.class.getResourceAsStream("jvm/" + name + ".args"))) {
+        try (InputStream file = Objects.requireNonNull(Jvm.class.getResourceAsStream("jvm/" + name))) {
             return new String(file.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
                     .filter(line -> !line.isBlank() && !line.startsWith("#"));
@@ -69,7 +69,11 @@ public final class Jvm {
         if (extraFlags.stream().anyMatch(Jvm::namesCollector)) {
             command.removeIf(Jvm::namesCollector);
         }
-        command.addAll(StartCache.of(profile).flags());
+        List<String> cache = StartCache.of(profile).flags();
+        if (profile == Profile.HOST && !cache.isEmpty()) {
+            read("host.cached").forEach(command::add);
+        }
+        command.addAll(cache);
         command.addAll(extraFlags);
         if (lib() != null) {
             command.add("-D" + LIB + "=" + lib());
