@@ -2,7 +2,6 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.core.cluster.*;
 import dev.hopmail.core.codec.*;
 import dev.hopmail.core.depot.Depot;
-import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.group.Member;
 import dev.hopmail.core.link.*;
@@ -59,6 +58,7 @@ public class Leaders {
         public int peerGroup() { return group; }
         public boolean ended() { return false; }
         protected void writeSoon(boolean waited) {}
+        protected void writeSoon() {}
         protected long unwrittenBytes() { return 0; }
         protected void refuse(String cause) { throw new IllegalStateException(cause); }
         public void close() {}
@@ -203,7 +203,7 @@ public class Leaders {
         }
         home.node = new Stub((link, frame) -> {
             if (frame instanceof Envelope envelope) fromHome[hostOf[Integer.parseInt(envelope.to().substring(2))] % DEPOTS].send(envelope.byHome(1));
-            if (frame instanceof GroupFrame.Leading) link.send(new GroupFrame.Leading(1, List.of(), Grant.among(4)));
+            if (frame instanceof GroupFrame.Leading) link.send(frame);
         });
         for (Replica leader : leaders) {
             leader.node.start();

@@ -146,7 +146,7 @@ public final class DepotLeader implements DepotEvents {
         rescue = new Rescue(context, uplinks, hosts, departures, shipper);
         releases = new Releases(context, departures::goBack);
         inquiries = new Inquiries(context, router, desk, departures, memory, copies);
-        sweeper = new Sweeper(context, state, router, reports::retired);
+        sweeper = new Sweeper(context, state, mailroom, reports::retired);
         alertEvents = new AlertEvents(context);
         recalls = new Recalls(context, router);
         rounds = new AgentScan(context.env(), state);
@@ -276,7 +276,7 @@ public final class DepotLeader implements DepotEvents {
         switch (envelope.kind()) {
             case MAIL -> mailroom.mail(agent, envelope);
             case ASK_MARK -> mailroom.askMark(agent, envelope);
-            case MARK -> mailroom.mark(agent, envelope);
+            case MARK -> mailroom.mark(agent, envelope.peer(), envelope.seq());
             case SAVED, OTHER -> throw new IllegalStateException(envelope.kind() + " is delivered decoded");
         }
     }

@@ -9,7 +9,6 @@ import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.group.OpenEntry;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
@@ -25,6 +24,7 @@ public final class Mailroom {
     private final MemoryGuard memory;
     private final EarlyDelivery earlyDelivery;
     private final Acknowledgments acknowledgments;
+    private final Name ownName = new Name();
 
     public Mailroom(GroupContext<DepotRecord> context, Router router, EarlyDelivery earlyDelivery, MemoryGuard memory) {
         this.memory = memory;
@@ -116,24 +116,37 @@ public final class Mailroom {
     }
 
     public void askMark(Resident sender, EnvelopeBytes ask) {
-        router.answerMark(ask, sender.ended ? Long.MAX_VALUE : sender.outbox().mark(ask.peer()));
+        router.answerMark(ask, markFor(sender, ask.peer()));
     }
 
-    public void mark(Resident agent, EnvelopeBytes mark) {
-        long last = agent.lanes().last(mark.peer());
+    private static long markFor(Resident sender, Name receiver) {
+        return sender.ended ? Long.MAX_VALUE : sender.outbox().mark(receiver);
+    }
+
+    /** Asks for the mark of an idle lane's sender. One that lives here needs no envelopes. */
+    void sweep(Resident agent, Name sender) {
+        Resident neighbour = router.askMark(agent, sender);
+        if (neighbour != null) {
+            mark(agent, sender, markFor(neighbour, agent.name(ownName)));
+        }
+    }
+
+    public void mark(Resident agent, Name sender, long mark) {
+        long last = agent.lanes().last(sender);
         // A lane that has been used since the question would raise the floor to the present, and put fresh mail in
         // doubt.
         boolean idle = last < Sweeper.idleBefore(context) || agent.ended;
-        if (last != Lanes.NONE
-                && last <= mark.seq()
-                && idle
-                && context.env().nanos() - AgentSession.of(agent).doubtUntil >= 0) {
-            OpenEntry entry = context.proposeInPlace(false);
-            if (agent.attachment == 0) {
-                CompactRecords.writeAccept(entry, mark);
-            } else {
-                CompactRecords.writeForget(entry, agent.attachment, mark.peer(), last);
-            }
+        if (last == Lanes.NONE
+                || last > mark
+                || !idle
+                || context.env().nanos() - AgentSession.of(agent).doubtUntil < 0) {
+            return;
+        }
+        if (agent.attachment == 0) {
+            context.proposeLazily(
+                    new DepotRecord.Accept(Envelope.of(agent.name, 0, new Body.Mark(sender.toString(), mark))));
+        } else {
+            CompactRecords.writeForget(context.proposeInPlace(false), agent.attachment, sender, last);
         }
     }
 }

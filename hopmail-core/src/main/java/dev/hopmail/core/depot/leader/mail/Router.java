@@ -21,6 +21,7 @@ import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.store.Name;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Finds agents: by hint, then by at most two pointers, then by way of the home. */
 public final class Router {
@@ -160,14 +161,22 @@ public final class Router {
         send(byHome(name, place, false) ? context.topology().homeOf(agent) : place.depot(), agent, place, body);
     }
 
-    /** A lane is swept just after its sender's hint has lapsed, so otherwise each stranger would cost its home a lookup. */
-    void askMark(Resident receiver, Name sender) {
+    /**
+     * Gives the sender instead, if it lives here. A lane is swept just after its sender's hint has lapsed, and that hint is
+     * still used, or each stranger would cost its home a lookup.
+     */
+    @Nullable
+    Resident askMark(Resident receiver, Name sender) {
         Place place = bestPlace(sender, Objects.requireNonNullElse(hints.getEvenIfLapsed(sender), Place.UNKNOWN));
+        if (place.incarnation() != 0 && place.depot() == context.group()) {
+            return state.agent(sender);
+        }
         boolean byHome = byHome(sender, place, receiver.ended);
         int group = byHome ? context.topology().homeOf(sender.toString()) : place.depot();
-        start(
+        context.send(
                 group,
                 writer.askMark(sender, byHome ? 0 : place.incarnation(), receiver.name(ownName), receiver.incarnation));
+        return null;
     }
 
     /** {@code distrustHint} prefers the home, if that is in reach. */

@@ -17,7 +17,7 @@ public final class Sweeper {
 
     private final GroupContext<DepotRecord> context;
     private final DepotState state;
-    private final Router router;
+    private final Mailroom mailroom;
     private final Consumer<Resident> onSweptClean;
     private final ArrayDeque<Resident> round = new ArrayDeque<>();
     private final ArrayDeque<Question> questions = new ArrayDeque<>();
@@ -28,10 +28,10 @@ public final class Sweeper {
 
     /** {@code onSweptClean} hears, once a round, of each ended agent that has no lanes left. */
     public Sweeper(
-            GroupContext<DepotRecord> context, DepotState state, Router router, Consumer<Resident> onSweptClean) {
+            GroupContext<DepotRecord> context, DepotState state, Mailroom mailroom, Consumer<Resident> onSweptClean) {
         this.context = context;
         this.state = state;
-        this.router = router;
+        this.mailroom = mailroom;
         this.onSweptClean = onSweptClean;
         this.nextRound = context.env().nanos();
     }
@@ -64,7 +64,7 @@ public final class Sweeper {
     private void ask(Resident agent, Name sender) {
         if (budget > 0) {
             budget--;
-            router.askMark(agent, sender);
+            mailroom.sweep(agent, sender);
         } else {
             questions.add(new Question(agent, sender.toString()));
         }
