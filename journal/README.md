@@ -50,6 +50,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Checking from outside, under overload](checking-overload.md) |
 | | [The outside check of 0.2.0](verification-0.2.0.md) |
 | | [Timers under a jumped clock](jumped-timers.md) |
+| | [Checks side by side](parallel-checks.md) |
 | **The product** | [Bundles](bundles.md) |
 | | [Values that come back as written](values.md) |
 | | [Connectors](connectors.md) |
