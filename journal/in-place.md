@@ -67,7 +67,7 @@ settled figure was not measured. A restart may read up to 2.7 times as much.
 
 - **All of an agent in one arena.** A prototype replayed in 0.27 of the time, against about 0.65 here. It had names of 8 bytes and no
   caps, health or memory budget, and the leader needs an object for each agent anyway. Most of what is left is still waiting for memory:
-  reading ahead is about a third of applying. That arena is where the next large gain lies.
+  reading ahead is about a third of applying. It was [built later](flat-agents.md), and gained less than this suggests.
 - **Acknowledgments and settlements in runs.** A run would save one byte of seven. The cost is the visit to the sender, which stays.
 - **No copies between links.** What the servers still allocate is mostly one payload copied six or seven times: the turn, three log
   entries, and the mail's way between leaders.
