@@ -42,6 +42,8 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [The transport](transport.md) |
 | | [Large frames on narrow lines](fragments.md) |
 | | [A server's wake-ups](wake-ups.md) |
+| | [A leader's pace](leader-pace.md) |
+| | [Moving bytes](moving-bytes.md) |
 | | [The disk as a roof](disk-roof.md) |
 | | [Scale](scale.md) |
 | | [The figures of 0.2.0](figures-0.2.0.md) |

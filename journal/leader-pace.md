@@ -53,7 +53,16 @@ Cutting batches and reading links are paced apart (`group/BatchPace`).
 The price is a quarter more CPU on lightly loaded servers. The unpaced exchange's gain did not repeat, so it keeps its pace. Batches 0.5 ms apart would
 sync more often, and `--tuning batchMicros=500` gives them.
 
-FINAL
+Beside 0.2.0, with other changes to hosts and depots, in alternating runs of 14 to 16 s. Each row is a pair, and each figure a median second's.
+
+| p50, p99; servers' and hosts' cores | Load average | 0.2.0 | Now |
+|---|---|---|---|
+| Sparse | 34, then 92 | 10.3, 16.8; 2.2, 1.9 | 4.7, 13.4; 2.4, 1.1 |
+| Sparse | 108, then 83 | 12.5, 23.2; 2.0, 1.6 | 4.5, 11.4; 2.8, 1.1 |
+| 12 hosts at 80 messages a second | 34, then 30 | 4.7, 8.2; 1.6, 0.6 | 2.8, 5.8; 1.9, 0.4 |
+| Chains | 75, then 64 | 17.2, 47.9; 3.6, 1.2 | 8.8, 16.9; 3.1, 0.9 |
+
+Over its whole run, the first pair's p99 was 18 for 0.2.0 and 48 for the new code. On a busy machine 0.2.0 stretches its pace, which saves it CPU and flatters the new latencies.
 
 ## Disk bytes at a light load
 

@@ -18,8 +18,8 @@ All figures are from 8 cores of a 32-core virtual machine whose load average was
 | Copying 16 KiB | 0.10 |
 
 By arithmetic, a message of `chains.toml` puts about 1.7 KB through TLS and 1.1 KB through the checksum. That is 0.4 µs, and ten copies of it all are 0.1 more.
-So bytes are cheap, and no other cipher library could gain much. What costs is each packet, sync and wake-up. A commit takes about 13 of those
-last, and on this machine a third of the kernel's time is spent switching threads.
+So bytes are cheap, and no other cipher library could gain much. What costs is each packet, sync and wake-up. By the code, a commit wakes threads about 13 times.
+On this machine a third of the kernel's time goes to switching between them.
 
 ## The changes
 

@@ -40,7 +40,7 @@ with it had the worse p99, so its price was also measured on the log's simulated
 
 ## The choice
 
-Homes share the exchange's thread, a leader's pace follows its uncommitted entries, and spare followers get bundles.
+Homes share the exchange's thread, a leader's pace follows its uncommitted entries, and spare followers get bundles. [A later entry](leader-pace.md) times each alone.
 
 One thread for all was the cheapest by about a fifth, and is `experiments/speed/one-thread.patch`. It caps a server at one core, and a
 fixed share of depots for each thread would put two leaders on one after a failure. It needs members that move between threads with
