@@ -12,13 +12,15 @@ import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.uplink.*;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.*;
+import java.nio.charset.StandardCharsets;
 import java.util.*;
 import java.util.function.*;
 import java.util.random.RandomGenerator;
+import java.util.regex.*;
 
 /**
  * Three depots' leaders under a load like chains.toml, in one thread, with no sockets, TLS or disks. Each entry is also
- * applied by a follower, so the difference is what leading costs. It runs on any build since bd02d13:
+ * applied by a follower, so the difference is what leading costs. It runs on bd02d13 too:
  *
  * <pre>java @PROFILES/common.args @PROFILES/server.args -cp 'LIB/*' Leaders.java [MESSAGES_A_MILLISECOND [AGENTS]]</pre>
  */
@@ -29,6 +31,7 @@ public class Leaders {
     static final Random RANDOM = new Random(1);
     // As bytes, since their records differ between builds.
     static final Frame EMPTY_OFFER = FRAMES.decode(new byte[] {71, 2, 0});
+    static final Pattern NAME = Pattern.compile("a-([0-9]+)");
     static final Frame BEAT = FRAMES.read(new In(new byte[] {70, 0, 2, 0, 0}));
     static final Payload PAYLOAD = new Payload("", new byte[280]);
     static final Map<Integer, Place> GROUPS = new TreeMap<>();
@@ -150,9 +153,9 @@ public class Leaders {
         }
 
         void load(DepotFrame.Load load) {
-            In in = new In(FRAMES.encode(load));
-            in.readByte(); in.readLong(); in.readBoolean(); in.readInt();
-            agents.put(load.attachment(), new long[] {Integer.parseInt(in.readString().substring(2)), 1});
+            Matcher name = NAME.matcher(new String(FRAMES.encode(load), StandardCharsets.ISO_8859_1));
+            name.find();
+            agents.put(load.attachment(), new long[] {Integer.parseInt(name.group(1)), 1});
             attachments.add(load.attachment());
             uplink.send(new HostFrame.Turned(load.attachment(), 1, Input.ARRIVAL, List.of(new Action.Put("0", new byte[64]), timer())));
         }
