@@ -25,6 +25,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [A turn's path through a busy host](host-path.md) |
 | | [The optimising compiler on a small host](host-compiler.md) |
 | | [Applying turns in place](in-place.md) |
+| | [Bytes through a depot's leader](leader-bytes.md) |
 | | [Agents as blocks of bytes](flat-agents.md) |
 | | [Where a message waited](waiting-stages.md) |
 | | [The collector, and a cold process](collector.md) |
