@@ -11,6 +11,7 @@ import dev.hopmail.core.link.FrameReader;
 import dev.hopmail.core.mail.Content;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.route.Rounds;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.wire.WireTypes;
@@ -149,6 +150,10 @@ final class FrameFuzzTest {
             return random.longs(random.nextInt(8)).toArray();
         } else if (type == Slice.class) {
             return Slice.of((byte[]) draw(byte[].class, random));
+        } else if (type == Rounds.class) {
+            Rounds rounds = new Rounds(0);
+            random.longs(random.nextInt(8)).forEach(rounds::add);
+            return rounds;
         } else if (type == Actions.class) {
             List<Action> actions = new ArrayList<>();
             for (int left = random.nextInt(3); left > 0; left--) {
