@@ -85,6 +85,18 @@ the limits cost the depots' own code 3 to 5%, and 60 B a replica. Without them t
 
 The first leader's column never got over its cold start. So the limits are back. This round shows no clear gain from a trap limit of 1, and less inlining with the JVM's own limit was not run in it.
 
+## Where it ended
+
+These runs alternated on 8 cores of a machine whose load was twice its cores.
+
+| | `1e82f36` | 0.2.0 |
+|---|---|---|
+| Power cut | 13.5, 16.9 | 19.6 |
+| Host | 2.5 | 4.6 |
+| Leader: the worst wait at the kill, the restart and the hand-back | 1.3, 0.6, 1.6 | |
+
+The last run was still 2 s behind from its cold start when the kill came. So no target is met on 8 cores, and a power cut is far from halved. The compilers still take about a third of it.
+
 ## What failed
 
 - `CompilerThreadPriority` does nothing on Linux without `ThreadPriorityPolicy=1`, which changes other threads too. It would also slow the quick compiler, and a process
