@@ -46,6 +46,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [A leader's pace](leader-pace.md) |
 | | [Moving bytes](moving-bytes.md) |
 | | [The disk as a roof](disk-roof.md) |
+| | [Fewer depots, or slower paces](depots-and-pace.md) |
 | | [Scale](scale.md) |
 | | [The figures of 0.2.0](figures-0.2.0.md) |
 | | [The fleet before 0.2.0, and beside it](fleet-0.2.0.md) |
