@@ -4,7 +4,7 @@ After [turns were applied in place](in-place.md), each replica still made about 
 kept its log entry alive, so no entry's array could be used again. Each hop promoted the agent's whole state. Applying took 24 to 27%
 of the servers' CPU on `chains.toml`, two fifths of that in reading ahead. A prototype promised 0.4 of that cost.
 
-**The garbage went, and the time hardly fell.** Applying costs about 0.9 of what it did.
+**The garbage went, and the time hardly fell.** A replay takes about 0.9 of what it did. In a live cluster no gain in applying could be told from the noise.
 
 ## The choice
 
@@ -53,7 +53,8 @@ made some of those possible.
 | The collector's share of their CPU | 2.6%; 5.7% | 0.7%; 0.6% |
 | Applying, µs on three replicas | 7.5; 8.3 | 7.7; 7.9 |
 
-On an eighth of `steady.toml`, applying stayed at 23 to 28% of the servers' CPU, and hops' rules at 6 to 8%. Most of what is allocated there is large arrays: snapshots' chunks, and the
+On an eighth of `steady.toml`, applying stayed at 23 to 28% of the servers' CPU, and hops' rules at 6 to 8%. The servers allocated 6,312 B
+a message against 10,018. Most of what is allocated there is large arrays: snapshots' chunks, and the
 copies of an agent of megabytes as it hops.
 
 ## Why it is not the prototype's 0.4

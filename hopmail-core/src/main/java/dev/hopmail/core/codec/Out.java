@@ -70,7 +70,8 @@ public final class Out {
         size += length;
     }
 
-    private void reserve(int more) {
+    /** Makes room for so many more bytes. */
+    public void reserve(int more) {
         if (more > buffer.length - size) {
             buffer = Arrays.copyOf(buffer, Math.max(size + more + 256, buffer.length + buffer.length / 2));
         }

@@ -51,6 +51,8 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
 
     @Override
     public void writeTo(Out out) {
+        // At once, or a large agent would be copied again each time that the buffer grew.
+        out.reserve(agent.memoryBytes);
         NameTables tables = agent.tables();
         out.writeInt(tables.size(agent.values));
         for (int item = tables.first(agent.values); item != ABSENT; item = tables.next(agent.values, item)) {
