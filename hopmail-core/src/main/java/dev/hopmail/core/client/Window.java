@@ -17,7 +17,7 @@ final class Window {
 
     private static final long MOST_BYTES = 16 << 20;
     // A busy client is slow to read its answers, and would take that for a queue at the depot.
-    private static final long LEAST_BYTES = 256L * CALL_BYTES;
+    private static final long LEAST_BYTES = 512L * CALL_BYTES;
 
     private final SequencedMap<String, ArrayDeque<Attempt>> waiting = new LinkedHashMap<>();
     private final LoadWindow limit;
@@ -43,7 +43,7 @@ final class Window {
     /** A post that holds room here has been saved. */
     void saved(Attempt post, long now) {
         long lateMicros = waiting.isEmpty() ? 0 : (post.sentAt - post.startedAt) / 1_000;
-        limit.answeredAfter(now - post.sentAt, bytes > 2 * LEAST_BYTES, lateMicros);
+        limit.answeredAfter(now - post.sentAt, bytes > LEAST_BYTES, lateMicros);
         limit.review(now, LEAST_BYTES, MOST_BYTES);
     }
 

@@ -7,8 +7,8 @@ package dev.hopmail.core.flow;
  * journal/sharing-overload.md.
  */
 public final class LoadWindow {
-    private static final long TARGET_NANOS = 12_000_000;
-    private static final long TARGET_NANOS_PER_DOUBLING = 4_000_000;
+    private static final long TARGET_NANOS = 18_000_000;
+    private static final long TARGET_NANOS_PER_DOUBLING = 3_000_000;
     private static final double GAIN = 0.2;
     // A depot that takes longer than this over little work is slow itself.
     private static final long MOST_JITTER_NANOS = 100_000_000;

@@ -48,9 +48,10 @@ class WindowTest {
         for (int i = 0; i < 80_000; i++) {
             saveOne();
         }
+        // The least window is 51 ms of work, and the target after 8 s is 28 ms more. The largest would be 410 ms.
         assertThat(atDepot.size() * NANOS_PER_POST / 1_000_000)
                 .as("ms of work at the depot")
-                .isBetween(10L, 50L);
+                .isBetween(50L, 90L);
     }
 
     @Test
