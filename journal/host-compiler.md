@@ -44,10 +44,12 @@ The price is that **`sparse.toml`, which ends after 75 s, misses its 0.6**, at a
 Early, at the lowest ordinary priority, should meet the bound as the idle class did. It is `experiments/speed/early-host-compiler.patch`.
 Choosing between the two by hosts to a core would have meant drawing a line between two workloads.
 
+With these flags as the default, on a shared machine, `chase.toml` had a p99 of 186 ms beside the quick compiler's 132. Another run, under far more outside load, had 10,772 ms and three elections.
+
 A host without a start cache keeps to the quick compiler. Gathering its own profiles doubled its cost in the first 20 s, and added half in the next.
 
 When 504 agents converged on one small host (`experiments/bare-host/converge.toml`), even quick-compiled code carried their 9,000 messages a second.
-The longest wait on arrival was 272 ms, and p99 in each later second 6 to 17 ms.
+The longest wait on arrival was 272 ms, and p99 in each later second 6 to 17 ms. With the late compiler and a crowd that stayed for 40 s, on a shared machine, the longest wait was 441 ms, and that host had been optimised within 25 s.
 
 ## Why `chase.toml` had seemed worse than 0.2.0
 

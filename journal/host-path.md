@@ -29,6 +29,7 @@ Spilling is now for handlers that take over 50 µs, twice in a row, in a burst t
 | Allocated, B | 4,403 | 1,902, 2,265 |
 
 The second column includes the [new transport](moving-bytes.md). So the product's own part of `chains.toml` went from 6.6 µs to 4.4, and from about 1,650 B to 950.
+Counting the wall clock on from one reading, and reusing more of the bench's objects, then brought the 1,281 B to 1,099.
 
 ## The roofline
 
