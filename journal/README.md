@@ -40,6 +40,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Links that a server's groups share](shared-links.md) |
 | | [Why a slow machine fell behind](backlog.md) |
 | | [Flow control](flow-control.md) |
+| | [Sharing an overload](sharing-overload.md) |
 | | [The transport](transport.md) |
 | | [Large frames on narrow lines](fragments.md) |
 | | [A server's wake-ups](wake-ups.md) |

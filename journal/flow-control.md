@@ -31,6 +31,8 @@ The two figures of 0.2.0 for `hot-receiver.toml` and `narrow-links.toml` are fro
 
 ## The windows
 
+The timers' window has since [moved to the hosts](sharing-overload.md).
+
 The first version made commands *slower* than 0.2.0 did. These runs are of `overload.toml` with half its burst, and each figure is a run.
 
 | Timers' target, channels' target | Growth | Commands' p99, ms |
