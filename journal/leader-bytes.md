@@ -49,6 +49,7 @@ In whole clusters, the leader's own share of a profile, in single runs:
 |---|---|---|
 | `chains.toml` at 150,000 a second | 4.8 µs, 1,970 B. 3.9 µs in a run that fell behind, with larger batches | 3.9 µs. 81 B after the first step, at 120,000 |
 | An eighth of `steady.toml` | 9.9 µs, 2,120 B | 8.3 µs, 365 B, before neighbours' sweeps |
+| 500,000 strangers at 60,000 a second (`experiments/leader/strangers.toml`) | 9.2 µs, 2,200 B | 10.1 µs, 123 B, at a far higher load average |
 
 ## Why not a third
 
@@ -60,6 +61,7 @@ What might still pay:
 
 - A host could echo its mail's slot, so that a turn needs no visit to its agent before its commit. That visit is about a twelfth of leading.
 - A session could be one cache line, or part of the agent's header.
+- A sweep waits for each agent's lanes and each stranger's hint in turn, which is 1.9 µs a message among strangers. They could be read ahead.
 - A turn's actions are scanned when they arrive and again when they are applied.
 
 ## Not built, and what failed
@@ -67,6 +69,8 @@ What might still pay:
 - **Forwarding as bytes at the homes.** Among 500,000 strangers there were 0.14 lookups a message, and they took under 2% of the servers' CPU.
 - **Mail in batch frames.** A frame for each letter keeps the links' order keys and priorities, and its queueing is about 3% of leading.
 - A pool that kept at most 4,096 spare envelopes made 17% of all allocation under overload. It now drops only those unused for five seconds.
+- Each tick first looked at every slot of the pool for overdue mail. After one burst that took 0.7 µs of the strangers' 10.1. It now looks
+  only at the slots that may be due, which was not timed.
 - Short answers raised the simulated peak from 5,800 to 8,750 a second, since the simulator charges by the frame, and so eased the stories of
   overload. It now charges each answer in such a frame as a frame.
 - With uncommon traps turned off, the harness's leaders and followers both took about a fifth longer ([compilers](compilers.md)).

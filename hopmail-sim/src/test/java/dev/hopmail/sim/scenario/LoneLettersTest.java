@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.sim.world.Fiber;
+import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,6 +43,17 @@ class LoneLettersTest {
         assertThat(sent).hasSize(2);
         assertThat(sent.getLast().prev()).isEqualTo(sent.getFirst().seq());
         assertThat(rig.inspect("s").outbox()).isZero();
+    }
+
+    @Test
+    void oneWhoseHandlerIsSlowIsSavedAndSettledWithoutItsTurn() {
+        rig.allowBlocking();
+        rig.on("first", (_, _) -> Fiber.sleep(World.SECOND));
+        rig.send("s", "one");
+        rig.runSeconds(0.3);
+        assertThat(rig.inspect("s").outbox()).isZero();
+        assertThat(rig.diary("a")).isEmpty();
+        assertThat(rig.awaitDiary("a", 1)).containsExactly("first");
     }
 
     @Test

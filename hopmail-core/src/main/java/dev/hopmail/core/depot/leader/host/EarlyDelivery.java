@@ -15,6 +15,7 @@ import dev.hopmail.core.uplink.TurnBytes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,9 @@ public final class EarlyDelivery {
     /** By slot, the tick at which mail is saved if its turn has not come. Apart from it, so that a tick reads no mail. */
     private long[] dueAt = {};
 
+    /** For each of the next ticks, in a ring, the slots that may be due then. */
+    private final IntArrayList[] byTick = new IntArrayList[OVERLOADED_PATIENCE_TICKS + 1];
+
     private long ticks;
     private int patienceTicks = PATIENCE_TICKS;
 
@@ -46,6 +50,7 @@ public final class EarlyDelivery {
         this.context = context;
         this.state = state;
         this.pool = pool;
+        Arrays.setAll(byTick, _ -> new IntArrayList());
     }
 
     /** Hands over mail that its lane has not saved, or says that it must be logged. {@code byLane} is that lane's verdict. */
@@ -105,6 +110,7 @@ public final class EarlyDelivery {
             dueAt = Arrays.copyOf(dueAt, 2 * mail.slot);
         }
         dueAt[mail.slot] = ticks + patienceTicks;
+        slotsDueAt(ticks + patienceTicks).addInt(mail.slot);
     }
 
     private @Nullable PooledEnvelope first(AgentSession stay) {
@@ -206,11 +212,18 @@ public final class EarlyDelivery {
     public void tick(boolean overloaded) {
         patienceTicks = overloaded ? OVERLOADED_PATIENCE_TICKS : PATIENCE_TICKS;
         ticks++;
-        for (int slot = 0; slot < dueAt.length; slot++) {
+        IntArrayList due = slotsDueAt(ticks);
+        for (int i = 0; i < due.size(); i++) {
+            int slot = due.getInt(i);
             if (dueAt[slot] == ticks) {
                 Resident agent = Objects.requireNonNull(state.attached(pool.get(slot).attachment));
                 saveThrough(AgentSession.of(agent), slot);
             }
         }
+        due.clear();
+    }
+
+    private IntArrayList slotsDueAt(long tick) {
+        return byTick[(int) (tick % byTick.length)];
     }
 }

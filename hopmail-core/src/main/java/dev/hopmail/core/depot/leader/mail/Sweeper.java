@@ -50,6 +50,7 @@ public final class Sweeper {
             nanosPerVisit = roundNanos / Math.max(1, round.size());
         }
         budget = QUESTIONS_PER_TICK;
+        long idleBefore = idleBefore(context);
         while (budget > 0 && !questions.isEmpty()) {
             Question question = questions.remove();
             if (question.agent().session != null) {
@@ -57,7 +58,7 @@ public final class Sweeper {
             }
         }
         for (int visits = 0; visits < visitsPerTick && visitIsDue(now) && budget > 0; visits++) {
-            visit(round.remove());
+            visit(round.remove(), idleBefore);
         }
     }
 
@@ -79,17 +80,17 @@ public final class Sweeper {
     public void landed(Resident agent) {
         boolean crowded = agent.lanes().size() > QUESTIONS_PER_TICK && questions.size() < QUESTIONS_PER_TICK;
         if (crowded || agent.incarnation % 16 == 0) {
-            visit(agent);
+            visit(agent, idleBefore(context));
         }
     }
 
-    private void visit(Resident agent) {
+    private void visit(Resident agent, long idleBefore) {
         if (agent.session == null) {
             return;
         }
         if (agent.ended && agent.lanes().size() == 0) {
             onSweptClean.accept(agent);
         }
-        agent.lanes().forEachIdle(agent.ended ? Long.MAX_VALUE : idleBefore(context), sender -> ask(agent, sender));
+        agent.lanes().forEachIdle(agent.ended ? Long.MAX_VALUE : idleBefore, sender -> ask(agent, sender));
     }
 }
