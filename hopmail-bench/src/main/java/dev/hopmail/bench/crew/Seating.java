@@ -21,10 +21,6 @@ public record Seating(
         @Nullable Path logs,
         boolean listenOnAll,
         boolean orderly) {
-    /** The only participant of a run on one machine. */
-    public static Seating alone(Path work) {
-        return new Seating(0, null, work, null, false, false);
-    }
 
     public InetSocketAddress listenAddress(BenchMachine site, int port) {
         return listenOnAll ? new InetSocketAddress(port) : new InetSocketAddress(site.address(), port);

@@ -19,12 +19,4 @@ public record DeploymentChoices(
         List<String> serverJvm,
         List<String> hostJvm,
         List<String> tuning,
-        boolean untilDrained) {
-    public static final DeploymentChoices DEFAULT =
-            new DeploymentChoices(0, 0, 0, 0, 0, List.of(), List.of(), List.of(), false);
-
-    public DeploymentChoices withDistrictSize(int hosts) {
-        return new DeploymentChoices(
-                hosts, servers, groupSize, homes, homeServers, serverJvm, hostJvm, tuning, untilDrained);
-    }
-}
+        boolean untilDrained) {}

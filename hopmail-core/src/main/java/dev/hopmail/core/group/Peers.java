@@ -90,15 +90,6 @@ public final class Peers {
         return true;
     }
 
-    /** As {@link Link#whenDrained}. With no link, the task runs soon. */
-    public void whenDrained(Peer peer, long bytes, Runnable task) {
-        if (peer.link == null) {
-            env.execute(task);
-        } else {
-            peer.link.whenDrained(bytes, task);
-        }
-    }
-
     public long backlogBytes(Peer peer) {
         return peer.link == null ? 0 : peer.link.backlogBytes();
     }

@@ -405,10 +405,6 @@ public final class Outbox {
         return queue == null ? agent.issued : queue.seq(0) - 1;
     }
 
-    public long mark(String receiver) {
-        return mark(Name.of(receiver));
-    }
-
     public int size() {
         return agent.outboxSize;
     }

@@ -2,7 +2,6 @@ package dev.hopmail.core.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,29 +68,25 @@ class ContainersTest {
     }
 
     @Test
-    void queuesThatShareASlabKeepTheirOwnItems() {
+    void aSlabKeepsEachItemUntilItIsReleased() {
         Random random = new Random(3);
         Slab slab = new Slab();
-        Map<Integer, SlabQueue<Integer>> queues = new HashMap<>();
-        Map<Integer, ArrayDeque<Integer>> models = new HashMap<>();
+        Map<Integer, Integer> numbers = new HashMap<>();
+        Map<Integer, Integer> model = new HashMap<>();
         for (int step = 1; step <= STEPS; step++) {
-            int which = random.nextInt(50);
-            SlabQueue<Integer> queue = queues.computeIfAbsent(which, _ -> new SlabQueue<>(slab));
-            ArrayDeque<Integer> model = models.computeIfAbsent(which, _ -> new ArrayDeque<>());
-            switch (random.nextInt(6)) {
-                case 0 -> assertThat(queue.add(step)).isEqualTo(model.add(step));
-                case 1 -> {
-                    queue.addFirst(step);
-                    model.addFirst(step);
-                }
-                case 2 -> assertThat(queue.remove(model.peekLast())).isEqualTo(model.pollLast() != null);
-                case 3 -> {
-                    queue.clear();
-                    model.clear();
-                }
-                default -> assertThat(queue.poll()).isEqualTo(model.poll());
+            int holder = random.nextInt(500);
+            int number = numbers.getOrDefault(holder, Slab.NONE);
+            if (number != Slab.NONE) {
+                assertThat(slab.get(number)).isEqualTo(model.get(holder));
             }
-            assertThat(List.copyOf(queue)).isEqualTo(List.copyOf(model));
+            if (!adds(random, step)) {
+                numbers.put(holder, slab.release(number));
+            } else if (number == Slab.NONE) {
+                numbers.put(holder, slab.put(step));
+            } else {
+                slab.set(number, step);
+            }
+            model.put(holder, step);
         }
     }
 }

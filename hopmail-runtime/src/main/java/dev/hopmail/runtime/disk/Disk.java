@@ -141,14 +141,7 @@ final class Disk {
         return buffer.flip();
     }
 
-    /** Reads what is on the device, whatever the page cache holds. */
-    ByteBuffer readUncached(Path file, long position, int bytes) throws IOException {
-        try (FileChannel channel = open(file, StandardOpenOption.READ)) {
-            return readBlocks(file, channel, position, bytes);
-        }
-    }
-
-    /** For a channel from {@link #open}. */
+    /** Reads what is on the device, whatever the page cache holds, through a channel from {@link #open}. */
     ByteBuffer readBlocks(Path file, FileChannel channel, long position, int bytes) throws IOException {
         int skipped = (int) (position % BLOCK_BYTES);
         // For a buffer on the heap the JDK would take a native one from its cache, and it leaks unaligned ones.

@@ -118,15 +118,6 @@ public final class Operator {
         ask(new RosterRequest.Drain(hosts, draining));
     }
 
-    /** The progress of every host that is draining. */
-    public DrainProgress drainProgress() {
-        ClusterStatus status = status();
-        return status.drainProgress(status.hosts().stream()
-                .filter(ClusterStatus.Host::draining)
-                .map(ClusterStatus.Host::name)
-                .toList());
-    }
-
     public DrainProgress awaitDrained(List<String> hosts, Duration timeout, Consumer<DrainProgress> progress) {
         // A depot may hear of the drain a moment after the supervisor that answered, so one empty reading is not
         // enough.

@@ -57,10 +57,6 @@ public final class SimNode implements LinkOwner {
         processor.limit(capacity);
     }
 
-    Processor processor() {
-        return processor;
-    }
-
     long queuedBytes() {
         return processor.unreadBytes()
                 + circuits.backlogBytes()
