@@ -68,6 +68,46 @@ class CommandDefaultsTest {
         assertThat(grid.operated).containsExactly("named@host-1", "adopted@host-1", "moved@host-1", "hopped@host-3");
     }
 
+    /** A drain moves the agent from host-1, which is then in service again. Returns where the agent is. */
+    private String displace() {
+        grid.cluster.administrator().drain(List.of("host-1"), true);
+        grid.runSeconds(2);
+        grid.cluster.administrator().drain(List.of("host-1"), false);
+        grid.runSeconds(1);
+        String refuge = grid.host();
+        assertThat(refuge).isNotEqualTo("host-1");
+        return refuge;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {GATEWAY, UNIT})
+    void aCommandBehindAnAdoptionThatWaitsActsAtTheAdoptedHost(String connector) {
+        String refuge = displace();
+        grid.run(turn -> {
+            turn.effect(Effect.of(connector, "breaker-7", "before"));
+            turn.hop(turn.host());
+        });
+        command(connector, "after");
+        grid.runSeconds(10);
+
+        assertThat(grid.operated).containsExactly("before@host-1", "after@" + refuge);
+    }
+
+    @Test
+    void anAdoptionAfterAFailedHopOperatesNothingAtTheLastStop() {
+        String refuge = displace();
+        grid.run(turn -> turn.hop("nowhere"));
+        grid.runSeconds(0.2);
+        grid.run(turn -> {
+            turn.hop(turn.host());
+            turn.effect(Effect.of(UNIT, "breaker-7", "with it"));
+        });
+        command(UNIT, "after");
+        grid.runSeconds(10);
+
+        assertThat(grid.operated).containsExactly("after@" + refuge);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {GATEWAY, UNIT})
     void commandsBehindAHopThatWaitsActAtItsDestination(String connector) {

@@ -16,10 +16,15 @@ final class HopRequestRules {
 
     /** A turn has asked for a hop. */
     static void asked(Rules rules, Resident agent, Input.Kind by) {
-        if (rules.format >= 3 && !agent.wantedHost.equals(agent.host)) {
+        if (rules.format >= 3 && !isSettledAt(agent, agent.wantedHost)) {
             boolean failed = agent.hopRequest != null && agent.hopRequest.failed();
             agent.hopRequest = new HopRequest(agent.wantedHost, by, rules.micros, failed, false);
         }
+    }
+
+    /** A displaced agent's hop to its own host is a real one: until it ends, its copy binds effects to the last stop. */
+    private static boolean isSettledAt(Resident agent, String host) {
+        return host.equals(agent.host) && host.equals(Binding.chosenHost(agent));
     }
 
     /** Before a turn behind a request commits. Says whether it must run again after the hop, and if so fences its copy. */
@@ -28,7 +33,7 @@ final class HopRequestRules {
         List<Action> list = actions.list();
         if (!list.isEmpty()
                 && list.getLast() instanceof Action.Hop hop
-                && hop.host().equals(agent.host)) {
+                && isSettledAt(agent, hop.host())) {
             agent.hopRequest = null;
             return false;
         }
