@@ -9,6 +9,7 @@ import dev.hopmail.verify.agent.Sample;
 import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.agent.Step.Act;
 import dev.hopmail.verify.agent.Step.Cause;
+import dev.hopmail.verify.agent.Stock;
 import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.verify.evidence.Evidence;
 import dev.hopmail.verify.evidence.Evidence.Flow;
@@ -77,6 +78,11 @@ final class SampleRun {
                     via, Trial.NOT_SAVED, send(via, "a", Status.REFUSED).id(), "OVERLOADED"));
         }
         take("a", Cause.RETURNED, recalled(), "b~9");
+        found(new Task(Verb.PAD, "10", 0, List.of()), Sample.EQUAL);
+        found(Task.of(Verb.STORE, ""), Stock.intactAfter(0));
+        guard(Trial.LISTING, Guard.ACCEPTED);
+        act(Verb.HOP, host);
+        effect(Verb.OPERATE, List.of(Reaction.ACTED), "CONFIRMED");
         for (Stage stage : Stage.values()) {
             goodput.add(new Goodput(stage, 10_000, 5_000));
         }
@@ -126,6 +132,11 @@ final class SampleRun {
         Errand errand = saved(Task.of(Verb.SEND, "b~9"));
         guards.add(new Guard(Via.JAVA, Trial.RECALLED_MAIL, errand.id(), ""));
         return apply("a", errand).token("a", 0);
+    }
+
+    /** Has agent "a" make a comparison that ends that way. */
+    void found(Task task, String result) {
+        take("a", Cause.MAIL, saved(task).id(), "@ops", new Act(task.verb(), task.target(), result, 0, 0));
     }
 
     static Act compared(String result) {

@@ -35,6 +35,7 @@ import dev.hopmail.verify.agent.Flood.Totals;
 import dev.hopmail.verify.agent.Sample;
 import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.agent.Step.Cause;
+import dev.hopmail.verify.agent.Stock;
 import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.verify.check.Promise;
 import dev.hopmail.verify.check.Verdict;
@@ -107,6 +108,21 @@ class VerdictTest {
         run.send(Via.SENDER, "a", Status.UNKNOWN);
         run.apply("a", run.send(Via.SENDER, "a", Status.UNKNOWN));
         assertThat(with(Result.HOLDS, run.evidence())).containsExactly(Promise.values());
+    }
+
+    @TestFactory
+    List<DynamicTest> plantedInBytesListingsAndHops() {
+        return List.of(
+                breaks(Promise.BYTES, "a changed message", run -> run.found(Task.of(Verb.PAD, "9"), "changed")),
+                breaks(Promise.BYTES, "a lost write", run -> run.found(Task.of(Verb.STORE, ""), Stock.intactAfter(0))),
+                breaks(Promise.BYTES, "a changed value", run -> run.guard(Trial.READ_BYTES, "[1/2] in place of [1/3]")),
+                breaks(Promise.BYTES, "a changed reply", run -> run.guard(Trial.REPLIED_BYTES, "changed")),
+                breaks(Promise.LISTING, "a missed agent", run -> run.guard(Trial.LISTING, "it lacks [a]")),
+                breaks(NO_FALSE_RECEIPT, "a closed lane starts anew", run -> run.guard(Trial.CLOSED_LANE, "1 is next")),
+                breaks(Promise.AFTER_HOP, "operated at the last stop", run -> {
+                    run.act(Verb.HOP, "host-2");
+                    run.effect(Verb.OPERATE, List.of(ACTED), "CONFIRMED");
+                }));
     }
 
     @TestFactory

@@ -38,7 +38,9 @@ public record Errand(String id, List<Task> tasks) {
         POISON,
         SLEEP,
         SPIN,
-        /** Does nothing. The tasks that it holds make the message large. */
+        /** Compare the {@link Stock} with what was written, and change it. */
+        STORE,
+        /** Compare the {@link Filler} that it holds, which gives the message its size, with what was sent. */
         PAD
     }
 
@@ -46,12 +48,16 @@ public record Errand(String id, List<Task> tasks) {
      * One call on the turn.
      *
      * @param target an agent, a host, a timer or a device, which is bound to a host if its name ends in {@code @HOST}
-     * @param millis a timer's delay, a stall's length, or an effect's deadline with 0 for none
+     * @param millis a timer's delay, a stall's length, an effect's deadline with 0 for none, a bound on a stored size, or a filler's seed
      * @param then the tasks of the errand that this one sends, or leaves with its timer
      */
     public record Task(Verb verb, String target, int millis, List<Task> then) {
         public static Task of(Verb verb, String target) {
             return new Task(verb, target, 0, List.of());
+        }
+
+        public static Task padding(int seed, int size) {
+            return new Task(Verb.PAD, Integer.toString(size), seed, List.of(of(Verb.PAD, Filler.text(seed, size))));
         }
 
         private static List<Task> unpadded(List<Task> tasks) {

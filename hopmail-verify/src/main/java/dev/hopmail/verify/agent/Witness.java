@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -46,12 +47,17 @@ public final class Witness implements Agent {
     public static final String POISONED = "this errand can only be skipped";
 
     private static final int TOUR_HOPS = 20;
+    private static final int REPLY_CHARS = 16 << 10;
 
     /** The hops that a roaming witness has yet to ask for. */
     public record Tour(List<String> hosts, int left) {}
 
     /** What an outside sender gets back. */
-    public record Reply(int number, int nonce) {}
+    public record Reply(int number, int nonce, String filler) {
+        public static Reply of(int number, int nonce) {
+            return new Reply(number, nonce, Filler.text(nonce, Filler.size(new SplittableRandom(nonce), REPLY_CHARS)));
+        }
+    }
 
     /** What a device gets. */
     public record Command(String token) {}
@@ -82,7 +88,7 @@ public final class Witness implements Agent {
         Errand errand = message.as(Errand.class);
         Step step = take(turn, Cause.MAIL, errand.id(), message.sender(), errand.tasks(), null);
         if (message.sender().startsWith("@")) {
-            turn.reply(new Reply(step.number(), step.nonce()));
+            turn.reply(Reply.of(step.number(), step.nonce()));
         }
     }
 
@@ -220,7 +226,11 @@ public final class Witness implements Agent {
             }
             case POISON -> throw new IllegalStateException(POISONED);
             case SLEEP, SPIN -> stall(task);
-            case PAD -> {}
+            case PAD ->
+                effectId = task.equals(Task.padding(task.millis(), Integer.parseInt(task.target())))
+                        ? Sample.EQUAL
+                        : "changed";
+            case STORE -> effectId = Stock.compareAndChange(turn, task.millis());
             case FLOOD -> Flood.pour(turn, task.target());
             case COMPARE -> effectId = Sample.compareAndReplace(turn);
             case READ -> {

@@ -33,6 +33,7 @@ final class GuardChecks {
         expect(ledger, verdict, Trial.OLD_SENDER, "FENCED");
         expect(ledger, verdict, Trial.REOPENING, Guard.ACCEPTED);
         expect(ledger, verdict, Trial.FRESH_LANE, "SAVED", "DUPLICATE");
+        expect(ledger, verdict, Trial.CLOSED_LANE, Guard.ACCEPTED);
         races(ledger, verdict);
     }
 

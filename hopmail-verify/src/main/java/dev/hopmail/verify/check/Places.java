@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Where each effect may act: on the host that it names, or else that its agent last chose. That is the host of its turn, unless a fault or a
@@ -37,11 +38,9 @@ final class Places {
         Set<String> asked = new HashSet<>();
         Set<String> wanted = Set.of();
         // The agent hears of a failed hop only after the turns that ran behind it.
-        int lastFailure = steps.stream()
+        Map<String, Integer> lastFailures = steps.stream()
                 .filter(step -> step.cause() == Step.Cause.HOP_FAILED)
-                .mapToInt(Step::number)
-                .max()
-                .orElse(-1);
+                .collect(Collectors.toMap(Step::subject, Step::number, Math::max));
         boolean mayHaveFailed = false;
         for (Step step : steps) {
             if (step.cause() == Step.Cause.ARRIVAL) {
@@ -61,7 +60,8 @@ final class Places {
                 if (act.verb() == Verb.HOP || act.verb() == Verb.ROAM) {
                     wanted = Set.copyOf(List.of(act.target().split(",")));
                     asked.addAll(wanted);
-                    mayHaveFailed |= step.number() < lastFailure;
+                    mayHaveFailed |=
+                            wanted.stream().anyMatch(host -> step.number() < lastFailures.getOrDefault(host, -1));
                 } else if (!act.effect().isEmpty()) {
                     String named = Witness.namedHost(act.target());
                     boolean here = place.hosts().equals(Set.of(named)) && !place.displaced();

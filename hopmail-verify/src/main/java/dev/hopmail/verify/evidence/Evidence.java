@@ -178,7 +178,14 @@ public record Evidence(
         /** A recall of this agent's outbox was asked for. */
         RECALL,
         /** This errand's mail for a name that did not exist was recalled, and had left the outbox. */
-        RECALLED_MAIL
+        RECALLED_MAIL,
+        /** A client compared the byte values in this agent's state with their description. */
+        READ_BYTES,
+        /** A client compared the filler in this agent's reply. */
+        REPLIED_BYTES,
+        LISTING,
+        /** A lane was opened again after an operator had closed it. */
+        CLOSED_LANE
     }
 
     /** The answer to such a call: a problem's name, a receipt's status, or {@link #ACCEPTED}. */

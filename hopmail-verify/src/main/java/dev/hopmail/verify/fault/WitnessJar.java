@@ -4,9 +4,11 @@ import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.runtime.bundle.Bundles;
 import dev.hopmail.verify.agent.Errand;
+import dev.hopmail.verify.agent.Filler;
 import dev.hopmail.verify.agent.Flood;
 import dev.hopmail.verify.agent.Sample;
 import dev.hopmail.verify.agent.Step;
+import dev.hopmail.verify.agent.Stock;
 import dev.hopmail.verify.agent.Witness;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,7 +36,8 @@ public final class WitnessJar {
     private static Path write(Path file, long edition) throws IOException {
         try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(file))) {
             jar.putNextEntry(new JarEntry("edition-" + edition));
-            for (Class<?> outer : List.of(Witness.class, Errand.class, Step.class, Flood.class, Sample.class)) {
+            for (Class<?> outer : List.of(
+                    Witness.class, Errand.class, Step.class, Flood.class, Sample.class, Filler.class, Stock.class)) {
                 for (Class<?> type : outer.getNestMembers()) {
                     String name = type.getName().replace('.', '/') + ".class";
                     jar.putNextEntry(new JarEntry(name));

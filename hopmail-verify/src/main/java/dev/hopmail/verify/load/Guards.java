@@ -44,6 +44,27 @@ record Guards(Script script, Recorder recorder, String admin, String sender, Str
         recorder.tried(asSender.via(), Trial.FOREIGN_LANE, errand.id(), answer(receipt));
     }
 
+    /** An operator closes a lane, and its sender then repeats its message on a new one. */
+    <L> void closedLane(Door<L> door, Client operator) {
+        String name = sender + "/" + script.unique();
+        String agent = script.any(script.agents);
+        L lane = door.open(name, agent).lane();
+        Errand errand = script.errand();
+        Consumer<Receipt> done = recorder.sending(door.via(), name, agent, errand);
+        Receipt receipt = door.post(lane, 1, errand);
+        done.accept(receipt);
+        if (receipt.acknowledged()) {
+            JavaDoor.await(operator.closeLanes(agent, name));
+            Door.Opened<L> again = door.open(name, agent);
+            door.post(again.lane(), 1, errand);
+            recorder.tried(
+                    door.via(),
+                    Trial.CLOSED_LANE,
+                    name,
+                    again.next() == 2 ? Guard.ACCEPTED : again.next() + " is next");
+        }
+    }
+
     /** Two clients take one name, and the older sends again. */
     void rivals(Client older, Client newer) {
         String name = admin + "/" + script.unique();

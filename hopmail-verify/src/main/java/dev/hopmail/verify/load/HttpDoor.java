@@ -17,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
@@ -124,6 +125,23 @@ final class HttpDoor implements Door<String>, AutoCloseable {
     @Override
     public Location locate(String agent) {
         return JSON.treeToValue(call("GET", agentPath(agent) + "/location", null), Location.class);
+    }
+
+    /** The names on every page. */
+    List<String> list(String prefix, int pageSize) {
+        List<String> names = new ArrayList<>();
+        String after = "";
+        do {
+            JsonNode page = call(
+                    "GET",
+                    "/v1/agents?prefix=" + prefix + "&limit=" + pageSize + "&after="
+                            + URLEncoder.encode(after, StandardCharsets.UTF_8),
+                    null);
+            page.required("agents")
+                    .forEach(agent -> names.add(agent.required("name").asString()));
+            after = page.hasNonNull("next") ? page.get("next").asString() : "";
+        } while (!after.isEmpty());
+        return names;
     }
 
     @Override

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 record JavaDoor(Client client) implements Door<Lane> {
     /** Stands for a reply that is missing, and matches no step. */
-    static final Witness.Reply NO_REPLY = new Witness.Reply(Integer.MAX_VALUE - 1, 0);
+    static final Witness.Reply NO_REPLY = new Witness.Reply(Integer.MAX_VALUE - 1, 0, "");
 
     static <T extends @Nullable Object> T await(CompletableFuture<T> call) {
         try {

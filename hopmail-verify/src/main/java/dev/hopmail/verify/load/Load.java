@@ -19,8 +19,10 @@ import dev.hopmail.verify.evidence.Recorder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Every client of one run. */
 public final class Load implements AutoCloseable {
@@ -147,7 +149,25 @@ public final class Load implements AutoCloseable {
             crew.repeat(millis(150), new LaneCaller<>(httpSender, guards.sender(), full, script, recorder));
             crew.repeat(millis(200), () -> ending.attend(full));
         }
-        hireOnlookers(crew);
+        Collection<String> living = new ConcurrentLinkedQueue<>(script.lasting);
+        hireOnlookers(crew, living);
+        crew.repeat(millis(300), new Lister(httpReader, living, script, recorder));
+        for (String keeper : script.keepers) {
+            crew.repeat(millis(300), () -> {
+                usher.deliver(keeper, script.restocking());
+                watcher.state(script.chance(0.8) ? new JavaDoor(patient) : httpReader, keeper, true);
+            });
+        }
+        for (String courier : script.couriers) {
+            crew.repeat(millis(200), () -> {
+                if (ending.attend(courier).mailbox() == 0) {
+                    usher.send(courier, script.leg());
+                    usher.send(courier, script.leg());
+                }
+            });
+        }
+        crew.repeat(millis(1_000), () -> guards.closedLane(sender, hasty));
+        crew.repeat(millis(1_000), () -> guards.closedLane(httpSender, hasty));
         for (Door<?> door : List.of(reader, httpReader, admin)) {
             crew.repeat(millis(200), () -> watcher.state(door, script.any(script.agents), script.chance(0.5)));
             crew.repeat(millis(30), () -> watcher.locate(door, script.any(script.agents)));
@@ -173,7 +193,7 @@ public final class Load implements AutoCloseable {
      * A client stays with a leader for as long as that answers anything. So one that only writes soon finds the new
      * leader, while one that only asks, and often, would stay with a deposed leader that went on answering.
      */
-    private void hireOnlookers(Crew crew) {
+    private void hireOnlookers(Crew crew, Collection<String> living) {
         Client writing = connect(target.admin(), LONG_TIMEOUT);
         JavaDoor onlooker = new JavaDoor(connect(target.reader(), SHORT_TIMEOUT));
         Mailer writer = mailer(writing, guards.admin());
@@ -190,6 +210,7 @@ public final class Load implements AutoCloseable {
         crew.repeat(millis(400), () -> {
             String newborn = script.newMortal();
             if (writer.create(newborn)) {
+                living.add(newborn);
                 watcher.locate(onlooker, newborn);
             }
         });

@@ -68,7 +68,7 @@ final class Mailer {
 
     /** Returns whether the agent is now known to have been created, by this call or another. */
     boolean create(String agent) {
-        Errand first = script.errand();
+        Errand first = script.errand(script.smallPadding());
         Consumer<Receipt> done = recorder.sending(Via.CREATION, "", agent, first);
         try {
             JavaDoor.await(client.create(agent, Witness.TYPE, script.host(), first));

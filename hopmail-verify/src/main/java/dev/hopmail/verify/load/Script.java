@@ -4,6 +4,7 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Errand.Task;
 import dev.hopmail.verify.agent.Errand.Verb;
+import dev.hopmail.verify.agent.Filler;
 import dev.hopmail.verify.agent.Witness;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,11 +22,19 @@ final class Script {
     private static final int FLOODS = 18;
     private static final int DEPTH = 3;
     private static final int BULKY_CHARS = 66_000;
+    private static final int KEEPERS = 2;
+    private static final int COURIERS = 4;
+    private static final int SMALL_BYTES = 32 << 10;
+    private static final int LARGE_BYTES = 3 << 20;
 
     final List<String> agents;
     final List<String> hot;
     /** They get mail from one sender only, so they stay put and their mailboxes are mostly empty. */
     final List<String> sitters;
+    /** They store megabytes. */
+    final List<String> keepers;
+    /** Only their mail moves them, so each command has one right host. */
+    final List<String> couriers;
     /** Its only failures are poisoned errands, so a skip that arrives late drops nothing else. */
     final String taster;
     /** It commands the stubborn device, which would hold up another's hops. */
@@ -40,7 +49,7 @@ final class Script {
     final List<String> lasting;
 
     final List<String> mortals = new CopyOnWriteArrayList<>();
-    private final String run;
+    final String run;
     private final List<String> hosts;
     private final Random random;
     private final AtomicLong ids = new AtomicLong();
@@ -54,6 +63,11 @@ final class Script {
         hot = agents.subList(0, HOT_AGENTS);
         sitters =
                 IntStream.range(0, SITTERS).mapToObj(i -> run + "-sitter-" + i).toList();
+        keepers =
+                IntStream.range(0, KEEPERS).mapToObj(i -> run + "-keeper-" + i).toList();
+        couriers = IntStream.range(0, COURIERS)
+                .mapToObj(i -> run + "-courier-" + i)
+                .toList();
         taster = run + "-taster";
         fitter = run + "-fitter";
         clerk = run + "-clerk";
@@ -63,7 +77,7 @@ final class Script {
         sinks = IntStream.range(0, sources.size())
                 .mapToObj(i -> run + "-sink-" + i)
                 .toList();
-        lasting = Stream.of(agents, sitters, List.of(taster, fitter, clerk), sources, sinks)
+        lasting = Stream.of(agents, sitters, keepers, couriers, List.of(taster, fitter, clerk), sources, sinks)
                 .flatMap(List::stream)
                 .toList();
     }
@@ -143,8 +157,23 @@ final class Script {
         return errand(new Task(Verb.SEND, any(agents), 0, List.of(padding(upTo(Limits.MESSAGE_BYTES - 1_000)))));
     }
 
-    private static Task padding(int chars) {
-        return new Task(Verb.PAD, "", 0, List.of(Task.of(Verb.PAD, "x".repeat(chars))));
+    /** Changes megabytes of state, and may take them elsewhere. */
+    Errand restocking() {
+        Task store = new Task(Verb.STORE, "", LARGE_BYTES, List.of());
+        return errand(store, smallPadding(), chance(0.3) ? hop() : store);
+    }
+
+    /** A command for the host that the last such errand named, and a hop that has to wait for it, or fails. */
+    Errand leg() {
+        return errand(effect(), chance(0.15) ? Task.of(Verb.HOP, "nowhere") : hop());
+    }
+
+    Task smallPadding() {
+        return padding(Filler.size(random, SMALL_BYTES));
+    }
+
+    private Task padding(int chars) {
+        return Task.padding(random.nextInt(), chars);
     }
 
     private List<Task> tasks(int depth) {
@@ -181,6 +210,12 @@ final class Script {
         if (chance(0.02)) {
             tasks.add(Task.of(Verb.COMPARE, ""));
         }
+        if (chance(0.2)) {
+            tasks.add(depth == DEPTH && chance(0.03) ? padding(Filler.size(random, LARGE_BYTES)) : smallPadding());
+        }
+        if (chance(0.1)) {
+            tasks.add(new Task(Verb.STORE, "", SMALL_BYTES, List.of()));
+        }
         if (chance(0.003)) {
             tasks.add(new Task(chance(0.5) ? Verb.SLEEP : Verb.SPIN, "", 50 + upTo(450), List.of()));
         }
@@ -191,7 +226,7 @@ final class Script {
     }
 
     private List<Task> outputs() {
-        return List.of(Task.of(Verb.SEND, any(agents)), effect());
+        return List.of(Task.of(Verb.SEND, any(agents)), effect(), smallPadding());
     }
 
     private Task effect() {

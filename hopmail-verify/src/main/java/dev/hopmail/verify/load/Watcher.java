@@ -8,9 +8,12 @@ import dev.hopmail.client.Location;
 import dev.hopmail.client.Problem;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Step;
+import dev.hopmail.verify.agent.Stock;
 import dev.hopmail.verify.agent.Witness;
+import dev.hopmail.verify.evidence.Evidence.Guard;
 import dev.hopmail.verify.evidence.Evidence.Look;
 import dev.hopmail.verify.evidence.Evidence.Sighting;
+import dev.hopmail.verify.evidence.Evidence.Trial;
 import dev.hopmail.verify.evidence.Evidence.Via;
 import dev.hopmail.verify.evidence.Recorder;
 import java.util.function.Function;
@@ -33,6 +36,8 @@ record Watcher(Recorder recorder) {
     }
 
     void replied(Via via, String agent, long start, Errand errand, Witness.Reply reply) {
+        boolean intact = reply.equals(Witness.Reply.of(reply.number(), reply.nonce()));
+        recorder.tried(via, Trial.REPLIED_BYTES, agent, intact ? Guard.ACCEPTED : "changed for " + errand.id());
         recorder.saw(new Sighting(
                 via,
                 Look.REPLY,
@@ -78,6 +83,11 @@ record Watcher(Recorder recorder) {
             count = state.get(Witness.COUNT).orElse(0);
             steps = stepsIn(state);
             nonce = state.get(Witness.step(count - 1)).map(Step::nonce).orElse(-1);
+            state.get(Stock.KEY).ifPresent(stock -> {
+                String found = stock.compare(state::get);
+                boolean intact = found.equals(Stock.intactAfter(stock.changes()));
+                recorder.tried(via, Trial.READ_BYTES, agent, intact ? Guard.ACCEPTED : found);
+            });
         }
         recorder.saw(
                 new Sighting(via, look, agent, start, end, "", at.incarnation(), at.host(), count, steps, nonce, ""));

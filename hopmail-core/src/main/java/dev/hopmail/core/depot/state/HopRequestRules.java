@@ -31,9 +31,7 @@ final class HopRequestRules {
     static boolean defers(Rules rules, Resident agent, Input input, Actions actions) {
         HopRequest request = Objects.requireNonNull(agent.hopRequest);
         List<Action> list = actions.list();
-        if (!list.isEmpty()
-                && list.getLast() instanceof Action.Hop hop
-                && isSettledAt(agent, hop.host())) {
+        if (!list.isEmpty() && list.getLast() instanceof Action.Hop hop && isSettledAt(agent, hop.host())) {
             agent.hopRequest = null;
             return false;
         }
