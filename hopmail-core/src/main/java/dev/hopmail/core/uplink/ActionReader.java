@@ -7,9 +7,8 @@ import dev.hopmail.core.mail.Content;
 import dev.hopmail.core.store.Name;
 
 /**
- * Reads encoded actions where they lie, one turn's after another's. The common ones cost no objects.
- * Their layouts are those that {@link Codec} gives
- * their declarations in {@link Action}:
+ * Reads encoded actions where they lie, one turn's after another's. The common ones cost no objects. Their layouts are those
+ * that {@link Codec} gives their declarations in {@link Action}:
  *
  * <pre>
  * put        1, name, data

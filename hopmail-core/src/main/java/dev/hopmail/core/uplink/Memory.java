@@ -134,7 +134,7 @@ public final class Memory implements MemorySizes {
     /** Copies that range into a value. */
     public void patch(String key, int offset, byte[] source, int from, int length) {
         byte[] value = value(key);
-        // A sound host has checked the range. A faulty one must not be able to stop the depot.
+        // The depot ignores a range outside the value, and the two copies must agree.
         if (value != null && offset >= 0 && offset <= value.length - length) {
             System.arraycopy(source, from, value, offset, length);
         }
