@@ -73,6 +73,27 @@ The counts below are of that run. Commit `2cda82b` passed them all too.
 | Servers added | 3,677 | 5,076 |
 | Servers replaced | 6,546 | 9,643 |
 
+## Twenty thousand seeds, for 0.3.0
+
+On commit `d06e631`, after depots came to keep agents as bytes, every seed passed at the first try: 103 simulated hours. Four machines of
+8 cores took 5,000 seeds each, in 251 to 389 s. All 84 rule removals were caught.
+
+| Path | Seeds that took it | Times |
+|---|---|---|
+| Messages applied | 20,000 | 27,976,818 |
+| Saved by their own turn (two commits) | 19,373 | 6,669,002 |
+| Handed to a host, then saved by themselves | 18,297 | 852,435 |
+| Outside mail shown to a host before it was saved | 19,996 | 4,856,979 |
+| Repeats recognised | 19,378 | 2,088,178 |
+| Mail in doubt | 10,040 | 87,599 |
+| Mail probed for | 15,370 | 261,077 |
+| Lanes forgotten | 19,455 | 6,109,344 |
+| Hops between depots | 17,470 | 2,616,144 |
+| Pointers followed | 17,254 | 2,043,936 |
+| Pointers expired | 17,470 | 1,629,215 |
+| Turns fenced | 19,940 | 5,775,452 |
+| Agents recovered from a failed host | 8,210 | 51,860 |
+
 ## A large fleet, before the two-commit path
 
 `./hopmail sim --hosts N` on commit `e6d068b`:
