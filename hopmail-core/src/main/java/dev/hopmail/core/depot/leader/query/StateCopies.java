@@ -28,6 +28,8 @@ public final class StateCopies {
     private static final long FINISHED_NANOS = 1_000_000_000;
     // 64 MiB a second, since copying is done on the leader's thread.
     private static final long NANOS_PER_BYTE = 15;
+    // Readers that are refused together return together, up to 2 s later. Without this only one of them would pass.
+    private static final long BURST_NANOS = 250_000_000;
 
     private static final class Copy {
         final String agent;
@@ -74,7 +76,8 @@ public final class StateCopies {
         if (bytes > room || context.env().nanos() - nextCopyAt < 0) {
             return new ServerAnswer.Refused(Problem.OVERLOADED, "its depot is busy with other large reads");
         }
-        nextCopyAt = context.env().nanos() + bytes * NANOS_PER_BYTE;
+        long now = context.env().nanos();
+        nextCopyAt = now - Math.min(now - nextCopyAt, BURST_NANOS) + bytes * NANOS_PER_BYTE;
         long id = context.env().random().nextLong();
         return offer(id, copies.computeIfAbsent(id, _ -> copy(agent)), location);
     }
