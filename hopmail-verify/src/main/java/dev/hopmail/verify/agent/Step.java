@@ -42,7 +42,7 @@ public record Step(
     /**
      * A task that was done.
      *
-     * @param effect the id that an effect or a read was given, or how a comparison ended, or else empty
+     * @param effect the id that an effect or a read was given, how a comparison ended, the first host of a tour, or else empty
      * @param due when its timer falls due, or its effect's deadline, by its host's clock, in milliseconds since 1970, or else 0
      * @param setAt when that was set, by the machine's clock, which no fault moves and Hopmail does not supply
      */

@@ -217,7 +217,8 @@ public final class Witness implements Agent {
             case ROAM -> {
                 List<String> hosts = List.of(task.target().split(","));
                 turn.set(TOUR, new Tour(hosts, TOUR_HOPS));
-                turn.hop(elsewhere(turn, hosts));
+                effectId = elsewhere(turn, hosts);
+                turn.hop(effectId);
             }
             case THROW -> {
                 if (ThreadLocalRandom.current().nextBoolean()) {

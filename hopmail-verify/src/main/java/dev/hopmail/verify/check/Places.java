@@ -36,7 +36,7 @@ final class Places {
     private static void follow(String agent, List<Step> steps, Set<String> moves, Map<String, Place> places) {
         Place place = new Place(Set.of(), true);
         Set<String> asked = new HashSet<>();
-        Set<String> wanted = Set.of();
+        String wanted = "";
         // The agent hears of a failed hop only after the turns that ran behind it.
         Map<String, Integer> lastFailures = steps.stream()
                 .filter(step -> step.cause() == Step.Cause.HOP_FAILED)
@@ -46,8 +46,8 @@ final class Places {
             if (step.cause() == Step.Cause.ARRIVAL) {
                 if (step.incarnation() == 1 || step.detail().equals(Arrival.Cause.HOPPED.name())) {
                     place = new Place(Set.of(step.host()), false);
-                    asked = new HashSet<>(wanted);
-                    mayHaveFailed &= !wanted.contains(step.host());
+                    asked = new HashSet<>(Set.of(wanted));
+                    mayHaveFailed &= !wanted.equals(step.host());
                 } else if (!place.hosts().isEmpty()) {
                     asked.addAll(place.hosts());
                     asked.addAll(moves);
@@ -58,10 +58,9 @@ final class Places {
             for (int i = 0; i < step.acts().size(); i++) {
                 Step.Act act = step.acts().get(i);
                 if (act.verb() == Verb.HOP || act.verb() == Verb.ROAM) {
-                    wanted = Set.copyOf(List.of(act.target().split(",")));
-                    asked.addAll(wanted);
-                    mayHaveFailed |=
-                            wanted.stream().anyMatch(host -> step.number() < lastFailures.getOrDefault(host, -1));
+                    wanted = act.verb() == Verb.HOP ? act.target() : act.effect();
+                    asked.add(wanted);
+                    mayHaveFailed |= step.number() < lastFailures.getOrDefault(wanted, -1);
                 } else if (!act.effect().isEmpty()) {
                     String named = Witness.namedHost(act.target());
                     boolean here = place.hosts().equals(Set.of(named)) && !place.displaced();
