@@ -94,6 +94,8 @@ On commit `d06e631`, after depots came to keep agents as bytes, every seed passe
 | Turns fenced | 19,940 | 5,775,452 |
 | Agents recovered from a failed host | 8,210 | 51,860 |
 
+A fleet of 5,000 hosts now sends 27.3 frames between servers for each host and second, where `c3f212e` sent 33.1. At 50,000 hosts it is 29.8 against 35.3.
+
 ## A large fleet, before the two-commit path
 
 `./hopmail sim --hosts N` on commit `e6d068b`:
