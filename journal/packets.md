@@ -64,7 +64,7 @@ The product has twice the spread less 3. That is about the last row's wait under
 
 | Change | Before | After |
 |---|---|---|
-| One link for two servers that dialled at once. Most pairs had two, each used one way. Bare acknowledgments for each packet of data between servers, in different runs | 0.35 | 0.28 |
+| One link for two servers that dialled at once. Most pairs had two, each used one way. Bare acknowledgments for each packet of data between servers, in different runs | 0.36 | 0.28 |
 | Pulses and beats wait for another frame. Packets a second on a server's uplinks | 42,700 | 41,100 |
 
 The product has that for pulses only, since a timer for each beat would wake a quiet host more often.
