@@ -80,6 +80,14 @@ not of the product.** The first run with it, which also had cheaper hosts and le
 The WAN's 20 ms is just the margin at which a line counts as slow. So some members found their lines slow while others did not, and 12 leaders stepped down.
 A leader now leaves only for a member whose round trip to a majority is under half of its own. None has stepped down at a WAN's start since.
 
+## At full size
+
+`fleet.toml` on 40 servers then had a flat p99 of 149 ms against [234](fleet-before-gathering.md), and 227 against 4,155 on the WAN. The bare round trip was 6.0 ms against 12.7. That is
+another day's machines and a rebuilt message path too, so gathering's own share is only the table's above. A server passed 3.5 segments a message: 2.0 with hosts and 1.5 with other servers.
+The forwarder was still 0.8 busy, and full at worst, so a longer wait or a cap above 8 ms may gain more. Neither was tried.
+
+The run of `fleet-peak-kill.toml` shared its first 9 measured seconds with small updates of files on its machines.
+
 ## Not built
 
 | Idea | Why not |
