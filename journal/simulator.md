@@ -76,7 +76,7 @@ The counts below are of that run. Commit `2cda82b` passed them all too.
 ## Twenty thousand seeds, for 0.3.0
 
 On commit `d06e631`, after depots came to keep agents as bytes, every seed passed at the first try: 103 simulated hours. Four machines of
-8 cores took 5,000 seeds each, in 251 to 389 s. All 84 rule removals were caught.
+8 cores took 5,000 seeds each, in 251 to 389 s. All 84 rule removals were caught. Commit `78a1798` passed both checks too.
 
 | Path | Seeds that took it | Times |
 |---|---|---|
