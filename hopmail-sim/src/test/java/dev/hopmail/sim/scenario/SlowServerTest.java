@@ -66,13 +66,13 @@ final class SlowServerTest {
         leavesAndReturns(slow, rig.network.lengthen(slow.machine(), 15 * World.MILLI));
     }
 
-    /** The leader's round trips rise by 22 ms, which counts as slow, and that between the others by 18, which does not. */
+    /** The leader's round trips rise by 28 ms, which counts as slow, and that between the others by 18, which does not. */
     @Test
     void linesThatAllGrowLongerDeposeNobody() {
         SimServer leader = rig.leaderOf(depot);
         long terms = terms();
         for (SimServer server : rig.cluster.servers()) {
-            rig.network.lengthen(server.machine(), (server.equals(leader) ? 6_500 : 4_500) * World.MICRO);
+            rig.network.lengthen(server.machine(), (server.equals(leader) ? 9_500 : 4_500) * World.MICRO);
         }
         rig.runSeconds(20);
         assertThat(terms()).isEqualTo(terms);
