@@ -110,6 +110,20 @@ class VerdictTest {
         assertThat(with(Result.HOLDS, run.evidence())).containsExactly(Promise.values());
     }
 
+    @Test
+    void aLateCommandForAnotherHostsDeviceIsNotAheadOfOneHere() {
+        SampleRun run = new SampleRun();
+        Asked there = run.ask(Verb.OPERATE, "breaker", 0);
+        Asked here = run.ask(Verb.OPERATE, "breaker", run.millis + 100);
+        run.attempt(here, ACTED);
+        run.end(here, "CONFIRMED");
+        run.millis += 10_000;
+        run.host = "host-2";
+        run.attempt(there, ACTED);
+        run.end(there, "CONFIRMED");
+        assertThat(with(Result.HOLDS, run.evidence())).contains(DEADLINES);
+    }
+
     @TestFactory
     List<DynamicTest> plantedInBytesListingsAndHops() {
         return List.of(

@@ -21,17 +21,18 @@ final class DeadlineChecks {
 
     static void check(Ledger ledger, Verdict verdict) {
         verdict.needs("attempts in time", "expired", Trial.WITHDRAWAL);
+        // By host too, since the same name is another device at each.
         Map<List<Object>, Long> queueFreeSince = new HashMap<>();
         Map<String, Output> byId = new HashMap<>();
         for (Output effect : ledger.outputs.values()) {
             if (effect.isForDevice()) {
                 byId.put(effect.act().effect(), effect);
-                attempts(ledger, verdict, effect, queueFreeSince.getOrDefault(effect.queue(), 0L));
+                attempts(ledger, verdict, effect, queueFreeSince);
                 expiry(ledger, verdict, effect);
                 if (ledger.endedAs(effect, Status.CONFIRMED)
                         && !ledger.attempts(effect).isEmpty()) {
-                    queueFreeSince.put(
-                            effect.queue(), ledger.attempts(effect).getFirst().millis());
+                    Operation first = ledger.attempts(effect).getFirst();
+                    queueFreeSince.put(List.of(effect.queue(), first.host()), first.millis());
                 }
             }
         }
@@ -49,13 +50,16 @@ final class DeadlineChecks {
         }
     }
 
-    private static void attempts(Ledger ledger, Verdict verdict, Output effect, long queueFreeSince) {
+    private static void attempts(
+            Ledger ledger, Verdict verdict, Output effect, Map<List<Object>, Long> queueFreeSince) {
         long due = effect.act().due();
         Map<Long, Long> lastByIncarnation = new HashMap<>();
         for (Operation attempt : ledger.attempts(effect)) {
             verdict.require(attempt.deadline() == due, () -> "the deadline of " + effect + " is not in " + attempt);
             long earliestStart = Math.max(
-                    Math.max(effect.act().setAt(), queueFreeSince),
+                    Math.max(
+                            effect.act().setAt(),
+                            queueFreeSince.getOrDefault(List.of(effect.queue(), attempt.host()), 0L)),
                     lastByIncarnation.getOrDefault(attempt.incarnation(), 0L));
             lastByIncarnation.put(attempt.incarnation(), attempt.millis());
             if (due != 0 && clocksWereRight(ledger, effect.act().setAt(), attempt.millis())) {
