@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Where each effect may act: on the host that it names, or else that its agent last chose. That is the host of its turn, unless a fault or a
@@ -60,7 +61,9 @@ final class Places {
                 if (act.verb() == Verb.HOP || act.verb() == Verb.ROAM) {
                     wanted = act.verb() == Verb.HOP ? act.target() : act.effect();
                     asked.add(wanted);
-                    mayHaveFailed |= step.number() < lastFailures.getOrDefault(wanted, -1);
+                    // An operator's move takes a waiting hop's place, and fails under its own host's name.
+                    mayHaveFailed |= Stream.concat(Stream.of(wanted), moves.stream())
+                            .anyMatch(host -> step.number() < lastFailures.getOrDefault(host, -1));
                 } else if (!act.effect().isEmpty()) {
                     String named = Witness.namedHost(act.target());
                     boolean here = place.hosts().equals(Set.of(named)) && !place.displaced();
