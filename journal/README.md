@@ -56,6 +56,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | **Checking** | [The simulator](simulator.md) |
 | | [Seeing overload in the simulator](finite-capacity.md) |
 | | [Checking from outside, under overload](checking-overload.md) |
+| | [Checking reused memory and the new defaults](checking-reused-memory.md) |
 | | [The outside check of 0.2.0](verification-0.2.0.md) |
 | | [Timers under a jumped clock](jumped-timers.md) |
 | | [Checks side by side](parallel-checks.md) |
