@@ -52,6 +52,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Packets, and waiting for company](packets.md) |
 | | [The fleet before frames gathered](fleet-before-gathering.md) |
 | | [The figures of 0.2.0](figures-0.2.0.md) |
+| | [Figures before the flat message path](figures-before-flat.md) |
 | | [The fleet before 0.2.0, and beside it](fleet-0.2.0.md) |
 | **Checking** | [The simulator](simulator.md) |
 | | [Seeing overload in the simulator](finite-capacity.md) |
