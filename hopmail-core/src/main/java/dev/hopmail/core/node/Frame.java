@@ -3,7 +3,7 @@ package dev.hopmail.core.node;
 /** Anything sent over a {@link Link}. Its kinds are listed in {@code wire/WireTypes}. */
 public interface Frame {
     /** Exchanged when a link starts. */
-    int VERSION = 4;
+    int VERSION = 5;
 
     int MAX_BYTES = 80 << 20;
 
