@@ -17,8 +17,12 @@
     </dependency>
     <dependency>
       <groupId>com.digitalpetri.modbus</groupId>
-      <artifactId>modbus-tcp</artifactId>
+      <artifactId>modbus</artifactId>
       <version>2.1.4</version>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
     </dependency>
   </dependencies>
 </project>

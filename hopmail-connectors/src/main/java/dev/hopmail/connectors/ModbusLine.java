@@ -1,11 +1,12 @@
 package dev.hopmail.connectors;
 
-import com.digitalpetri.modbus.MbapHeader;
-import com.digitalpetri.modbus.ModbusTcpFrame;
-import com.digitalpetri.modbus.tcp.client.NettyTcpClientTransport;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
+import java.io.DataInputStream;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,20 +14,27 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Exchanges one request for one answer with a Modbus TCP unit, blocking.
  *
  * <p>The library's client holds a request back while it reconnects, sends it even after its timeout, and takes an
- * answer from any unit. So this uses only its transport, with a connection for each request.
+ * answer from any unit. So this uses a socket of its own for each request.
  */
 final class ModbusLine {
-    private static final int TRANSACTION = 1;
+    private static final int HEADER_BYTES = 7;
     // So that a dead unit does not cost its neighbours their commands.
     private static final int QUEUE_TIMEOUTS = 4;
-    // Many gateways take only one connection, so all the units behind one address take turns.
-    private static final Map<InetSocketAddress, Semaphore> TURNS = new ConcurrentHashMap<>();
+    private static final Map<InetSocketAddress, Gateway> GATEWAYS = new ConcurrentHashMap<>();
+
+    private static final class Gateway {
+        // Many gateways take only one connection, so all the units behind one address take turns.
+        final Semaphore turn = new Semaphore(1, true);
+        // Some hand a late answer to whichever connection is open, even one of a restarted host.
+        short transaction = (short) ThreadLocalRandom.current().nextInt();
+    }
 
     private final String host;
     private final int port;
@@ -46,14 +54,14 @@ final class ModbusLine {
         if (address.isUnresolved()) {
             throw AttemptException.notSent("not sent: cannot find " + host);
         }
-        Semaphore turn = TURNS.computeIfAbsent(address, _ -> new Semaphore(1, true));
-        if (!acquire(turn, queuedNanos + QUEUE_TIMEOUTS * timeout.toNanos() - System.nanoTime())) {
+        Gateway gateway = GATEWAYS.computeIfAbsent(address, _ -> new Gateway());
+        if (!acquire(gateway.turn, queuedNanos + QUEUE_TIMEOUTS * timeout.toNanos() - System.nanoTime())) {
             throw AttemptException.notSent("not sent: earlier commands kept " + host + " busy for too long");
         }
         try {
-            return exchange(address, request, command);
+            return exchange(address, ++gateway.transaction, request, command);
         } finally {
-            turn.release();
+            gateway.turn.release();
         }
     }
 
@@ -66,46 +74,82 @@ final class ModbusLine {
         }
     }
 
-    private byte[] exchange(InetSocketAddress address, byte[] request, Connector.Command command) {
-        NettyTcpClientTransport transport = NettyTcpClientTransport.create(
-                config -> config.setHostname(address.getAddress().getHostAddress())
-                        .setPort(port)
-                        .setConnectTimeout(timeout)
-                        .setConnectPersistent(false)
-                        .setReconnectLazy(true));
+    private byte[] exchange(InetSocketAddress address, short transaction, byte[] request, Connector.Command command) {
+        Socket socket = new Socket(Proxy.NO_PROXY);
         try {
-            Throwable failure =
-                    transport.connect().handle((_, thrown) -> thrown).join();
-            if (failure != null) {
-                throw AttemptException.notSent(
-                        "not sent: cannot connect to " + host + ":" + port + ": " + failure.getMessage());
-            }
+            connect(socket, address);
             // The unit cannot be told the deadline, so this is the last chance to keep it.
             if (command.lateAt(Instant.now())) {
                 throw AttemptException.notSent("not sent: the line to " + host + " was not free in time");
             }
-            return ask(transport, request);
+            return ask(socket, transaction, request);
         } finally {
-            var _ = transport.disconnect().handle((_, _) -> true).join();
+            close(socket);
         }
     }
 
-    private byte[] ask(NettyTcpClientTransport transport, byte[] request) {
-        CompletableFuture<ModbusTcpFrame> arrival = new CompletableFuture<>();
-        transport.receive(arrival::complete);
-        var _ = transport.send(
-                new ModbusTcpFrame(new MbapHeader(TRANSACTION, 0, request.length + 1, unit), ByteBuffer.wrap(request)));
-        ModbusTcpFrame answer = arrival.completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
-        if (answer == null) {
-            throw AttemptException.uncertain("no answer from unit " + unit + " within " + timeout.toMillis() + " ms");
+    private void connect(Socket socket, InetSocketAddress address) {
+        try {
+            // After an ordinary close, even of a killed process, the kernel would go on resending the request.
+            socket.setSoLinger(true, 0);
+            socket.connect(address, (int) timeout.toMillis());
+        } catch (IOException e) {
+            throw AttemptException.notSent("not sent: cannot connect to " + host + ":" + port + ": " + e.getMessage());
         }
-        MbapHeader header = answer.header();
-        if (header.transactionId() != TRANSACTION || header.protocolId() != 0 || header.unitId() != unit) {
-            throw AttemptException.uncertain("the answer is not unit " + unit + "'s to this request: " + header);
+    }
+
+    private byte[] ask(Socket socket, short transaction, byte[] request) {
+        CompletableFuture<Void> timer =
+                new CompletableFuture<Void>().completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS);
+        var _ = timer.thenRun(() -> close(socket));
+        try {
+            socket.getOutputStream()
+                    .write(ByteBuffer.allocate(HEADER_BYTES + request.length)
+                            .putShort(transaction)
+                            .putShort((short) 0)
+                            .putShort((short) (request.length + 1))
+                            .put((byte) unit)
+                            .put(request)
+                            .array());
+            byte[] answer = answerTo(transaction, new DataInputStream(socket.getInputStream()));
+            if (timer.cancel(false)) {
+                socket.setSoLinger(false, 0);
+            }
+            return answer;
+        } catch (IOException e) {
+            throw AttemptException.uncertain("no answer from unit " + unit
+                    + (timer.isDone() ? " within " + timeout.toMillis() + " ms" : ": " + e));
+        } finally {
+            timer.cancel(false);
         }
-        byte[] bytes = new byte[answer.pdu().remaining()];
-        answer.pdu().get(bytes);
-        return bytes;
+    }
+
+    /** Passes over late answers to earlier requests. */
+    private byte[] answerTo(short transaction, DataInputStream in) throws IOException {
+        while (true) {
+            short answered = in.readShort();
+            int protocol = in.readUnsignedShort();
+            int length = in.readUnsignedShort();
+            int from = in.readUnsignedByte();
+            if (protocol != 0 || length == 0) {
+                throw AttemptException.uncertain("the answer from " + host + " is not Modbus TCP");
+            }
+            byte[] answer = new byte[length - 1];
+            in.readFully(answer);
+            if (answered == transaction) {
+                if (from != unit) {
+                    throw AttemptException.uncertain("the answer is unit " + from + "'s, not unit " + unit + "'s");
+                }
+                return answer;
+            }
+        }
+    }
+
+    private static void close(Socket socket) {
+        try {
+            socket.close();
+        } catch (IOException _) {
+            // Its descriptor is freed all the same.
+        }
     }
 }

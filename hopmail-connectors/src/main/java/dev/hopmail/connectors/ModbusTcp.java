@@ -137,6 +137,9 @@ final class ModbusTcp implements Connector {
     }
 
     private static String text(Command command) {
+        if (command.payload().is(byte[].class)) {
+            throw new IllegalArgumentException(command.device() + " takes no raw bytes");
+        }
         return new String(command.payload().bytes(), StandardCharsets.UTF_8).strip();
     }
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -34,10 +36,6 @@ import tools.jackson.databind.util.RawValue;
 /**
  * Posts each command to one URL, as JSON, with its id as the idempotency key. Reads go to another, so that an
  * endpoint that knows nothing of them can never take one for a command.
- *
- * <p>The JDK's client can repeat a request by itself: after a redirect or a challenge, on an HTTP/2 stream that the
- * peer calls unprocessed, and on a closed connection if {@code jdk.httpclient.enableAllMethodRetry} is set. So this
- * speaks HTTP/1.1, follows nothing, and hands over a body that can be sent only once.
  */
 final class Webhook implements Connector {
     private final URI url;
@@ -46,7 +44,6 @@ final class Webhook implements Connector {
     private final boolean storesIds;
     private final Duration timeout;
     private final Optional<Path> tokenFile;
-    private @Nullable HttpClient pooled;
 
     Webhook(URI url, Settings settings) {
         this.url = url;
@@ -91,13 +88,9 @@ final class Webhook implements Connector {
 
     @Override
     public CompletableFuture<Result> perform(Command command) {
-        // A kept connection may have been closed by the other end. That costs an endpoint that stores ids one retry,
-        // but could cost any other command an unknown outcome, so those get a new connection each time.
-        boolean kept = storesIds && command.deadline() == null;
         try {
-            WebhookAnswer answer = WebhookAnswer.toCommand();
-            return post(url, command, json(command, "command"), kept, answer)
-                    .thenApply(response -> answer.judge(response, storesIds));
+            return post(url, command, json(command, "command"), WebhookAnswer.toCommand())
+                    .thenApply(answer -> answer.judge(storesIds));
         } catch (IllegalArgumentException e) {
             return CompletableFuture.completedFuture(
                     new Result(false, "not sent: the command is not JSON: " + e.getMessage()));
@@ -110,73 +103,36 @@ final class Webhook implements Connector {
             return CompletableFuture.completedFuture(Value.refused("not sent: the connector has no read_url"));
         }
         try {
-            WebhookAnswer answer = WebhookAnswer.toRead();
-            return post(readUrl.get(), query, json(query, "query"), true, answer)
-                    .thenApply(answer::value);
+            return post(readUrl.get(), query, json(query, "query"), WebhookAnswer.toRead())
+                    .thenApply(WebhookAnswer::value);
         } catch (IllegalArgumentException e) {
             return CompletableFuture.completedFuture(
                     Value.refused("not sent: the query is not JSON: " + e.getMessage()));
         }
     }
 
-    private CompletableFuture<HttpResponse<Void>> post(
-            URI to, Command command, byte[] json, boolean kept, WebhookAnswer answer) {
-        SingleUseBody body = new SingleUseBody(json, () -> command.lateAt(Instant.now()));
-        // Asynchronous, since it reads the token.
-        return CompletableFuture.supplyAsync(() -> request(to, command, body), Thread::startVirtualThread)
-                .thenCompose(request -> send(request, kept, answer))
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(explain(failure, to, command, body)));
+    private CompletableFuture<WebhookAnswer> post(URI to, Command command, byte[] json, WebhookAnswer answer) {
+        return new HttpPost(to, timeout, () -> command.lateAt(Instant.now()), answer).send(() -> headers(command), json);
     }
 
-    private CompletableFuture<HttpResponse<Void>> send(HttpRequest request, boolean kept, WebhookAnswer answer) {
-        HttpClient client = kept ? pooled() : newClient();
-        CompletableFuture<HttpResponse<Void>> exchange = client.sendAsync(request, answer.reader());
-        return exchange.copy()
-                .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
-                .whenComplete((_, _) -> {
-                    exchange.cancel(true);
-                    if (!kept) {
-                        client.shutdownNow();
-                    }
-                });
-    }
-
-    private Throwable explain(Throwable failure, URI to, Command command, SingleUseBody body) {
-        if ((couldNotConnect(failure) || command.lateAt(Instant.now())) && body.withhold()) {
-            return AttemptException.notSent("not sent: cannot connect to " + to.getAuthority() + ": "
-                    + Objects.requireNonNullElse(failure.getCause(), failure));
-        }
-        return failure.getCause() instanceof TimeoutException
-                ? AttemptException.uncertain(
-                        "no answer from " + to.getAuthority() + " within " + timeout.toMillis() + " ms")
-                : failure;
-    }
-
-    private static boolean couldNotConnect(Throwable failure) {
-        Throwable cause = failure.getCause();
-        return cause instanceof ConnectException
-                || cause instanceof HttpConnectTimeoutException
-                || cause instanceof SSLHandshakeException;
-    }
-
-    private HttpRequest request(URI to, Command command, SingleUseBody body) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(to)
-                .header("Content-Type", "application/json")
-                .header("Idempotency-Key", '"' + headerText(command.id()) + '"')
-                .header("Hopmail-Agent", headerText(command.agent()))
-                .header("Hopmail-Incarnation", Long.toString(command.incarnation()))
-                .header("Hopmail-Host", headerText(command.host()));
+    private HttpHeaders headers(Command command) {
+        HttpHeaders headers = new DefaultHttpHeaders()
+                .set("Content-Type", "application/json")
+                .set("Idempotency-Key", '"' + headerText(command.id()) + '"')
+                .set("Hopmail-Agent", headerText(command.agent()))
+                .set("Hopmail-Incarnation", Long.toString(command.incarnation()))
+                .set("Hopmail-Host", headerText(command.host()));
         if (command.deadline() != null) {
-            request.header("Hopmail-Deadline", command.deadline().toString());
+            headers.set("Hopmail-Deadline", command.deadline().toString());
         }
         if (command.traceparent() != null) {
-            request.header("traceparent", headerText(command.traceparent()));
+            headers.set("traceparent", headerText(command.traceparent()));
         }
         // Read for each attempt, so that a rotated token needs no restart.
         tokenFile
-                .map(file -> readToken(file, problem -> AttemptException.notSent("not sent: token_file " + problem)))
-                .ifPresent(token -> request.header("Authorization", "Bearer " + token));
-        return request.POST(body).build();
+                .map(file -> readToken(file, problem -> new IllegalStateException("token_file " + problem)))
+                .ifPresent(token -> headers.set("Authorization", "Bearer " + token));
+        return headers;
     }
 
     private static String headerText(String text) {
@@ -198,21 +154,5 @@ final class Webhook implements Connector {
             body.putRawValue(field, new RawValue(JsonText.of(command.payload().bytes())));
         }
         return mapper.writeValueAsBytes(body);
-    }
-
-    // Made on first use, since most hosts never operate anything and a client costs threads.
-    private synchronized HttpClient pooled() {
-        if (pooled == null) {
-            pooled = newClient();
-        }
-        return pooled;
-    }
-
-    private HttpClient newClient() {
-        return HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .followRedirects(HttpClient.Redirect.NEVER)
-                .connectTimeout(timeout.dividedBy(2))
-                .build();
     }
 }

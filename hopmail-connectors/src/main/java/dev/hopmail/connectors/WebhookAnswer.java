@@ -7,8 +7,11 @@ import dev.hopmail.api.Connector;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import java.io.ByteArrayOutputStream;
-import java.net.http.HttpHeaders;
-import java.net.http.HttpResponse;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -30,6 +33,8 @@ final class WebhookAnswer {
     private final ByteArrayOutputStream body = new ByteArrayOutputStream();
     private final int keptBytes;
     private boolean cut;
+    private int status;
+    private HttpHeaders headers = EmptyHttpHeaders.INSTANCE;
 
     private WebhookAnswer(int keptBytes) {
         this.keptBytes = keptBytes;
@@ -43,22 +48,33 @@ final class WebhookAnswer {
         return new WebhookAnswer(Limits.MESSAGE_BYTES);
     }
 
-    HttpResponse.BodyHandler<Void> reader() {
-        return HttpResponse.BodyHandlers.ofByteArrayConsumer(chunk -> chunk.ifPresent(bytes -> {
-            int room = keptBytes - body.size();
-            cut |= bytes.length > room;
-            body.write(bytes, 0, Math.min(bytes.length, room));
-        }));
+    void begin(HttpResponse response) {
+        status = response.status().code();
+        headers = response.headers();
+        body.reset();
+    }
+
+    void add(ByteBuf content) {
+        int taken = Math.min(content.readableBytes(), keptBytes - body.size());
+        cut |= taken < content.readableBytes();
+        body.writeBytes(ByteBufUtil.getBytes(content, content.readerIndex(), taken));
+    }
+
+    /** Whether another answer follows, as after 100 Continue. */
+    boolean interim() {
+        return status / 100 == 1;
+    }
+
+    boolean done() {
+        return DONE.contains(status);
     }
 
     /** Throws {@link AttemptException} unless the answer is a verdict. */
-    Connector.Result judge(HttpResponse<Void> response, boolean storesIds) {
-        int status = response.statusCode();
-
-        if (DONE.contains(status)) {
+    Connector.Result judge(boolean storesIds) {
+        if (done()) {
             return new Connector.Result(true, Limits.shortenDetail(text()));
         }
-        String answer = describe(status);
+        String answer = describe();
         boolean rejected = status / 100 == 4;
         if (storesIds ? VERDICTS.contains(status) : rejected) {
             return new Connector.Result(false, answer);
@@ -67,19 +83,18 @@ final class WebhookAnswer {
         AttemptException failure = rejected && status != STILL_RUNNING
                 ? AttemptException.turnedAway(answer)
                 : AttemptException.uncertain(answer);
-        throw failure.retryAfter(retryAfter(response.headers()));
+        throw failure.retryAfter(retryAfter());
     }
 
     /** Throws {@link AttemptException} if another attempt may do better. */
-    Connector.Value value(HttpResponse<Void> response) {
-        int status = response.statusCode();
+    Connector.Value value() {
         if (NO_SUCH_VALUE.contains(status)) {
-            return Connector.Value.refused(describe(status));
+            return Connector.Value.refused(describe());
         } else if (status != 200) {
-            throw AttemptException.turnedAway(describe(status)).retryAfter(retryAfter(response.headers()));
+            throw AttemptException.turnedAway(describe()).retryAfter(retryAfter());
         } else if (cut) {
             return Connector.Value.refused("the answer is over the limit of " + Limits.MESSAGE_BYTES + " bytes");
-        } else if (!response.headers().firstValue("Content-Type").orElse("").matches("(?i)[^;]*[/+]json\\s*(;.*)?")) {
+        } else if (!headers.get("Content-Type", "").matches("(?i)[^;]*[/+]json\\s*(;.*)?")) {
             return Connector.Value.of(body.toByteArray());
         }
         try {
@@ -94,17 +109,17 @@ final class WebhookAnswer {
         return body.toString(UTF_8).strip() + (cut ? Limits.CUT : "");
     }
 
-    private String describe(int status) {
+    private String describe() {
         return Limits.shortenDetail(("HTTP " + status + " " + text()).strip());
     }
 
-    private static Duration retryAfter(HttpHeaders headers) {
-        String value = headers.firstValue("Retry-After").orElse("").strip();
+    private Duration retryAfter() {
+        String value = headers.get("Retry-After", "").strip();
         if (value.matches("[0-9]{1,18}")) {
             return Duration.ofSeconds(Long.parseLong(value));
         }
         // By the endpoint's own clock, if it gives it.
-        Instant now = headers.firstValue("Date").flatMap(WebhookAnswer::date).orElseGet(Instant::now);
+        Instant now = date(headers.get("Date", "")).orElseGet(Instant::now);
         return date(value).map(until -> Duration.between(now, until)).orElse(Duration.ZERO);
     }
 

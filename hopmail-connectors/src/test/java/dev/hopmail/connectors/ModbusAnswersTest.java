@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -50,10 +51,13 @@ class ModbusAnswersTest {
     void onlyTheWritesOwnAnswerIsBelieved(String answer, String expected) throws IOException {
         CompletableFuture<Connector.Result> result = close(7);
         try (Socket connection = gateway.accept()) {
-            assertThat(connection.getInputStream().readNBytes(REQUEST_BYTES))
-                    .asHexString()
-                    .isEqualTo("0001000000060705000CFF00");
-            connection.getOutputStream().write(HexFormat.of().parseHex(answer.replace(" ", "")));
+            ByteBuffer request = ByteBuffer.wrap(connection.getInputStream().readNBytes(REQUEST_BYTES));
+            assertThat(request.array()).asHexString().endsWith("000000060705000CFF00").hasSize(24);
+            // In the table, 0001 stands for the request's transaction.
+            ByteBuffer bytes = ByteBuffer.wrap(HexFormat.of().parseHex(answer.replace(" ", "")));
+            bytes.putShort(0, (short) (bytes.getShort(0) - 1 + request.getShort(0)));
+            connection.getOutputStream().write(bytes.array());
+            connection.shutdownOutput();
 
             assertThat(result.handle((said, _) -> said == null ? "unknown" : said.confirmed() ? "confirmed" : "refused")
                             .join())
@@ -80,21 +84,66 @@ class ModbusAnswersTest {
         assertThat(second.join().confirmed()).isTrue();
     }
 
+    @Test
+    void aLateAnswerToAnEarlierRequestIsPassedOver() throws IOException {
+        CompletableFuture<Connector.Result> first = close(7);
+        byte[] lateEcho;
+        try (Socket connection = gateway.accept()) {
+            lateEcho = connection.getInputStream().readNBytes(REQUEST_BYTES);
+        }
+        Assertions.assertThatThrownBy(first::join).hasMessageContaining("no answer");
+
+        CompletableFuture<Connector.Result> second = close(7);
+        try (Socket connection = gateway.accept()) {
+            byte[] request = connection.getInputStream().readNBytes(REQUEST_BYTES);
+            connection.getOutputStream().write(ByteBuffer.allocate(21)
+                    .put(lateEcho)
+                    .put(request, 0, 2)
+                    .put(HexFormat.of().parseHex("00000003078502"))
+                    .array());
+
+            assertThat(second.join().confirmed()).isFalse();
+        }
+    }
+
+    @Test
+    void aRequestThatIsGivenUpIsAborted() throws IOException {
+        CompletableFuture<Connector.Result> result = open(7, 2_000).perform(command(true));
+        try (Socket connection = gateway.accept()) {
+            Assertions.assertThatThrownBy(result::join).hasMessageContaining("within 2000 ms");
+
+            Assertions.assertThatThrownBy(connection.getInputStream()::readAllBytes).hasMessage("Connection reset");
+        }
+    }
+
+    @Test
+    void rawBytesAreNeverReadAsDigits() {
+        Connector connector = open(7, 300);
+        Connector.Command digits = new Connector.Command("id", "keeper", 1, "tap", Payload.of(new byte[] {'1', '2'}));
+
+        assertThat(connector.perform(digits).join().detail()).contains("raw bytes");
+        assertThat(connector.read(digits).join().refusal()).contains("raw bytes");
+    }
+
     private static void echo(Socket connection) throws IOException {
         connection.getOutputStream().write(connection.getInputStream().readNBytes(REQUEST_BYTES));
     }
 
     private CompletableFuture<Connector.Result> close(int unit) {
+        return open(unit, 30_000).perform(command(true));
+    }
+
+    private static Connector.Command command(Object value) {
+        return new Connector.Command("id", "keeper", 1, "breaker", Payload.of(value));
+    }
+
+    private Connector open(int unit, int timeoutMillis) {
         return Connectors.open(Map.of(
-                        "rtu.url",
-                        "modbus://127.0.0.1:" + gateway.getLocalPort(),
-                        "rtu.unit",
-                        Integer.toString(unit),
-                        "rtu.timeout_ms",
-                        "30000",
-                        "rtu.coils.breaker",
-                        "12"))
-                .get("rtu")
-                .perform(new Connector.Command("id", "keeper", 1, "breaker", Payload.of(true)));
+                        "rtu.url", "modbus://127.0.0.1:" + gateway.getLocalPort(),
+                        "rtu.unit", Integer.toString(unit),
+                        "rtu.timeout_ms", Integer.toString(timeoutMillis),
+                        "rtu.coils.breaker", "12",
+                        "rtu.registers.tap", "3"))
+                .get("rtu");
     }
 }

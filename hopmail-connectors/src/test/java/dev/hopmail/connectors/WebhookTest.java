@@ -38,11 +38,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class WebhookTest {
-    static {
-        // The worst that a deployment can do: tell the JDK's client to repeat posts.
-        System.setProperty("jdk.httpclient.enableAllMethodRetry", "true");
-    }
-
     record Operate(String position) {}
 
     private record Post(Headers headers, String body) {}

@@ -1,0 +1,118 @@
+package dev.hopmail.connectors;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.Connector;
+import dev.hopmail.api.Payload;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Plays an endpoint byte by byte, to do what no sound server would. */
+@Timeout(60)
+class WebhookBytesTest {
+    private static final Connector.Command TRIP = new Connector.Command("id", "crew", 1, "breaker", Payload.of(true));
+
+    private final ServerSocket endpoint = new ServerSocket(0, 8, InetAddress.ofLiteral("127.0.0.1"));
+
+    WebhookBytesTest() throws IOException {}
+
+    @AfterEach
+    void stopEndpoint() throws IOException {
+        endpoint.close();
+    }
+
+    @Test
+    void aRequestThatIsGivenUpIsAborted() throws IOException {
+        CompletableFuture<Connector.Result> result = open("http", 5_000).perform(TRIP);
+        try (Socket connection = endpoint.accept()) {
+            assertThatThrownBy(result::join).hasMessageContaining("within 5000 ms");
+
+            assertThatThrownBy(connection.getInputStream()::readAllBytes).hasMessage("Connection reset");
+        }
+    }
+
+    @Test
+    void nothingIsSentIfTheHandshakeIsCutShort() throws IOException {
+        Connector connector = open("https", 30_000);
+        for (int i = 0; i < 5; i++) {
+            CompletableFuture<Connector.Result> result = connector.perform(TRIP);
+            try (Socket connection = endpoint.accept()) {
+                assertThat(connection.getInputStream().read(new byte[65_536])).isPositive();
+            }
+
+            assertThatThrownBy(result::join)
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            AttemptException.class,
+                            failure -> assertThat(failure.reach()).isEqualTo(AttemptException.Reach.NOT_SENT));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "204 No Content|Transfer-Encoding: chunked||, confirmed",
+        "204 No Content|Content-Length: 5||, confirmed",
+        "100 Continue||HTTP/1.1 422 No|Content-Length: 0||, refused",
+        "100 Continue||, unknown",
+        "200 OK|Content-Le, unknown"
+    })
+    void onlyAWholeFinalAnswerEndsACommand(String answer, String expected) throws IOException {
+        CompletableFuture<Connector.Result> result = open("http", 30_000).perform(TRIP);
+
+        assertThat(answer(result, answer)
+                        .handle((said, _) -> said == null ? "unknown" : said.confirmed() ? "confirmed" : "refused")
+                        .join())
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Transfer-Encoding: chunked||3|230|0||, 230",
+        "Content-Length: 3||230, 230",
+        "|230, 230",
+        "Content-Length: 3|Transfer-Encoding: chunked||3|230|0||, 230|none",
+        "Content-Length: 3||23, none",
+        "Content-Length: 3|Content-Length: 2||230, none",
+        "Transfer-Encoding: chunked||2|23|, none"
+    })
+    void aReadingIsWholeOrAbsent(String answer, String expected) throws IOException {
+        CompletableFuture<Connector.Value> value = open("http", 30_000).read(TRIP);
+
+        assertThat(answer(value, "200 OK|Content-Type: application/json|" + answer)
+                        .handle((said, _) -> said == null || said.payload() == null
+                                ? "none"
+                                : new String(said.payload().bytes(), US_ASCII))
+                        .join())
+                .matches(expected);
+    }
+
+    /** A bar stands for the end of a line. */
+    private <T> CompletableFuture<T> answer(CompletableFuture<T> attempt, String text) throws IOException {
+        try (Socket connection = endpoint.accept()) {
+            for (int read = 0; read != '}'; read = connection.getInputStream().read()) {
+                assertThat(read).isNotNegative();
+            }
+            connection.getOutputStream().write(("HTTP/1.1 " + text.replace("|", "\r\n")).getBytes(US_ASCII));
+        }
+        return attempt;
+    }
+
+    private Connector open(String scheme, int timeoutMillis) {
+        String url = scheme + "://127.0.0.1:" + endpoint.getLocalPort();
+        return Connectors.open(Map.of(
+                        "hook.url", url, "hook.read_url", url + "/read", "hook.timeout_ms", "" + timeoutMillis))
+                .get("hook");
+    }
+}
