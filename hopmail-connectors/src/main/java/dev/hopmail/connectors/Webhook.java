@@ -1,5 +1,6 @@
 package dev.hopmail.connectors;
 
+import dev.hopmail.api.json.JsonText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hopmail.api.AttemptException;
@@ -151,7 +152,7 @@ final class Webhook implements Connector {
             body.put(field, command.payload().bytes());
         } else {
             // As it was written: a tree would change its numbers.
-            body.putRawValue(field, new RawValue(JsonText.of(command.payload().bytes())));
+            body.putPOJO(field, JsonText.of(command.payload().bytes()));
         }
         return mapper.writeValueAsBytes(body);
     }

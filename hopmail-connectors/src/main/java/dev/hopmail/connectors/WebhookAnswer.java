@@ -1,5 +1,6 @@
 package dev.hopmail.connectors;
 
+import dev.hopmail.api.json.JsonText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hopmail.api.AttemptException;
@@ -99,7 +100,7 @@ final class WebhookAnswer {
         }
         try {
             return Connector.Value.of(
-                    new Payload("Json", JsonText.of(body.toByteArray()).getBytes(UTF_8)));
+                    new Payload("Json", JsonText.of(body.toByteArray()).bytes()));
         } catch (IllegalArgumentException e) {
             return Connector.Value.refused("the answer is not JSON: " + e.getMessage());
         }

@@ -48,6 +48,12 @@ public final class Gateway implements AutoCloseable {
         metrics = new Metrics(members);
         Api api = new Api(door, StatusFeed.of(watcher), metrics::served);
         site = Site.start(Addresses.parse(address), network.credentials().sslContext(), config -> {
+            config.routes.before(context -> {
+                // An HTTP client cannot learn that a server was removed, so the server itself hangs up.
+                if (network.isRevoked(network.credentials().identity())) {
+                    Site.hangUp(context);
+                }
+            });
             api.mount(config.routes);
             mountMonitoring(config.routes);
         });

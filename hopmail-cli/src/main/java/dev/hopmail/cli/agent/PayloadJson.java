@@ -1,5 +1,10 @@
 package dev.hopmail.cli.agent;
 
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.core.JsonParser;
+import dev.hopmail.api.json.CanonicalJson;
+import dev.hopmail.api.json.JsonText;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
@@ -9,23 +14,19 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** JSON as people write it, and stored bytes as JSON. */
 final class PayloadJson {
-    // Decimals are kept as written, so that the agent gets the very number that was typed.
-    private static final JsonMapper MAPPER = JsonMapper.builder()
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-            .build();
-
     private PayloadJson() {}
 
-    /** Checks one JSON value and gives it without spacing, so that a retry from a reformatted file is the same message. */
+    /** Checks one JSON value and gives its one spelling, so that a retry from a reformatted file is the same message. */
     static byte[] compact(byte[] text, String source) {
-        try {
-            JsonNode value = MAPPER.readTree(text);
-            if (value.isMissingNode()) {
+        try (JsonParser parser = JsonMapper.shared().createParser(text)) {
+            if (parser.nextToken() == null) {
                 throw new IllegalArgumentException(source + " is empty; a message without fields is {}");
             }
-            return MAPPER.writeValueAsBytes(value);
+            byte[] value = CanonicalJson.read(parser);
+            if (parser.nextToken() != null) {
+                throw new StreamReadException(parser, "more follows the value");
+            }
+            return value;
         } catch (JacksonException e) {
             var at = e.getLocation();
             String place = at == null ? "" : ", line " + at.getLineNr() + ", column " + at.getColumnNr();
@@ -38,14 +39,9 @@ final class PayloadJson {
     /** The value that the bytes hold, or {@code {"base64": …}} if they are not JSON. */
     static JsonNode of(byte[] stored) {
         try {
-            JsonNode value = MAPPER.readTree(stored);
-            return value.isMissingNode() ? raw(stored) : value;
-        } catch (JacksonException e) {
-            return raw(stored);
+            return JsonNodeFactory.instance.pojoNode(JsonText.of(stored));
+        } catch (IllegalArgumentException notJson) {
+            return JsonNodeFactory.instance.objectNode().put("base64", stored);
         }
-    }
-
-    private static JsonNode raw(byte[] bytes) {
-        return MAPPER.createObjectNode().put("base64", bytes);
     }
 }

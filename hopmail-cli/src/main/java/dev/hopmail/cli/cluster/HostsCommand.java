@@ -48,6 +48,7 @@ public final class HostsCommand {
             if (newDistrict && depot != 0) {
                 throw new IllegalArgumentException("give --depot or --new-district, not both");
             }
+            names.forEach(name -> connection.folder().requireOwnName(new Identity(Identity.Role.HOST, name)));
             String on = machine == null ? before.servers().getFirst().machine() : machine;
             operator.addHosts(
                     names.stream()

@@ -63,6 +63,7 @@ public final class ServersCommand {
                     address == null ? Ports.free(1).getFirst() : address,
                     region.strip(),
                     machine == null ? map.servers().getFirst().machine() : machine);
+            connection.folder().requireOwnName(new Identity(Identity.Role.SERVER, server.name()));
             operator.addServer(server, spare);
             String next = enrol(operator.map(), Identity.Role.SERVER, List.of(server.name()), server.machine());
             output.print(

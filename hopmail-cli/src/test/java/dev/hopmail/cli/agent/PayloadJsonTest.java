@@ -18,7 +18,7 @@ class PayloadJsonTest {
 
         assertThat(PayloadJson.compact(saved, "a.json"))
                 .asString(UTF_8)
-                .isEqualTo("{\"site\":\"Béziers\",\"kv\":11.10000000000000000010}");
+                .isEqualTo("{\"kv\":11.10000000000000000010,\"site\":\"Béziers\"}");
     }
 
     @ParameterizedTest
@@ -33,6 +33,20 @@ class PayloadJsonTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> PayloadJson.compact(text.replace("~", "\r\n").getBytes(UTF_8), "a.json"))
                 .withMessageContainingAll("a.json", cause);
+    }
+
+    @Test
+    void numbersKeepTheirOwnTextBothWays() {
+        String numbers = "[-0.0,-0,1e-7,1.50]";
+
+        assertThat(PayloadJson.compact(numbers.getBytes(UTF_8), "a.json")).asString(UTF_8).isEqualTo(numbers);
+        assertThat(PayloadJson.of(numbers.getBytes(UTF_8))).hasToString(numbers);
+    }
+
+    @Test
+    void theOrderOfKeysDoesNotChangeAMessage() {
+        assertThat(PayloadJson.compact("{\"b\":1,\"a\":2}".getBytes(UTF_8), "a.json"))
+                .isEqualTo(PayloadJson.compact("{\"a\":2,\"b\":1}".getBytes(UTF_8), "a.json"));
     }
 
     @Test

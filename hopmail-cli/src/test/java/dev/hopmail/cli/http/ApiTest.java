@@ -1,5 +1,10 @@
 package dev.hopmail.cli.http;
 
+import dev.hopmail.core.cluster.Names;
+import java.io.InputStreamReader;
+import java.io.BufferedReader;
+import java.nio.charset.StandardCharsets;
+import java.net.Socket;
 import static dev.hopmail.cli.http.Grid.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -269,6 +274,40 @@ class ApiTest {
         admin.post("/v1/revocations", "{'kind':'client','name':'rita'}").expect(204);
         await(() -> reader.get("/v1/status"), seen -> seen.status() == 401);
         reader.get("/metrics").expect(401);
+    }
+
+    @Test
+    void aRoleIsCheckedBeforeTheBodyIsRead() throws Exception {
+        Caller reader = as(Identity.Role.READ, "rolf");
+
+        for (String path : List.of("/v1/lanes", "/v1/agents", "/v1/drain", "/v1/revocations")) {
+            reader.post(path, "not JSON").expect(403, "denied");
+        }
+    }
+
+    @Test
+    void anUploadEndsWhenItsCallerIsRevoked() throws Exception {
+        Caller leaver = as(Identity.Role.ADMIN, "leaver");
+        byte[] body = "{\"name\":\"too-late\",\"type\":\"Meter\"}".getBytes(StandardCharsets.UTF_8);
+        try (Socket upload = Credentials.load(grid.folder.credentials("leaver"))
+                .sslContext()
+                .getSocketFactory()
+                .createSocket(Names.hostOf(grid.gateways().getLast()), Names.portOf(grid.gateways().getLast()))) {
+            upload.getOutputStream()
+                    .write(("POST /v1/agents HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: "
+                                    + body.length + "\r\n\r\n")
+                            .getBytes(StandardCharsets.UTF_8));
+            var answer = new BufferedReader(new InputStreamReader(upload.getInputStream(), StandardCharsets.UTF_8));
+            assertThat(answer.readLine()).contains("100");
+            admin.post("/v1/revocations", "{'kind':'client','name':'leaver'}").expect(204);
+            await(() -> leaver.get("/v1/whoami"), seen -> seen.status() == 401);
+
+            upload.getOutputStream().write(body);
+
+            assertThat(answer.lines().filter(line -> line.startsWith("HTTP")).findFirst())
+                    .hasValue("HTTP/1.1 401 Unauthorized");
+        }
+        admin.get("/v1/agents/too-late").expect(404);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.hopmail.core.call;
 
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -17,7 +18,11 @@ public sealed interface ServerAnswer extends Answer {
 
     /** Fails the caller's future with a {@code HopmailException}. */
     @Tag(2)
-    record Refused(Problem problem, String detail) implements ServerAnswer {}
+    record Refused(Problem problem, String detail) implements ServerAnswer {
+        public static Refused revoked(Identity caller) {
+            return new Refused(Problem.DENIED, "the identity " + caller.name() + " has been revoked");
+        }
+    }
 
     @Tag(3)
     record CurrentMap(ClusterMap map) implements ServerAnswer {}

@@ -1,5 +1,7 @@
 package dev.hopmail.core.cluster;
 
+import dev.hopmail.core.node.Identity;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +19,7 @@ public final class Topology {
     private final List<Integer> homes;
     private final List<Integer> depots;
     private final List<String> revokedServers;
+    private final Set<String> revoked;
 
     public Topology(ClusterMap map) {
         this.map = map;
@@ -29,6 +32,7 @@ public final class Topology {
         homes = ids(ClusterMap.Kind.HOME);
         depots = ids(ClusterMap.Kind.DEPOT);
         revokedServers = map.revokedServers();
+        revoked = Set.copyOf(map.revoked());
     }
 
     private List<Integer> ids(ClusterMap.Kind kind) {
@@ -49,6 +53,10 @@ public final class Topology {
 
     public ClusterMap.@Nullable Host host(String name) {
         return hosts.get(name);
+    }
+
+    public boolean revokes(Identity identity) {
+        return !revoked.isEmpty() && revoked.contains(ClusterMap.revocationOf(identity));
     }
 
     /** The servers of a group, preferred leader first; empty for a group that this map does not know. */

@@ -233,9 +233,11 @@ public final class Member<R> implements Node, GroupContext<R> {
         Identity peer = link.peer();
         Identity caller = peer.role() == Identity.Role.SERVER && call.onBehalfOf() != null ? call.onBehalfOf() : peer;
         Request request = call.request();
-        if (caller.role() != Identity.Role.SERVER && !caller.may(request.needs())) {
-            String detail = caller.name() + " has the role " + caller.role() + ", and this needs " + request.needs();
-            link.send(CallFrame.Return.of(call.id(), new ServerAnswer.Refused(Problem.DENIED, detail)));
+        if (topology.revokes(caller)) {
+            // A gateway that was away may not know yet.
+            link.send(CallFrame.Return.of(call.id(), ServerAnswer.Refused.revoked(caller)));
+        } else if (caller.role() != Identity.Role.SERVER && !caller.may(request.needs())) {
+            link.send(CallFrame.Return.of(call.id(), new ServerAnswer.Refused(Problem.DENIED, caller.lacks(request.needs()))));
         } else if (request instanceof ServerRequest.GetStatus) {
             service.depotStatus(depot -> link.send(CallFrame.Return.of(call.id(), status(depot))));
         } else if (request instanceof ServerRequest.GetEvents) {

@@ -31,6 +31,11 @@ public record Identity(Role role, String name) {
         return role.compareTo(Role.READ) >= 0 && role.compareTo(needed) >= 0;
     }
 
+    /** Why it is refused something that needs that role. */
+    public String lacks(Role needed) {
+        return name + " has the role " + role + ", and this needs " + needed;
+    }
+
     /** A client sends under its own name, or under that name, a slash and anything. */
     public boolean owns(String sender) {
         return sender.equals(name) || sender.startsWith(name + "/");

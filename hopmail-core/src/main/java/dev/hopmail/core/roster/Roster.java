@@ -106,7 +106,13 @@ public final class Roster implements Service<RosterRecord> {
     @Override
     public void call(Link link, long id, Identity caller, Request request) {
         Consumer<Answer> reply = answer -> link.send(CallFrame.Return.of(id, answer));
-        Task task = new Task(caller.name(), decision -> decide(decision, request), reply);
+        Task task = new Task(
+                caller.name(),
+                // Its turn may come just after its caller's revocation, which no server's map shows yet.
+                decision -> state.founded() && state.map().revoked().contains(ClusterMap.revocationOf(caller))
+                        ? constant(ServerAnswer.Refused.revoked(caller))
+                        : decide(decision, request),
+                reply);
         if (request instanceof RosterRequest.RemoveServer || request instanceof RosterRequest.AddHosts) {
             String heir = request instanceof RosterRequest.RemoveServer remove ? remove.heir() : "";
             enqueueOnceHeard(task, heir, context.term(), context.env().nanos());

@@ -41,7 +41,6 @@ public final class ServerSupervisor implements Node {
     private final LineMonitor lines;
     private final long boot;
     private Topology topology;
-    private Set<String> revoked;
     private @Nullable Link gossip;
     private boolean tidied;
     private @Nullable Runnable exit;
@@ -59,7 +58,6 @@ public final class ServerSupervisor implements Node {
         ClusterMap saved = store.load();
         // The saved map wins a tie, so that an edited file cannot reshape a cluster that exists.
         topology = new Topology(saved != null && saved.version() >= seed.version() ? saved : seed);
-        revoked = Set.copyOf(topology.map().revoked());
         roster = new RosterLink(env, server);
         settling = new Settling(env, server, members);
         relays = new Relays(env, roster);
@@ -110,7 +108,6 @@ public final class ServerSupervisor implements Node {
         // Saved first: a member's data must never be newer than the map that explains it.
         store.save(next.map());
         topology = next;
-        revoked = Set.copyOf(next.map().revoked());
         for (ClusterMap.Group group : next.map().groups()) {
             if (!group.runsOn(server) && running.remove(group.id())) {
                 LOG.info("{} has left {}", server, group.label());
@@ -124,7 +121,7 @@ public final class ServerSupervisor implements Node {
                 members.start(group, next);
             }
         }
-        if (revoked.contains(ClusterMap.revocationOf(new Identity(Identity.Role.SERVER, server)))) {
+        if (next.revokes(new Identity(Identity.Role.SERVER, server))) {
             LOG.warn("{} has been removed from the cluster, and can be switched off", server);
         }
     }
@@ -166,9 +163,8 @@ public final class ServerSupervisor implements Node {
                 ? call.onBehalfOf()
                 : link.peer();
         Consumer<Answer> reply = answer -> link.send(CallFrame.Return.of(call.id(), answer));
-        if (revoked.contains(ClusterMap.revocationOf(caller))) {
-            reply.accept(
-                    new ServerAnswer.Refused(Problem.DENIED, "the identity " + caller.name() + " has been revoked"));
+        if (topology.revokes(caller)) {
+            reply.accept(ServerAnswer.Refused.revoked(caller));
             return;
         }
         boolean isHost = caller.role() == Identity.Role.HOST;

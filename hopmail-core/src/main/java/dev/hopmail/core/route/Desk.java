@@ -1,5 +1,6 @@
 package dev.hopmail.core.route;
 
+import dev.hopmail.api.Payload;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Where clients' requests enter a leader, and where their answers leave it. */
 public final class Desk {
+    private static final int SMALL_REPLY_BYTES = 4 << 10;
+
     private final GroupContext<?> context;
     // Random, so that an answer meant for an earlier leader's client reaches nobody.
     private final Map<Link, Long> sessions = new LinkedHashMap<>();
@@ -93,9 +96,14 @@ public final class Desk {
         }
     }
 
-    /** Many reads may be let in before the first is answered, each for a whole state. Their callers ask again. */
+    /** Many reads may be let in before the first is answered, each for megabytes. Their callers ask again. */
     private static boolean mustWaitForRoom(Answer answer) {
-        return answer instanceof AgentAnswer.State;
+        return switch (answer) {
+            case AgentAnswer.State _, AgentAnswer.Diagnosed _, AgentAnswer.Failed _, AgentAnswer.OpenLanes _ -> true;
+            case AgentAnswer.Info info -> !info.info().effects().isEmpty();
+            case AgentAnswer.Replied(Payload reply) -> reply != null && reply.bytes().length > SMALL_REPLY_BYTES;
+            default -> false;
+        };
     }
 
     public void tellClients(CallFrame frame) {

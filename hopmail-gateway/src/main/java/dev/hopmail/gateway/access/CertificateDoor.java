@@ -41,7 +41,7 @@ public final class CertificateDoor implements Door, AutoCloseable {
         }
         Identity caller = Credentials.identityOf(chain[0]);
         // Checked on each request, because a connection or a resumed session outlives its handshake.
-        if (revoked.test(caller) || chain[0].getNotAfter().toInstant().isBefore(Instant.now())) {
+        if (revoked.test(caller) || Credentials.hasExpired(chain[0])) {
             throw unauthenticated("The certificate of " + caller.name() + " has been revoked or has expired.");
         }
         if (!caller.may(Identity.Role.READ)) {

@@ -1,5 +1,6 @@
 package dev.hopmail.gateway.api;
 
+import dev.hopmail.core.store.Footprint;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
@@ -91,13 +92,14 @@ final class AgentRoutes {
 
     private static void state(Call call) {
         boolean base64 = call.queryFlag("base64", false);
-        AgentState state = call.client()
-                .state(call.agent(), call.queryFlag("wait", true), call.share()::cover)
-                .join();
+        AgentState state = call.await(
+                call.client().state(call.agent(), call.queryFlag("wait", true), call.share()::cover),
+                read -> read.values().values().stream()
+                        .mapToLong(value -> Footprint.ITEM + value.length)
+                        .sum());
         Map<String, Value> values = new TreeMap<>();
         state.values().forEach((key, bytes) -> values.put(key, new Value(bytes, base64)));
-        Json.MAPPER.writeValue(
-                call.context().contentType("application/json").outputStream(), new State(state.location(), values));
+        call.answer(new State(state.location(), values));
     }
 
     private static void move(Call call) {

@@ -1,5 +1,6 @@
 package dev.hopmail.gateway.api;
 
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.gateway.access.Door;
 import dev.hopmail.gateway.http.Allowance;
@@ -44,9 +45,12 @@ public final class Api {
         long start = System.nanoTime();
         try {
             Identity caller = door.identify(context);
+            if (!caller.may(route.role())) {
+                throw HttpProblem.of(Problem.DENIED, caller.lacks(route.role()));
+            }
             checkQuery(route, context);
             try (Allowance.Share share = allowance.admit(context, caller.name(), route.bodyBytes())) {
-                route.handler().accept(new Call(context, caller, door.clientFor(caller), share));
+                route.handler().accept(new Call(context, door, caller, door.clientFor(caller), share));
             }
         } catch (RuntimeException failure) {
             HttpProblem problem = HttpProblem.from(failure);

@@ -22,6 +22,7 @@ final class BundleRoutes {
                     HandlerType.POST,
                     "/v1/bundles",
                     List.of("name", "dropTypes"),
+                    Identity.Role.ADMIN,
                     Bundle.MAX_BYTES,
                     false,
                     BundleRoutes::deploy),
@@ -52,16 +53,12 @@ final class BundleRoutes {
     private BundleRoutes() {}
 
     private static void deploy(Call call) {
-        // The roster checks this too, but only after the jar has been opened in this process.
-        if (!call.caller().may(Identity.Role.ADMIN)) {
-            throw HttpProblem.of(Problem.DENIED, "deploying needs the admin role");
-        }
         String name = call.query("name").isEmpty() ? "bundle.jar" : call.query("name");
         boolean dropTypes = call.queryFlag("dropTypes", false);
         try {
             Path jar = Files.createTempFile("hopmail-upload", ".jar");
             try {
-                Files.write(jar, call.share().readBody());
+                Files.write(jar, call.bytes());
                 answer(call, new Bundles(call.client()).deploy(jar, name, dropTypes));
             } finally {
                 Files.delete(jar);

@@ -1,5 +1,7 @@
 package dev.hopmail.gateway.api;
 
+import dev.hopmail.gateway.access.Door;
+import java.util.function.ToLongFunction;
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.node.Identity;
@@ -15,13 +17,27 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated request, with a client that acts as its caller. */
-public record Call(Context context, Identity caller, ClientNode client, Allowance.Share share) {
+public record Call(Context context, Door door, Identity caller, ClientNode client, Allowance.Share share) {
     String agent() {
         return Limits.checkName("an agent's", context.pathParam("agent"));
     }
 
+    /** A body can take any time to arrive, and its caller may be revoked meanwhile. */
+    byte[] bytes() {
+        return share.readBody(() -> door.identify(context));
+    }
+
     Fields body(List<String> known) {
-        return Fields.parse(share.readBody(), known);
+        return Fields.parse(bytes(), known, share::cover);
+    }
+
+    /** Waits for an answer that may be large. One that finds no room is dropped as it arrives, and the request refused. */
+    <T> T await(CompletableFuture<T> answer, ToLongFunction<T> bytes) {
+        return answer.thenApply(arrived -> {
+                    share.cover(bytes.applyAsLong(arrived));
+                    return arrived;
+                })
+                .join();
     }
 
     Fields body(String... known) {

@@ -1,5 +1,6 @@
 package dev.hopmail.gateway.api;
 
+import dev.hopmail.core.store.Footprint;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Diagnosis;
@@ -61,7 +62,11 @@ final class FailureRoutes {
     }
 
     private static void diagnose(Call call) {
-        Diagnosis found = call.client().diagnose(call.agent()).join();
+        Diagnosis found = call.await(
+                call.client().diagnose(call.agent()),
+                diagnosis -> diagnosis.commands().stream()
+                        .mapToLong(command -> Footprint.ITEM + Payloads.bytes(command.content()))
+                        .sum());
         call.answer(new DiagnosisView(
                 found.failure() == null ? null : FailureView.of(found.failure()),
                 found.timers().stream()
@@ -81,9 +86,9 @@ final class FailureRoutes {
     }
 
     private static void read(Call call) {
-        call.answer(FailureView.of(call.client()
-                .failure(call.agent(), call.context().pathParam("id"))
-                .join()));
+        call.answer(FailureView.of(call.await(
+                call.client().failure(call.agent(), call.context().pathParam("id")),
+                failure -> Payloads.bytes(failure.content()))));
     }
 
     private static void retryMany(Call call) {

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** Lanes and the mail in them. There is no way to send without a number, so every send can be retried. */
 final class MailRoutes {
     static final List<Route> ALL = List.of(
-            Route.post("/v1/lanes", MailRoutes::open),
-            Route.delete("/v1/lanes/{lane}", call -> call.finish(call.client().closeLane(lane(call)))),
+            Route.post("/v1/lanes", MailRoutes::open).forSenders(),
+            Route.delete("/v1/lanes/{lane}", call -> call.finish(call.client().closeLane(lane(call)))).forSenders(),
             Route.send(HandlerType.PUT, "/v1/lanes/{lane}/messages/{number}", MailRoutes::send),
             Route.send(HandlerType.POST, "/v1/lanes/{lane}/messages", MailRoutes::sendBatch),
             Route.get("/v1/lanes/{lane}/messages/{number}/reply", MailRoutes::reply));
@@ -97,9 +97,7 @@ final class MailRoutes {
     }
 
     private static void reply(Call call) {
-        call.client()
-                .awaitReply(lane(call), number(call))
-                .join()
+        call.await(call.client().awaitReply(lane(call), number(call)), reply -> Payloads.bytes(reply.orElse(null)))
                 .ifPresentOrElse(
                         reply -> call.answer(Payloads.write(reply)),
                         () -> call.context().status(204));

@@ -1,5 +1,7 @@
 package dev.hopmail.gateway.api;
 
+import org.jspecify.annotations.Nullable;
+import dev.hopmail.api.json.JsonText;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.gateway.http.Fields;
@@ -19,13 +21,10 @@ import tools.jackson.databind.cfg.JsonNodeFeature;
 final class Payloads {
     static final List<String> FIELDS = List.of("kind", "value", "base64");
 
-    /** So that a retry whose JSON is spaced or ordered differently is still a duplicate. */
-    private static final ObjectWriter CANONICAL = Json.MAPPER.writer().with(JsonNodeFeature.WRITE_PROPERTIES_SORTED);
-
     private Payloads() {}
 
     static Payload read(Fields message) {
-        JsonNode value = message.any("value");
+        byte[] value = message.message();
         message.require((value == null) == message.has("base64"), "value", "given, or else base64, but not both");
         Payload payload;
         if (value == null) {
@@ -33,7 +32,7 @@ final class Payloads {
         } else {
             String kind = message.has("kind") ? message.text("kind") : "";
             message.require(!kind.isEmpty(), "kind", "the simple name of the message's class, such as \"Reading\"");
-            payload = new Payload(kind, CANONICAL.writeValueAsBytes(value));
+            payload = new Payload(kind, value);
         }
         try {
             return Limits.checkSize(payload);
@@ -50,6 +49,10 @@ final class Payloads {
         }
     }
 
+    static long bytes(@Nullable Payload payload) {
+        return payload == null ? 0 : payload.bytes().length;
+    }
+
     static Map<String, Object> write(Payload payload) {
         Map<String, Object> message = new LinkedHashMap<>(Map.of("kind", payload.kind()));
         message.putAll(payload.kind().isEmpty() ? raw(payload.bytes()) : value(payload.bytes()));
@@ -57,18 +60,14 @@ final class Payloads {
     }
 
     static Map<String, Object> raw(byte[] bytes) {
-        return Map.of("base64", Base64.getEncoder().encodeToString(bytes));
+        return Map.of("base64", bytes);
     }
 
-    /** State does not record which values are JSON. Each that Hopmail encoded is, and holds no zero byte. */
+    /** State does not record which values are JSON. Each that Hopmail encoded is. */
     static Map<String, Object> value(byte[] bytes) {
-        if (bytes.length > 1 && (bytes[0] == 0 || bytes[1] == 0)) {
-            return raw(bytes);
-        }
         try {
-            JsonNode value = Json.MAPPER.readTree(bytes);
-            return value.isMissingNode() ? raw(bytes) : Map.of("value", value);
-        } catch (JacksonException | NumberFormatException notJson) {
+            return Map.of("value", JsonText.of(bytes));
+        } catch (IllegalArgumentException notJson) {
             return raw(bytes);
         }
     }

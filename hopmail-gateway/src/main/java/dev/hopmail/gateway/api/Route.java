@@ -1,5 +1,6 @@
 package dev.hopmail.gateway.api;
 
+import dev.hopmail.core.node.Identity;
 import io.javalin.http.HandlerType;
 import java.util.List;
 import java.util.function.Consumer;
@@ -8,25 +9,30 @@ import java.util.function.Consumer;
  * One operation of the API.
  *
  * @param query the query parameters that it takes; any other is refused
+ * @param role what is asked of a caller before its body is read; the cluster may ask for more
  * @param sends whether each of its problems must say what became of the mail
  */
 public record Route(
-        HandlerType method, String path, List<String> query, int bodyBytes, boolean sends, Consumer<Call> handler) {
+        HandlerType method, String path, List<String> query, Identity.Role role, int bodyBytes, boolean sends, Consumer<Call> handler) {
     private static final int JSON_BYTES = 8 << 20;
 
     static Route get(String path, Consumer<Call> handler, String... query) {
-        return new Route(HandlerType.GET, path, List.of(query), 0, false, handler);
+        return new Route(HandlerType.GET, path, List.of(query), Identity.Role.READ, 0, false, handler);
     }
 
     static Route post(String path, Consumer<Call> handler) {
-        return new Route(HandlerType.POST, path, List.of(), JSON_BYTES, false, handler);
+        return new Route(HandlerType.POST, path, List.of(), Identity.Role.ADMIN, JSON_BYTES, false, handler);
     }
 
     static Route delete(String path, Consumer<Call> handler, String... query) {
-        return new Route(HandlerType.DELETE, path, List.of(query), 0, false, handler);
+        return new Route(HandlerType.DELETE, path, List.of(query), Identity.Role.ADMIN, 0, false, handler);
     }
 
     static Route send(HandlerType method, String path, Consumer<Call> handler) {
-        return new Route(method, path, List.of(), JSON_BYTES, true, handler);
+        return new Route(method, path, List.of(), Identity.Role.SEND, JSON_BYTES, true, handler);
+    }
+
+    Route forSenders() {
+        return new Route(method, path, query, Identity.Role.SEND, bodyBytes, sends, handler);
     }
 }

@@ -1,5 +1,8 @@
 package dev.hopmail.gateway.http;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import dev.hopmail.client.Problem;
 import io.javalin.http.Context;
 import java.io.ByteArrayOutputStream;
@@ -15,6 +18,8 @@ import java.util.Map;
 public final class Allowance {
     /** Charged even without a body, which allows 4,096 requests at once. */
     private static final int LEAST_BYTES = 32 << 10;
+
+    private static final int PART_BYTES = 8 << 10;
 
     private final long sharedBytes;
     private final Map<String, Long> byCaller = new HashMap<>();
@@ -76,33 +81,38 @@ public final class Allowance {
         }
 
         /** Raises its charge to that much, or refuses the request. */
-        public void cover(long bytes) {
+        public synchronized void cover(long bytes) {
             if (bytes > charge) {
                 change(caller, bytes - charge);
                 charge = bytes;
             }
         }
 
-        public byte[] readBody() {
-            ByteArrayOutputStream body = new ByteArrayOutputStream();
-            byte[] buffer = new byte[8 << 10];
+        /** Runs {@code check} as the body comes in, and again at its end. */
+        public byte[] readBody(Runnable check) {
+            List<byte[]> parts = new ArrayList<>();
+            int size = 0;
             try {
                 InputStream in = context.bodyInputStream();
-                for (int read = in.read(buffer); read >= 0; read = in.read(buffer)) {
-                    if (body.size() + read > limit) {
+                do {
+                    parts.add(in.readNBytes(PART_BYTES));
+                    check.run();
+                    size += parts.getLast().length;
+                    if (size > limit) {
                         throw tooLarge(limit);
                     }
-                    cover((long) body.size() + read);
-                    body.write(buffer, 0, read);
-                }
+                    cover(size);
+                } while (parts.getLast().length == PART_BYTES);
             } catch (IOException e) {
                 throw HttpProblem.invalid("the body did not arrive whole: " + e.getMessage());
             }
-            return body.toByteArray();
+            ByteBuffer body = ByteBuffer.allocate(size);
+            parts.forEach(body::put);
+            return body.array();
         }
 
         @Override
-        public void close() {
+        public synchronized void close() {
             change(caller, -charge);
         }
     }

@@ -1,5 +1,6 @@
 package dev.hopmail.gateway.http;
 
+import java.util.function.LongConsumer;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,34 +30,21 @@ public final class Fields {
     }
 
     public static Fields parse(byte[] body, List<String> known) {
-        try {
-            return new Fields(Json.MAPPER.readTree(body), "", known);
-        } catch (JacksonException e) {
-            TokenStreamLocation at = e.getLocation();
-            String where = at == null || at.getLineNr() < 1
-                    ? ""
-                    : " at line " + at.getLineNr() + ", column " + at.getColumnNr();
-            throw HttpProblem.invalid("the body is not valid JSON" + where + ": " + cause(e));
-        } catch (NumberFormatException e) {
-            throw HttpProblem.invalid("the body has a number that is out of range: " + e.getMessage());
-        }
+        return parse(body, known, _ -> {});
     }
 
-    /** The parser's message, without its advice for Java programmers. */
-    private static String cause(JacksonException e) {
-        return String.valueOf(e.getOriginalMessage())
-                .replaceAll(
-                        "(?s)(: enable `| \\(not recognized as| \\(start marker| \\(for \\w+ starting| found after value).*",
-                        "");
+    /** Tells {@code charge} what the fields take in memory. */
+    public static Fields parse(byte[] body, List<String> known, LongConsumer charge) {
+        return new Fields(BodyReader.read(body, charge), "", known);
     }
 
     public boolean has(String name) {
         return object.hasNonNull(name);
     }
 
-    /** Any value, even JSON's null; Java's null if the field is absent. */
-    public @Nullable JsonNode any(String name) {
-        return object.get(name);
+    /** The JSON of the field {@code value}, even if that is JSON's null; Java's null if the field is absent. */
+    public byte @Nullable [] message() {
+        return object.has(BodyReader.MESSAGE) ? object.get(BodyReader.MESSAGE).binaryValue() : null;
     }
 
     public String text(String name) {

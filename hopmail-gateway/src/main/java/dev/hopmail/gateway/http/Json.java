@@ -1,5 +1,8 @@
 package dev.hopmail.gateway.http;
 
+import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.TokenStreamFactory;
 import io.javalin.http.Context;
 import java.util.Locale;
 import tools.jackson.core.StreamReadFeature;
@@ -7,20 +10,21 @@ import tools.jackson.databind.EnumNamingStrategies;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The API's one way of reading and writing JSON. */
+/** The API's one way of writing JSON. */
 public final class Json {
-    // A message passes through on its way to an agent, so no digit may be rounded and no repeated key dropped.
     public static final JsonMapper MAPPER = JsonMapper.builder()
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .enumNamingStrategy(EnumNamingStrategies.KEBAB_CASE)
             .build();
 
     private Json() {}
 
+    /** Writes the answer out before it returns, so that it is never whole in memory, and is gone when its room is freed. */
     public static void respond(Context context, int status, Object body) {
-        context.status(status).contentType("application/json").result(MAPPER.writeValueAsBytes(body));
+        try {
+            MAPPER.writeValue(context.status(status).contentType("application/json").outputStream(), body);
+        } catch (JacksonIOException _) {
+            // The caller has hung up.
+        }
     }
 
     /** A constant as the API spells it. */

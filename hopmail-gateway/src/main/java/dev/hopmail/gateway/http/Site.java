@@ -1,5 +1,6 @@
 package dev.hopmail.gateway.http;
 
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import dev.hopmail.client.Problem;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
@@ -111,6 +112,15 @@ public final class Site {
         if (origin != null && !origin.equals(context.scheme() + "://" + context.header("Host"))) {
             throw HttpProblem.of(Problem.DENIED, "a page from another origin may not use this API");
         }
+    }
+
+    /** Closes the connection without an answer, and runs no handler. */
+    public static void hangUp(Context context) {
+        ServletContextRequest.getServletContextRequest(context.req())
+                .getConnectionMetaData()
+                .getConnection()
+                .close();
+        context.skipRemainingHandlers();
     }
 
     private static void fail(Exception failure, Context context) {

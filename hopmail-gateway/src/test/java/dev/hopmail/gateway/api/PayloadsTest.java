@@ -1,5 +1,7 @@
 package dev.hopmail.gateway.api;
 
+import java.nio.charset.StandardCharsets;
+import dev.hopmail.gateway.http.Json;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,7 +47,7 @@ class PayloadsTest {
 
     @Test
     void noDigitIsLost() {
-        String numbers = "[9007199254740993,0.10000000000000000001,1.50,123456789012345678901234567890,null]";
+        String numbers = "[-0.0,1e-7,9007199254740993,0.10000000000000000001,1.50,123456789012345678901234567890,null]";
         assertThat(read("{\"kind\":\"N\",\"value\":" + numbers + "}").bytes())
                 .asString(UTF_8)
                 .isEqualTo(numbers);
@@ -88,6 +90,33 @@ class PayloadsTest {
                 .isInstanceOfSatisfying(
                         HttpProblem.class,
                         problem -> assertThat(problem.status()).isEqualTo(413));
+    }
+
+    @Test
+    void noShapeOfBodyMakesALargeTree() {
+        String nested = "[" + "{\"\":{\"\":{}}},".repeat(300_000) + "0]";
+
+        assertThat(read("{\"kind\":\"A\",\"value\":" + nested + "}").bytes()).hasSize(nested.length());
+        assertThatThrownBy(() -> read("{\"kind\":" + nested + "}"))
+                .isInstanceOfSatisfying(
+                        HttpProblem.class,
+                        problem -> assertThat(problem.status()).isEqualTo(413));
+    }
+
+    @Test
+    void storedJsonIsPassedOnAsItIsAndNeverDecoded() {
+        String deep = "[".repeat(500) + "-0.0,1e-7,\"" + "é😀".repeat(5_000) + "\"" + "]".repeat(500);
+
+        assertThat(Json.MAPPER.writeValueAsBytes(Payloads.value(deep.getBytes(UTF_8))))
+                .asString(UTF_8)
+                .isEqualTo("{\"value\":" + deep + "}");
+    }
+
+    @Test
+    void bytesThatAreNotUtf8AreNeverReplaced() {
+        byte[] latin = "{\"kind\":\"A\",\"value\":\"Besançon\"}".getBytes(StandardCharsets.ISO_8859_1);
+
+        assertThatThrownBy(() -> read(latin)).hasMessageContaining("UTF-8");
     }
 
     @Test

@@ -22,12 +22,12 @@ class SiteTest {
     private final Javalin site = Site.start(address(0), null, config -> {
         config.routes.post("/small", context -> {
             try (Allowance.Share share = allowance.admit(context, String.valueOf(context.queryParam("as")), 4)) {
-                context.result(share.readBody());
+                context.result(share.readBody(() -> {}));
             }
         });
         config.routes.post("/held", context -> {
             held.add(allowance.admit(context, "hog", TOTAL_BYTES));
-            held.getLast().readBody();
+            held.getLast().readBody(() -> {});
         });
     });
 

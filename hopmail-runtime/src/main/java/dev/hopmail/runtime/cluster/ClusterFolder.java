@@ -147,10 +147,28 @@ public final class ClusterFolder {
 
     /** The server or host of that name, or else the client that this folder has credentials for. */
     public Identity identity(Topology topology, String name) {
-        if (topology.server(name) != null) {
-            return new Identity(Identity.Role.SERVER, name);
+        if (topology.server(name) == null && topology.host(name) == null) {
+            return identity(name);
         }
-        return topology.host(name) != null ? new Identity(Identity.Role.HOST, name) : identity(name);
+        Identity member = new Identity(topology.server(name) == null ? Identity.Role.HOST : Identity.Role.SERVER, name);
+        if (isAnothers(member) && !topology.revokes(identity(name))) {
+            throw new IllegalArgumentException(name + " names both a client and a member of the cluster; "
+                    + "first run: hopmail credentials revoke --client " + name);
+        }
+        return member;
+    }
+
+    /** Refuses a name whose credentials here are for another kind of identity. */
+    public void requireOwnName(Identity identity) {
+        if (isAnothers(identity)) {
+            throw new IllegalArgumentException("the name " + identity.name() + " is taken: "
+                    + credentials(identity.name()) + " holds another identity's credentials");
+        }
+    }
+
+    private boolean isAnothers(Identity identity) {
+        return hasCredentials(identity.name())
+                && !ClusterMap.revocationOf(identity(identity.name())).equals(ClusterMap.revocationOf(identity));
     }
 
     public Path data(String name) {
@@ -191,6 +209,7 @@ public final class ClusterFolder {
     }
 
     private Path issue(Authority authority, Identity identity, List<String> addresses) {
+        requireOwnName(identity);
         Path folder = credentials(identity.name());
         authority.issue(identity, addresses, folder);
         return folder;

@@ -58,6 +58,8 @@ final class Reception implements TlsConnection.Owner {
         NodeLoop loop = network.routeOf(hello.wantedGroup());
         if (network.isRevoked(peer)) {
             refuse("the identity " + peer.name() + " has been revoked", false);
+        } else if (Credentials.hasExpired(connection.peerCertificate())) {
+            refuse("the certificate of " + peer.name() + " has expired", false);
         } else if (hello.version() != Frame.VERSION) {
             refuse(
                     "the server speaks protocol version " + Frame.VERSION + ", not " + hello.version()

@@ -1,5 +1,7 @@
 package dev.hopmail.runtime.net;
 
+import org.jspecify.annotations.Nullable;
+import java.security.cert.X509Certificate;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.link.StreamLink;
 import dev.hopmail.core.node.Frame;
@@ -36,6 +38,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     private final SocketWriter writer;
     private final boolean dialled;
     private Identity peer;
+    private @Nullable X509Certificate certificate;
     private Phase phase;
     private Conduit conduit;
     private boolean closedByNode;
@@ -77,6 +80,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
 
     /** Starts an accepted link. A heartbeat stands in for its hello, so that a fault can hold the welcome back. */
     void greet() {
+        certificate = connection.peerCertificate();
         conduit = network.hook().connected(connection, peer.name(), this);
         conduit.received(ByteBuffer.allocate(Short.BYTES));
     }
@@ -199,6 +203,9 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         secondsSinceRead++;
         if (phase == Phase.OPEN ? secondsSinceRead > DEAD_SECONDS : secondsSinceRead > Network.SETUP_SECONDS) {
             ended("nothing was heard for " + (secondsSinceRead - 1) + " s");
+        } else if (certificate != null && Credentials.hasExpired(certificate)) {
+            // If it has been renewed, the next link shows the new one.
+            ended("the certificate that it was opened with has expired");
         } else if (phase == Phase.OPEN && ++secondsSinceWrite >= HEARTBEAT_SECONDS) {
             queue.addHeartbeat();
             markDirty();
@@ -208,7 +215,8 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
 
     @Override
     public void handshaken() {
-        Identity proved = Credentials.identityOf(connection.peerCertificate());
+        certificate = connection.peerCertificate();
+        Identity proved = Credentials.identityOf(certificate);
         if (proved.role() != Identity.Role.SERVER || !(peer.name().isEmpty() || peer.equals(proved))) {
             refuse("the peer there is " + proved.name());
         } else if (network.isRevoked(proved)) {

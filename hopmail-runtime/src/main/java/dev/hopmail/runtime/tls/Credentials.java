@@ -46,6 +46,7 @@ public final class Credentials {
     private final X509Certificate authority;
     private final Identity identity;
     private Proof proof;
+    private String lastRefusal = "";
     private long checkedNanos = System.nanoTime();
 
     private Credentials(Path folder) {
@@ -86,6 +87,11 @@ public final class Credentials {
             }
         }
         throw new IllegalArgumentException("the certificate has the unknown role '" + role + "'");
+    }
+
+    /** A handshake checks this too, but a connection outlives its handshake, and a resumed session has none. */
+    public static boolean hasExpired(X509Certificate certificate) {
+        return certificate.getNotAfter().toInstant().isBefore(Instant.now());
     }
 
     static String subjectPart(X509Certificate certificate, String type) {
@@ -167,10 +173,14 @@ public final class Credentials {
                 Proof renewed = readProof();
                 checkRenewal(renewed);
                 proof = renewed;
+                lastRefusal = "";
                 LOG.info("using the renewed certificate in {}", folder);
             } catch (IllegalArgumentException e) {
-                LOG.warn("keeping the certificate in use: {}", e.getMessage());
-                proof = new Proof(proof.certificate(), proof.key(), written);
+                // Tried again each time, since mending a file's owner or mode does not change its time.
+                if (!lastRefusal.equals(e.getMessage())) {
+                    lastRefusal = String.valueOf(e.getMessage());
+                    LOG.warn("keeping the certificate in use: {}", lastRefusal);
+                }
             }
         }
         return proof;
@@ -201,7 +211,6 @@ public final class Credentials {
         return proof.certificate().getNotAfter().toInstant();
     }
 
-    /** Links that are open outlive the certificate, but no new one can be made. */
     public boolean hasExpired() {
         return expiry().isBefore(Instant.now());
     }

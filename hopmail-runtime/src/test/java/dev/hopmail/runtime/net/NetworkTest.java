@@ -1,5 +1,7 @@
 package dev.hopmail.runtime.net;
 
+import java.time.Duration;
+import java.security.KeyPair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -208,6 +210,31 @@ final class NetworkTest {
         server.revoke(Set.of(new Identity(Role.HOST, "host-0")));
         host.expectEnd(link);
         assertRefused(host.dial("server-0", address, 7), "host-0 has been revoked");
+    }
+
+    @Test
+    void neitherALinkNorASessionOutlivesItsCertificate() throws Exception {
+        KeyPair keys = Credentials.newKeyPair();
+        Credentials.save(
+                hostNetwork.credentials().folder(),
+                networks.authority().certificate(),
+                networks.authority()
+                        .sign(new Identity(Role.HOST, "host-0"), keys.getPublic(), List.of(), Duration.ofSeconds(10)),
+                keys.getPrivate());
+        SSLSocketFactory sessions = tls(hostKeys());
+        greet((SSLSocket) sessions.createSocket(InetAddress.getLoopbackAddress(), port), Frame.VERSION)
+                .close();
+
+        host.expectEnd(openLink());
+
+        try (Raw resumed =
+                greet((SSLSocket) sessions.createSocket(InetAddress.getLoopbackAddress(), port), Frame.VERSION)) {
+            assertThat(resumed.welcome().refusal()).contains("has expired");
+        } catch (IOException refusedInTheHandshake) {
+            assertThat(hostNetwork.credentials().hasExpired()).isTrue();
+        }
+        networks.issue(Role.HOST, "host-0");
+        openLink();
     }
 
     @Test

@@ -78,6 +78,21 @@ final class CredentialsTest {
                         sharing -> assertThat(sharing).contains("key.pem: chmod 600"));
     }
 
+    @Test
+    void aRenewalThatCouldNotBeReadAtFirstIsTriedAgain() throws Exception {
+        Credentials running = Credentials.load(own);
+        var old = running.certificate();
+        authority.issue(SERVER, List.of(), own);
+        Path key = own.resolve("key.pem");
+        byte[] renewed = Files.readAllBytes(key);
+        Files.setLastModifiedTime(Files.writeString(key, "unreadable"), FileTime.fromMillis(1_000));
+        assertThat(running.certificate()).isEqualTo(old);
+
+        Files.setLastModifiedTime(Files.write(key, renewed), FileTime.fromMillis(1_000));
+
+        assertThat(running.certificate()).isNotEqualTo(old);
+    }
+
     private List<String> warningsOnLoading() {
         Logger logger = (Logger) LoggerFactory.getLogger(Credentials.class);
         ListAppender<ILoggingEvent> events = new ListAppender<>();

@@ -1,5 +1,13 @@
 package dev.hopmail.sim.scenario;
 
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.Lane;
+import dev.hopmail.api.Payload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.StateKey;
@@ -11,6 +19,30 @@ import org.junit.jupiter.api.Test;
 class LargeReadTest {
     private static final StateKey<byte[]> VALUE = StateKey.of("value", byte[].class);
     private static final int BYTES = 1_100_000;
+
+    @Test
+    void largeRepliesAndFailuresLeaveNoFasterThanTheirReaderTakesThem() {
+        Rig rig = new Rig();
+        rig.on("ask", (turn, _) -> turn.reply(new byte[BYTES]));
+        rig.create("a", "host-1");
+        Lane lane = rig.await(rig.client.openLane("ops", "a"));
+        rig.await(rig.client.post(lane, 1, Payload.of("ask"), null));
+        rig.await(rig.client.awaitReply(lane, 1));
+        rig.await(rig.client.post(lane, 2, Payload.of(new byte[BYTES]), null));
+        rig.until(() -> rig.inspect("a").phase() == AgentInfo.Phase.PAUSED);
+        String failure = rig.await(rig.client.diagnose("a")).failure().id();
+        Map<Long, Long> sentAt = new HashMap<>();
+        rig.network.tap((_, _, _, bytes) -> sentAt.merge(rig.world.now(), (long) bytes, Long::sum) > 0);
+
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        for (int i = 0; i < 30; i++) {
+            reads.add(rig.client.awaitReply(lane, 1));
+            reads.add(rig.client.failure("a", failure));
+        }
+        reads.forEach(rig::await);
+
+        assertThat(Collections.max(sentAt.values())).isBetween((long) BYTES, Link.MOST_UNREAD_ANSWER_BYTES + 2L * BYTES);
+    }
 
     /** Readers that are turned away together come back together, so a depot must take several at a time. */
     @Test

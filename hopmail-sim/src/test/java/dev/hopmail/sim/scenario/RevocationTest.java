@@ -1,0 +1,59 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.roster.RosterRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The simulator's links know nothing of revocation, so each caller here is as one behind a gateway that has not heard. */
+class RevocationTest {
+    private final Rig rig = new Rig();
+
+    @Test
+    void aGroupObeysNoRevokedCaller() {
+        rig.create("crew", "host-1");
+        ClientNode leaver = admin("leaver");
+        rig.await(leaver.inspect("crew"));
+
+        rig.await(revoke(rig.client, "leaver"));
+        rig.runSeconds(1);
+
+        assertThatThrownBy(() -> rig.await(leaver.pause("crew"))).hasMessageContaining("revoked");
+        assertThatThrownBy(() -> rig.await(leaver.peek("crew"))).hasMessageContaining("revoked");
+        assertThat(rig.inspect("crew").phase()).isNotEqualTo(AgentInfo.Phase.PAUSED);
+    }
+
+    @Test
+    void ofTwoAdminsWhoRevokeEachOtherOneRemains() {
+        ClientNode ann = admin("ann");
+        ClientNode bob = admin("bob");
+        rig.await(revoke(ann, "first"));
+        rig.await(revoke(bob, "second"));
+
+        List<CompletableFuture<Answer>> both = List.of(revoke(ann, "bob"), revoke(bob, "ann"));
+        rig.until(() -> both.stream().allMatch(CompletableFuture::isDone));
+        rig.runSeconds(1);
+
+        assertThat(rig.cluster.servers().getFirst().map().revoked())
+                .filteredOn(List.of("client:ann", "client:bob")::contains)
+                .hasSize(1);
+    }
+
+    private ClientNode admin(String name) {
+        return rig.cluster.connect(
+                rig.cluster.addClientMachine(), Duration.ofSeconds(30), new Identity(Identity.Role.ADMIN, name));
+    }
+
+    private static CompletableFuture<Answer> revoke(ClientNode as, String client) {
+        return as.call(ClusterMap.ROSTER, new RosterRequest.Revoke("client:" + client));
+    }
+}
