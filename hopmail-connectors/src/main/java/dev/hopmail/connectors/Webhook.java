@@ -1,38 +1,26 @@
 package dev.hopmail.connectors;
 
-import dev.hopmail.api.json.JsonText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
+import dev.hopmail.api.json.JsonText;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import javax.net.ssl.SSLHandshakeException;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.util.RawValue;
 
 /**
  * Posts each command to one URL, as JSON, with its id as the idempotency key. Reads go to another, so that an
@@ -113,7 +101,8 @@ final class Webhook implements Connector {
     }
 
     private CompletableFuture<WebhookAnswer> post(URI to, Command command, byte[] json, WebhookAnswer answer) {
-        return new HttpPost(to, timeout, () -> command.lateAt(Instant.now()), answer).send(() -> headers(command), json);
+        return new HttpPost(to, timeout, () -> command.lateAt(Instant.now()), answer)
+                .send(() -> headers(command), json);
     }
 
     private HttpHeaders headers(Command command) {

@@ -1,18 +1,18 @@
 package dev.hopmail.connectors;
 
-import dev.hopmail.api.json.JsonText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
-import java.io.ByteArrayOutputStream;
+import dev.hopmail.api.json.JsonText;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;

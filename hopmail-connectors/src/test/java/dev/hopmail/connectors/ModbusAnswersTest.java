@@ -52,7 +52,10 @@ class ModbusAnswersTest {
         CompletableFuture<Connector.Result> result = close(7);
         try (Socket connection = gateway.accept()) {
             ByteBuffer request = ByteBuffer.wrap(connection.getInputStream().readNBytes(REQUEST_BYTES));
-            assertThat(request.array()).asHexString().endsWith("000000060705000CFF00").hasSize(24);
+            assertThat(request.array())
+                    .asHexString()
+                    .endsWith("000000060705000CFF00")
+                    .hasSize(24);
             // In the table, 0001 stands for the request's transaction.
             ByteBuffer bytes = ByteBuffer.wrap(HexFormat.of().parseHex(answer.replace(" ", "")));
             bytes.putShort(0, (short) (bytes.getShort(0) - 1 + request.getShort(0)));
@@ -96,11 +99,13 @@ class ModbusAnswersTest {
         CompletableFuture<Connector.Result> second = close(7);
         try (Socket connection = gateway.accept()) {
             byte[] request = connection.getInputStream().readNBytes(REQUEST_BYTES);
-            connection.getOutputStream().write(ByteBuffer.allocate(21)
-                    .put(lateEcho)
-                    .put(request, 0, 2)
-                    .put(HexFormat.of().parseHex("00000003078502"))
-                    .array());
+            connection
+                    .getOutputStream()
+                    .write(ByteBuffer.allocate(21)
+                            .put(lateEcho)
+                            .put(request, 0, 2)
+                            .put(HexFormat.of().parseHex("00000003078502"))
+                            .array());
 
             assertThat(second.join().confirmed()).isFalse();
         }
@@ -112,7 +117,8 @@ class ModbusAnswersTest {
         try (Socket connection = gateway.accept()) {
             Assertions.assertThatThrownBy(result::join).hasMessageContaining("within 2000 ms");
 
-            Assertions.assertThatThrownBy(connection.getInputStream()::readAllBytes).hasMessage("Connection reset");
+            Assertions.assertThatThrownBy(connection.getInputStream()::readAllBytes)
+                    .hasMessage("Connection reset");
         }
     }
 
@@ -139,11 +145,16 @@ class ModbusAnswersTest {
 
     private Connector open(int unit, int timeoutMillis) {
         return Connectors.open(Map.of(
-                        "rtu.url", "modbus://127.0.0.1:" + gateway.getLocalPort(),
-                        "rtu.unit", Integer.toString(unit),
-                        "rtu.timeout_ms", Integer.toString(timeoutMillis),
-                        "rtu.coils.breaker", "12",
-                        "rtu.registers.tap", "3"))
+                        "rtu.url",
+                        "modbus://127.0.0.1:" + gateway.getLocalPort(),
+                        "rtu.unit",
+                        Integer.toString(unit),
+                        "rtu.timeout_ms",
+                        Integer.toString(timeoutMillis),
+                        "rtu.coils.breaker",
+                        "12",
+                        "rtu.registers.tap",
+                        "3"))
                 .get("rtu");
     }
 }

@@ -111,8 +111,8 @@ class WebhookBytesTest {
 
     private Connector open(String scheme, int timeoutMillis) {
         String url = scheme + "://127.0.0.1:" + endpoint.getLocalPort();
-        return Connectors.open(Map.of(
-                        "hook.url", url, "hook.read_url", url + "/read", "hook.timeout_ms", "" + timeoutMillis))
+        return Connectors.open(
+                        Map.of("hook.url", url, "hook.read_url", url + "/read", "hook.timeout_ms", "" + timeoutMillis))
                 .get("hook");
     }
 }

@@ -1,16 +1,13 @@
 package dev.hopmail.cli.agent;
 
-import tools.jackson.databind.node.JsonNodeFactory;
-import tools.jackson.core.exc.StreamReadException;
-import tools.jackson.core.JsonParser;
 import dev.hopmail.api.json.CanonicalJson;
 import dev.hopmail.api.json.JsonText;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.JsonNodeFactory;
 
 /** JSON as people write it, and stored bytes as JSON. */
 final class PayloadJson {

@@ -39,7 +39,9 @@ class PayloadJsonTest {
     void numbersKeepTheirOwnTextBothWays() {
         String numbers = "[-0.0,-0,1e-7,1.50]";
 
-        assertThat(PayloadJson.compact(numbers.getBytes(UTF_8), "a.json")).asString(UTF_8).isEqualTo(numbers);
+        assertThat(PayloadJson.compact(numbers.getBytes(UTF_8), "a.json"))
+                .asString(UTF_8)
+                .isEqualTo(numbers);
         assertThat(PayloadJson.of(numbers.getBytes(UTF_8))).hasToString(numbers);
     }
 

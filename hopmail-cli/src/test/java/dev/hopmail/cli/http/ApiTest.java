@@ -1,10 +1,5 @@
 package dev.hopmail.cli.http;
 
-import dev.hopmail.core.cluster.Names;
-import java.io.InputStreamReader;
-import java.io.BufferedReader;
-import java.nio.charset.StandardCharsets;
-import java.net.Socket;
 import static dev.hopmail.cli.http.Grid.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,14 +8,19 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.gateway.metrics.OwnMembers;
 import dev.hopmail.runtime.cluster.Ports;
 import dev.hopmail.runtime.tls.Authority;
 import dev.hopmail.runtime.tls.Credentials;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
@@ -292,7 +292,9 @@ class ApiTest {
         try (Socket upload = Credentials.load(grid.folder.credentials("leaver"))
                 .sslContext()
                 .getSocketFactory()
-                .createSocket(Names.hostOf(grid.gateways().getLast()), Names.portOf(grid.gateways().getLast()))) {
+                .createSocket(
+                        Names.hostOf(grid.gateways().getLast()),
+                        Names.portOf(grid.gateways().getLast()))) {
             upload.getOutputStream()
                     .write(("POST /v1/agents HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: "
                                     + body.length + "\r\n\r\n")

@@ -1,12 +1,12 @@
 package dev.hopmail.core.call;
 
-import dev.hopmail.core.node.Identity;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.LogStatus;
+import dev.hopmail.core.node.Identity;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

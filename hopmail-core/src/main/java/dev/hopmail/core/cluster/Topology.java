@@ -1,12 +1,12 @@
 package dev.hopmail.core.cluster;
 
 import dev.hopmail.core.node.Identity;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link ClusterMap} indexed for lookups. Immutable, so a process shares one. */

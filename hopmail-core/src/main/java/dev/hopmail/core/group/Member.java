@@ -237,7 +237,8 @@ public final class Member<R> implements Node, GroupContext<R> {
             // A gateway that was away may not know yet.
             link.send(CallFrame.Return.of(call.id(), ServerAnswer.Refused.revoked(caller)));
         } else if (caller.role() != Identity.Role.SERVER && !caller.may(request.needs())) {
-            link.send(CallFrame.Return.of(call.id(), new ServerAnswer.Refused(Problem.DENIED, caller.lacks(request.needs()))));
+            link.send(CallFrame.Return.of(
+                    call.id(), new ServerAnswer.Refused(Problem.DENIED, caller.lacks(request.needs()))));
         } else if (request instanceof ServerRequest.GetStatus) {
             service.depotStatus(depot -> link.send(CallFrame.Return.of(call.id(), status(depot))));
         } else if (request instanceof ServerRequest.GetEvents) {

@@ -1,7 +1,7 @@
 package dev.hopmail.core.route;
 
-import dev.hopmail.api.Payload;
 import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;

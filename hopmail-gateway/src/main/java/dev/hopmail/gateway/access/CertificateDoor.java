@@ -8,7 +8,6 @@ import dev.hopmail.runtime.tls.Credentials;
 import io.javalin.http.Context;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;

@@ -1,6 +1,5 @@
 package dev.hopmail.gateway.api;
 
-import dev.hopmail.core.store.Footprint;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
@@ -9,8 +8,8 @@ import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.store.Footprint;
 import dev.hopmail.gateway.http.Fields;
-import dev.hopmail.gateway.http.Json;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -45,11 +45,12 @@ public final class Api {
         long start = System.nanoTime();
         try {
             Identity caller = door.identify(context);
-            if (!caller.may(route.role())) {
-                throw HttpProblem.of(Problem.DENIED, caller.lacks(route.role()));
-            }
             checkQuery(route, context);
             try (Allowance.Share share = allowance.admit(context, caller.name(), route.bodyBytes())) {
+                if (!caller.may(route.role())) {
+                    share.discardBody();
+                    throw HttpProblem.of(Problem.DENIED, caller.lacks(route.role()));
+                }
                 route.handler().accept(new Call(context, door, caller, door.clientFor(caller), share));
             }
         } catch (RuntimeException failure) {

@@ -1,10 +1,8 @@
 package dev.hopmail.gateway.api;
 
-import dev.hopmail.client.Problem;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.Bundle;
 import dev.hopmail.core.roster.RosterAnswer;
-import dev.hopmail.gateway.http.HttpProblem;
 import dev.hopmail.runtime.bundle.Bundles;
 import io.javalin.http.HandlerType;
 import java.io.IOException;

@@ -1,10 +1,9 @@
 package dev.hopmail.gateway.api;
 
-import dev.hopmail.gateway.access.Door;
-import java.util.function.ToLongFunction;
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.gateway.access.Door;
 import dev.hopmail.gateway.http.Allowance;
 import dev.hopmail.gateway.http.Fields;
 import dev.hopmail.gateway.http.HttpProblem;
@@ -14,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated request, with a client that acts as its caller. */

@@ -1,10 +1,10 @@
 package dev.hopmail.gateway.api;
 
-import dev.hopmail.core.store.Footprint;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Diagnosis;
 import dev.hopmail.client.Failure;
+import dev.hopmail.core.store.Footprint;
 import dev.hopmail.gateway.http.Fields;
 import dev.hopmail.runtime.operate.Retries;
 import java.time.Instant;

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class MailRoutes {
     static final List<Route> ALL = List.of(
             Route.post("/v1/lanes", MailRoutes::open).forSenders(),
-            Route.delete("/v1/lanes/{lane}", call -> call.finish(call.client().closeLane(lane(call)))).forSenders(),
+            Route.delete("/v1/lanes/{lane}", call -> call.finish(call.client().closeLane(lane(call))))
+                    .forSenders(),
             Route.send(HandlerType.PUT, "/v1/lanes/{lane}/messages/{number}", MailRoutes::send),
             Route.send(HandlerType.POST, "/v1/lanes/{lane}/messages", MailRoutes::sendBatch),
             Route.get("/v1/lanes/{lane}/messages/{number}/reply", MailRoutes::reply));

@@ -1,21 +1,16 @@
 package dev.hopmail.gateway.api;
 
-import org.jspecify.annotations.Nullable;
-import dev.hopmail.api.json.JsonText;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.api.json.JsonText;
 import dev.hopmail.gateway.http.Fields;
 import dev.hopmail.gateway.http.HttpProblem;
-import dev.hopmail.gateway.http.Json;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.ObjectWriter;
-import tools.jackson.databind.cfg.JsonNodeFeature;
+import org.jspecify.annotations.Nullable;
 
 /** Messages and state values in JSON: {@code value} for JSON itself, {@code base64} for other bytes. */
 final class Payloads {

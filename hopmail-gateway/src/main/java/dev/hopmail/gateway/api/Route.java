@@ -13,7 +13,13 @@ import java.util.function.Consumer;
  * @param sends whether each of its problems must say what became of the mail
  */
 public record Route(
-        HandlerType method, String path, List<String> query, Identity.Role role, int bodyBytes, boolean sends, Consumer<Call> handler) {
+        HandlerType method,
+        String path,
+        List<String> query,
+        Identity.Role role,
+        int bodyBytes,
+        boolean sends,
+        Consumer<Call> handler) {
     private static final int JSON_BYTES = 8 << 20;
 
     static Route get(String path, Consumer<Call> handler, String... query) {

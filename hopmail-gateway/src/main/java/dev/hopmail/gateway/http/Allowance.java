@@ -1,14 +1,13 @@
 package dev.hopmail.gateway.http;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import dev.hopmail.client.Problem;
 import io.javalin.http.Context;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -109,6 +108,15 @@ public final class Allowance {
             ByteBuffer body = ByteBuffer.allocate(size);
             parts.forEach(body::put);
             return body.array();
+        }
+
+        /** A caller that is still writing would otherwise see its connection reset, and not the refusal. */
+        public void discardBody() {
+            try {
+                context.bodyInputStream().skipNBytes(limit);
+            } catch (IOException _) {
+                // It ended sooner.
+            }
         }
 
         @Override

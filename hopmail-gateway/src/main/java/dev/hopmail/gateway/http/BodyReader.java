@@ -1,7 +1,5 @@
 package dev.hopmail.gateway.http;
 
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.json.JsonFactory;
 import dev.hopmail.api.json.CanonicalJson;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -9,8 +7,10 @@ import java.util.function.LongConsumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -54,8 +54,9 @@ final class BodyReader {
     private static JsonNode parse(byte[] body, LongConsumer charge) {
         // A shared factory would keep the keys of every body that it has read.
         try (JsonParser parser = new JsonFactory().createParser(ObjectReadContext.empty(), body)) {
-            JsonNode root =
-                    parser.nextToken() == null ? NODES.missingNode() : new BodyReader(parser, body.length, charge).node();
+            JsonNode root = parser.nextToken() == null
+                    ? NODES.missingNode()
+                    : new BodyReader(parser, body.length, charge).node();
             if (parser.nextToken() != null) {
                 throw new StreamReadException(parser, "more follows the value");
             }

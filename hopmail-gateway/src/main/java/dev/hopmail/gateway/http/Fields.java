@@ -1,11 +1,9 @@
 package dev.hopmail.gateway.http;
 
-import java.util.function.LongConsumer;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.databind.JsonNode;
 
 /** A JSON object in a request. Each accessor refuses a wrong value with its path and what was expected. */

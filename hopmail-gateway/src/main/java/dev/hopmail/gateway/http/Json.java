@@ -1,13 +1,9 @@
 package dev.hopmail.gateway.http;
 
-import tools.jackson.core.exc.JacksonIOException;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.TokenStreamFactory;
 import io.javalin.http.Context;
 import java.util.Locale;
-import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.EnumNamingStrategies;
-import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The API's one way of writing JSON. */
@@ -21,7 +17,8 @@ public final class Json {
     /** Writes the answer out before it returns, so that it is never whole in memory, and is gone when its room is freed. */
     public static void respond(Context context, int status, Object body) {
         try {
-            MAPPER.writeValue(context.status(status).contentType("application/json").outputStream(), body);
+            MAPPER.writeValue(
+                    context.status(status).contentType("application/json").outputStream(), body);
         } catch (JacksonIOException _) {
             // The caller has hung up.
         }

@@ -40,7 +40,7 @@ public record OwnMembers(@Nullable ClusterMap map, List<Member> members, Instant
     /** Why the server cannot yet be counted on; empty once every member can help its group to commit. */
     public List<String> obstacles() {
         if (certificateExpiry.isBefore(Instant.now())) {
-            return List.of("its certificate expired at " + certificateExpiry + ", so it can make no new link");
+            return List.of("its certificate expired at " + certificateExpiry + ", so it can have no links");
         }
         if (map == null) {
             return List.of("this server has no cluster map");

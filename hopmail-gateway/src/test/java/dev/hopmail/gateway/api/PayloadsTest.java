@@ -1,7 +1,5 @@
 package dev.hopmail.gateway.api;
 
-import java.nio.charset.StandardCharsets;
-import dev.hopmail.gateway.http.Json;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +10,8 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.client.Lane;
 import dev.hopmail.gateway.http.Fields;
 import dev.hopmail.gateway.http.HttpProblem;
+import dev.hopmail.gateway.http.Json;
+import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

@@ -1,13 +1,13 @@
 package dev.hopmail.runtime.net;
 
-import org.jspecify.annotations.Nullable;
-import java.security.cert.X509Certificate;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.link.StreamLink;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.tls.Credentials;
 import java.nio.ByteBuffer;
+import java.security.cert.X509Certificate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,18 +1,18 @@
 package dev.hopmail.sim.scenario;
 
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
-import dev.hopmail.core.node.Link;
-import dev.hopmail.client.AgentInfo;
-import dev.hopmail.client.Lane;
-import dev.hopmail.api.Payload;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
+import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
+import dev.hopmail.client.Lane;
+import dev.hopmail.core.node.Link;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +41,8 @@ class LargeReadTest {
         }
         reads.forEach(rig::await);
 
-        assertThat(Collections.max(sentAt.values())).isBetween((long) BYTES, Link.MOST_UNREAD_ANSWER_BYTES + 2L * BYTES);
+        assertThat(Collections.max(sentAt.values()))
+                .isBetween((long) BYTES, Link.MOST_UNREAD_ANSWER_BYTES + 2L * BYTES);
     }
 
     /** Readers that are turned away together come back together, so a depot must take several at a time. */
