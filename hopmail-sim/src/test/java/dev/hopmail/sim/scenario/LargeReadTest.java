@@ -8,12 +8,11 @@ import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Lane;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.sim.world.SimProcess;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class LargeReadTest {
@@ -31,8 +30,9 @@ class LargeReadTest {
         rig.await(rig.client.post(lane, 2, Payload.of(new byte[BYTES]), null));
         rig.until(() -> rig.inspect("a").phase() == AgentInfo.Phase.PAUSED);
         String failure = rig.await(rig.client.diagnose("a")).failure().id();
-        Map<Long, Long> sentAt = new HashMap<>();
-        rig.network.tap((_, _, _, bytes) -> sentAt.merge(rig.world.now(), (long) bytes, Long::sum) > 0);
+        SimProcess leader = rig.leaderOf(rig.depotOf("host-1")).machine().process();
+        AtomicLong mostQueued = new AtomicLong();
+        rig.network.tap((_, _, _, _) -> mostQueued.accumulateAndGet(leader.queuedBytes(), Math::max) >= 0);
 
         List<CompletableFuture<?>> reads = new ArrayList<>();
         for (int i = 0; i < 30; i++) {
@@ -41,8 +41,7 @@ class LargeReadTest {
         }
         reads.forEach(rig::await);
 
-        assertThat(Collections.max(sentAt.values()))
-                .isBetween((long) BYTES, Link.MOST_UNREAD_ANSWER_BYTES + 2L * BYTES);
+        assertThat(mostQueued.get()).isBetween((long) BYTES, Link.MOST_UNREAD_ANSWER_BYTES + 2L * BYTES);
     }
 
     /** Readers that are turned away together come back together, so a depot must take several at a time. */

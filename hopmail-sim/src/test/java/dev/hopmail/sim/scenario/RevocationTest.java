@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.OpenLane;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -46,6 +47,21 @@ class RevocationTest {
         assertThat(rig.cluster.servers().getFirst().map().revoked())
                 .filteredOn(List.of("client:ann", "client:bob")::contains)
                 .hasSize(1);
+    }
+
+    @Test
+    void aRevokedSendersLanesCloseAndItsSavedMailIsHandled() {
+        rig.create("crew", "host-1");
+        rig.await(rig.client.pause("crew"));
+        rig.send("crew", "kept");
+        rig.await(admin("leaver").sender("leaver/job").send("crew", "saved"));
+
+        rig.await(revoke(rig.client, "leaver"));
+        rig.runSeconds(2);
+
+        assertThat(rig.await(rig.client.lanes("crew"))).map(OpenLane::sender).containsExactly("ops/test");
+        rig.await(rig.client.resume("crew"));
+        assertThat(rig.awaitDiary("crew", 2)).containsExactly("kept", "saved");
     }
 
     private ClientNode admin(String name) {

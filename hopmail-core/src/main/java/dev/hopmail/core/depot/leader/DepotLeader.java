@@ -37,6 +37,7 @@ import dev.hopmail.core.depot.leader.query.AgentScan;
 import dev.hopmail.core.depot.leader.query.AlertEvents;
 import dev.hopmail.core.depot.leader.query.Census;
 import dev.hopmail.core.depot.leader.query.Inquiries;
+import dev.hopmail.core.depot.leader.query.RevokedLanes;
 import dev.hopmail.core.depot.leader.query.StateCopies;
 import dev.hopmail.core.depot.state.DepotEvents;
 import dev.hopmail.core.depot.state.DepotRecord;
@@ -110,6 +111,7 @@ public final class DepotLeader implements DepotEvents {
     private final Recalls recalls;
 
     private final AgentScan rounds;
+    private final RevokedLanes revokedLanes;
     private final AlertEvents alertEvents;
     private long ticks;
     // The clocks as the present entry began to be applied. Reading them for each message took a twentieth of its time.
@@ -150,6 +152,7 @@ public final class DepotLeader implements DepotEvents {
         alertEvents = new AlertEvents(context);
         recalls = new Recalls(context, router);
         rounds = new AgentScan(context.env(), state);
+        revokedLanes = new RevokedLanes(context, rounds);
     }
 
     public void start() {
@@ -410,6 +413,7 @@ public final class DepotLeader implements DepotEvents {
         }
         if (++ticks % POINTER_REVIEW_TICKS == 0) {
             reports.reviewPointers(POINTERS_PER_REVIEW);
+            revokedLanes.tick();
         }
         if (ticks % TRIM_TICKS == 0) {
             pool.trim();
@@ -505,6 +509,7 @@ public final class DepotLeader implements DepotEvents {
             recalls.review(landed);
             router.landed(landed);
             sweeper.landed(landed);
+            revokedLanes.review(landed);
             admission.landed(landed);
         }
     }
@@ -663,6 +668,9 @@ public final class DepotLeader implements DepotEvents {
         if (answer instanceof AgentAnswer.Posted) {
             distributions.landed(envelope.legs());
         } else {
+            if (answer instanceof AgentAnswer.Opened) {
+                revokedLanes.review(agent);
+            }
             recalls.review(agent);
             departures.review(agent);
             inquiries.review(agent);
