@@ -82,14 +82,14 @@ final class LiveTurn implements Turn {
                 letter = mail;
                 Duration age =
                         Duration.ofNanos(Math.clamp(micros - mail.sentMicros(), 0, Long.MAX_VALUE / 1000) * 1000);
-                agent.onMessage(this, new Message(mail.sender(), mail.payload(), age, mail.traceparent()));
+                agent.onMessage(this, new Message(mail.sender(), Copies.of(mail.payload()), age, mail.traceparent()));
             } else if (step.entry instanceof Entry.Notice notice) {
                 handle(agent, notice);
             } else if (step.timer != null) {
                 Action.SetTimer timer = step.timer;
                 changeTimer(timer.name());
                 memory.cancel(timer.name());
-                agent.onTimer(this, new Timer(timer.name(), instant(timer.dueMicros()), timer.payload()));
+                agent.onTimer(this, new Timer(timer.name(), instant(timer.dueMicros()), Copies.of(timer.payload())));
             } else {
                 agent.onArrival(this, Objects.requireNonNull(guest.arrival));
                 checkAnswered();
@@ -123,9 +123,9 @@ final class LiveTurn implements Turn {
     private void handle(Agent agent, Entry.Notice entry) {
         switch (entry) {
             case Entry.HopFailed notice -> agent.onHopFailed(this, notice.failure());
-            case Entry.Returned notice -> agent.onUndeliverable(this, notice.undeliverable());
+            case Entry.Returned notice -> agent.onUndeliverable(this, Copies.of(notice.undeliverable()));
             case Entry.ReadEnded notice -> {
-                agent.onReading(this, notice.reading());
+                agent.onReading(this, Copies.of(notice.reading()));
                 checkAnswered();
                 guest.unfinishedEffects = Math.max(0, guest.unfinishedEffects - 1);
             }
@@ -327,10 +327,7 @@ final class LiveTurn implements Turn {
 
     /** A copy if the caller could still change it, since the working copy keeps it. */
     private static Payload kept(Object message) {
-        Payload payload = Payload.of(message);
-        return message instanceof Payload
-                ? new Payload(payload.kind(), payload.bytes().clone())
-                : payload;
+        return message instanceof Payload payload ? Copies.of(payload) : Payload.of(message);
     }
 
     @Override
