@@ -1,5 +1,6 @@
 package dev.hopmail.api;
 
+import org.jspecify.annotations.Nullable;
 import java.io.Serial;
 import java.time.Duration;
 
@@ -39,9 +40,9 @@ public final class AttemptException extends RuntimeException {
         return new AttemptException(reason, Reach.UNCERTAIN, Duration.ZERO);
     }
 
-    /** The same, with the least wait before another attempt. */
-    public AttemptException retryAfter(Duration wait) {
-        return new AttemptException(String.valueOf(getMessage()), reach, wait);
+    /** The same, with the least wait before another attempt. Null asks for none. */
+    public AttemptException retryAfter(@Nullable Duration wait) {
+        return new AttemptException(String.valueOf(getMessage()), reach, wait == null ? Duration.ZERO : wait);
     }
 
     public Duration retryAfter() {

@@ -36,6 +36,9 @@ final class ModbusTcp implements Connector {
             Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
 
     ModbusTcp(URI url, Settings settings) {
+        if (!url.getRawPath().matches("/?") || url.getRawQuery() != null || url.getRawFragment() != null) {
+            throw settings.wrong("url", "must end with the address or port; name the unit as in unit = 3");
+        }
         line = new ModbusLine(
                 url.getHost(),
                 url.getPort() < 0 ? 502 : url.getPort(),

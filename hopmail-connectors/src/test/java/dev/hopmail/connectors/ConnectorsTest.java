@@ -46,6 +46,8 @@ public class ConnectorsTest {
             a.url=modbus://127.0.0.1 a.coils.x=70000               | coils.x must be a whole number from 0 to 65535
             a.url=modbus://127.0.0.1 a.coils.x=1 a.coils.y=1       | each address one name
             a.url=modbus://127.0.0.1 a.coils.x=1 a.stores_ids=true | stores_ids is not one of its settings
+            a.url=modbus://127.0.0.1/3 a.coils.x=1                 | name the unit
+            a.url=modbus://127.0.0.1?unit=3 a.coils.x=1            | name the unit
             a.class=com.example.Dnp3                               | not on the host's class path
             a.class=java.lang.String                               | must be a public Connector
             """)

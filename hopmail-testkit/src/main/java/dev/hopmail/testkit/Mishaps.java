@@ -1,5 +1,6 @@
 package dev.hopmail.testkit;
 
+import dev.hopmail.core.depot.state.Health;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Turn;
 import dev.hopmail.core.call.DepotStatus;
@@ -13,6 +14,12 @@ import java.util.Objects;
 final class Mishaps {
     private final Map<String, Throwable> latest = new HashMap<>();
 
+    private final Runnable onThrow;
+
+    Mishaps(Runnable onThrow) {
+        this.onThrow = onThrow;
+    }
+
     Agent watching(Agent agent) {
         return (Agent) Proxy.newProxyInstance(
                 Agent.class.getClassLoader(), new Class<?>[] {Agent.class}, (_, method, arguments) -> {
@@ -21,20 +28,16 @@ final class Mishaps {
                     } catch (InvocationTargetException e) {
                         Throwable cause = Objects.requireNonNull(e.getCause());
                         latest.put(((Turn) arguments[0]).self(), cause);
+                        onThrow.run();
                         throw cause;
                     }
                 });
     }
 
-    void recovered(String agent) {
-        latest.remove(agent);
-    }
-
     /** Fails the test, unless it was an operator who paused the agent. */
     void report(DepotStatus.Alert paused) {
-        Throwable cause = latest.get(paused.subject());
-        if (cause != null) {
-            throw new AssertionError(paused.subject() + " is paused: " + paused.detail(), cause);
+        if (!Health.isOrder(paused.detail())) {
+            throw new AssertionError(paused.subject() + " is paused: " + paused.detail(), latest.get(paused.subject()));
         }
     }
 }

@@ -57,16 +57,20 @@ import org.jspecify.annotations.Nullable;
 public final class TestCluster {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
     private static final long QUIET_NANOS = 100 * World.MILLI;
+    /** Longer than a depot waits before it runs a failed turn again. */
+    private static final long RETRY_NANOS = 600 * World.MILLI;
+
     private static final long SETTLE_LIMIT_NANOS = 10 * World.SECOND;
 
     private final World world;
     private final SimCluster cluster;
     private final ClientNode client;
     private final Sender sender;
-    private final Mishaps mishaps = new Mishaps();
+    private final Mishaps mishaps = new Mishaps(this::expectRetry);
     private final boolean pausesAllowed;
     private @Nullable Ambush ambush;
     private long lastActivity;
+    private long retryDue;
     private long skippedMicros;
 
     private record Ambush(String agent, Observer.HopStep step, SimCluster.Party party) {}
@@ -226,16 +230,20 @@ public final class TestCluster {
     }
 
     /**
-     * Lets time pass until no agent has had a turn for a tenth of a second and no mail, effect, hop or recovery is
+     * Lets time pass until no agent has had a turn for a tenth of a second and no mail, effect, hop, retry or recovery is
      * under way, or for ten seconds if that never happens.
      */
     public void settle() {
         long limit = world.now() + SETTLE_LIMIT_NANOS;
         lastActivity = world.now();
-        while (world.now() < limit && (world.now() - lastActivity < QUIET_NANOS || !Lull.in(cluster))) {
+        while (world.now() < limit && (world.now() - lastActivity < QUIET_NANOS || world.now() < retryDue || !Lull.in(cluster))) {
             world.runFor(QUIET_NANOS / 5);
         }
         failIfPaused();
+    }
+
+    private void expectRetry() {
+        retryDue = world.now() + RETRY_NANOS;
     }
 
     private void failIfPaused() {
@@ -258,7 +266,6 @@ public final class TestCluster {
         @Override
         public void turnCommitted(String agent, long incarnation, long turn, String host, byte[] note) {
             lastActivity = world.now();
-            mishaps.recovered(agent);
         }
     }
 

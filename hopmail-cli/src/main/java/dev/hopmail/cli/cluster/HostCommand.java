@@ -74,8 +74,8 @@ public final class HostCommand implements Callable<Integer> {
         Map<String, Connector> devices = Connectors.open(settings);
         HostProfile profile = HostProfile.of(labels, devices.values());
         Network network = process.network(Identity.Role.HOST);
-        KnownServers known = new KnownServers(
-                servers, process.folder.folder().data(process.name).resolve("servers"));
+        KnownServers known = new KnownServers(servers, process.folder.folder().knownServers(process.name));
+        known.followFile();
         BundleCode code = BundleCode.over(new BuiltInCode(), network, known.addresses());
         HostProcess host = HostProcess.start(network, known.addresses(), code, devices, health, tuning);
         host.describe(profile);

@@ -103,6 +103,9 @@ public final class UpCommand implements Callable<Integer> {
                 ProcessGroup.in(here).hostArguments("--drain-timeout", "0s").build();
         try (Supervisor supervisor = new Supervisor(cluster, Planner.LOCAL_MACHINE, Duration.ZERO, out::println)) {
             out.println((isNew ? "Starting a new trial cluster in " : "Starting the trial cluster in ") + here.path());
+            if (!isNew) {
+                cluster.forgetRemovedHosts();
+            }
             cluster.start();
             describe(cluster, out);
             supervisor.run();

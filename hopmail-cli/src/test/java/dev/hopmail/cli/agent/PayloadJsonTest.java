@@ -54,5 +54,6 @@ class PayloadJsonTest {
     @Test
     void showsBytesThatAreNotJsonAsBase64() {
         assertThat(PayloadJson.of(new byte[] {1, 2, 3}).toString()).isEqualTo("{\"base64\":\"AQID\"}");
+        assertThat(PayloadJson.of(new byte[] {0, '7'}).toString()).isEqualTo("{\"base64\":\"ADc=\"}");
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.cluster;
 
+import java.util.Collections;
 import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Kind;
 import dev.hopmail.core.cluster.ClusterMap.Server;
@@ -52,8 +53,20 @@ public final class Placement {
      * @throws IllegalArgumentException saying what failure the map would not survive
      */
     public static void check(ClusterMap map, Collection<Group> placed) {
+        check(map, placed, List.of());
+    }
+
+    /** The same, but a group need not be better spread than {@code before}, since members move one at a time. */
+    public static void check(ClusterMap map, Collection<Group> placed, List<Group> before) {
         Placement rules = new Placement(map);
-        placed.forEach(rules::checkSpread);
+        for (Group group : placed) {
+            rules.checkSpread(
+                    group,
+                    before.stream()
+                            .filter(old -> old.id() == group.id())
+                            .mapToLong(rules::fullestRegion)
+                            .sum());
+        }
         if (!rules.trial) {
             rules.depots.forEach(rules::checkSurvival);
         }
@@ -64,7 +77,13 @@ public final class Placement {
         return regions < 3 ? groupSize : Math.ceilDiv(groupSize, regions);
     }
 
-    private void checkSpread(Group group) {
+    private long fullestRegion(Group group) {
+        return Collections.max(group.members().stream()
+                .collect(Collectors.groupingBy(member -> server(member).region(), Collectors.counting()))
+                .values());
+    }
+
+    private void checkSpread(Group group, long heldBefore) {
         List<String> members = group.members();
         if ((members.size() != 3 && members.size() != 5) || Set.copyOf(members).size() != members.size()) {
             throw unsafe(group.label() + " needs 3 or 5 different servers, not " + members);
@@ -80,7 +99,7 @@ public final class Placement {
         for (String member : members) {
             String region = server(member).region();
             int held = byRegion.merge(region, 1, Integer::sum);
-            if (held > mostInOneRegion(members.size(), regions.size())) {
+            if (held > Math.max(heldBefore, mostInOneRegion(members.size(), regions.size()))) {
                 throw unsafe(group.label() + " would have " + held + " of " + members + " in region " + region
                         + "; add a server in a region that it does not use");
             }

@@ -27,7 +27,7 @@ final class Decision {
     void edit(RosterRecord.Edited edit) {
         ClusterMap next = RosterState.edited(state.map(), edit);
         Consistency.check(next);
-        Placement.check(next, edit.groups());
+        Placement.check(next, edit.groups(), state.map().groups());
         records.add(edit);
     }
 

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.cluster;
 
+import java.util.function.Supplier;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -22,14 +23,14 @@ public class ChildProcess implements AutoCloseable {
     private record Run(Process process, CompletableFuture<Void> ready, CompletableFuture<Integer> exited) {}
 
     private final String name;
-    private final List<String> command;
+    private final Supplier<List<String>> command;
     private final Path log;
     private volatile @Nullable Run latest;
 
-    /** The child's output is appended to {@code log}. */
-    public ChildProcess(String name, List<String> command, Path log) {
+    /** The command is made for each start. The child's output is appended to {@code log}. */
+    public ChildProcess(String name, Supplier<List<String>> command, Path log) {
         this.name = name;
-        this.command = List.copyOf(command);
+        this.command = command;
         this.log = log;
     }
 
@@ -71,7 +72,7 @@ public class ChildProcess implements AutoCloseable {
             // A paused child cannot notice that its input has closed.
             line.addAll(List.of(SETPRIV.toString(), "--pdeathsig", "KILL"));
         }
-        line.addAll(command);
+        line.addAll(command.get());
         Run run;
         try {
             Files.createDirectories(Objects.requireNonNull(log.toAbsolutePath().getParent()));

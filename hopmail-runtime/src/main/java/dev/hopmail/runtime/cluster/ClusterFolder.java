@@ -175,6 +175,10 @@ public final class ClusterFolder {
         return path.resolve("data").resolve(Names.check("process", name));
     }
 
+    public Path knownServers(String host) {
+        return data(host).resolve("servers");
+    }
+
     public Path log(String name) {
         return path.resolve("logs").resolve(name + ".log");
     }

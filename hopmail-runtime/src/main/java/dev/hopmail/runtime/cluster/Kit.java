@@ -1,5 +1,7 @@
 package dev.hopmail.runtime.cluster;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.tls.Credentials;
@@ -62,7 +64,21 @@ public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentia
         ClusterMap merged = new ClusterMap(
                 map.cluster(), 1, map.servers(), map.groups(), List.copyOf(hosts.values()), map.agentTypes(), 0);
         Map<String, String> connectors = new HashMap<>(file.connectors());
+        // Each as a whole: a setting that this machine left out, such as stores_ids, must not come back.
+        Set<String> own = earlier.connectors().keySet().stream().map(Kit::connectorOf).collect(Collectors.toSet());
+        connectors.keySet().removeIf(setting -> own.contains(connectorOf(setting)));
         connectors.putAll(earlier.connectors());
         into.write(new ClusterFile(merged.replacingAfter(map.replaceAfterSeconds()), connectors));
+        if (!earlier.map().seeds().containsAll(map.seeds())) {
+            for (String host : hosts.keySet()) {
+                if (into.hasCredentials(host)) {
+                    KnownServers.save(into.knownServers(host), map.seeds());
+                }
+            }
+        }
+    }
+
+    private static String connectorOf(String setting) {
+        return setting.split("\\.", 2)[0].strip();
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.cluster;
 
+import java.util.concurrent.locks.LockSupport;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.Names;
@@ -20,6 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class KnownServers {
     private static final Logger LOG = LoggerFactory.getLogger(KnownServers.class);
+    private static final long FOLLOW_NANOS = 5_000_000_000L;
 
     private final List<String> seeds;
     private final Path file;
@@ -30,6 +32,24 @@ public final class KnownServers {
     public KnownServers(List<String> seeds, Path file) {
         this.seeds = List.copyOf(seeds);
         this.file = file;
+        addresses.addAllAbsent(seeds);
+        load();
+    }
+
+    /** From now on, also takes the servers that {@code hopmail join} writes to the file. */
+    public void followFile() {
+        Thread.startVirtualThread(() -> {
+            for (long seen = 0; ; LockSupport.parkNanos(FOLLOW_NANOS)) {
+                long written = file.toFile().lastModified();
+                if (written != seen) {
+                    seen = written;
+                    load();
+                }
+            }
+        });
+    }
+
+    private synchronized void load() {
         try {
             if (Files.exists(file)) {
                 saved = Files.readAllLines(file).stream()
@@ -39,8 +59,11 @@ public final class KnownServers {
         } catch (IOException | IllegalArgumentException e) {
             LOG.warn("ignoring {}: {}", file, e.getMessage());
         }
-        addresses.addAllAbsent(seeds);
         addresses.addAllAbsent(saved);
+    }
+
+    static void save(Path file, List<String> addresses) throws IOException {
+        PrivateFiles.replace(file, String.join("\n", addresses).getBytes(StandardCharsets.UTF_8));
     }
 
     /** A view that grows and never shrinks, so any thread may index it. */
@@ -58,7 +81,7 @@ public final class KnownServers {
         if (!saved.containsAll(beyondSeeds)) {
             saved = beyondSeeds;
             try {
-                PrivateFiles.replace(file, String.join("\n", beyondSeeds).getBytes(StandardCharsets.UTF_8));
+                save(file, beyondSeeds);
             } catch (IOException e) {
                 LOG.warn("cannot note its depot's new servers in {}: {}", file, e.toString());
             }

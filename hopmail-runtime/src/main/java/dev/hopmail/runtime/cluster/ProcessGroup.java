@@ -1,5 +1,10 @@
 package dev.hopmail.runtime.cluster;
 
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.cluster.Topology;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.function.Supplier;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.runtime.Hopmail;
@@ -39,12 +44,13 @@ public class ProcessGroup<P extends ChildProcess> implements AutoCloseable {
     private final Map<String, P> hosts = new LinkedHashMap<>();
     private final Semaphore startSlots =
             new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors()));
+    private volatile @Nullable ClusterFile latest;
     private boolean whole;
     private boolean closed;
 
     /** Makes the handle of one process. */
     public interface Maker<P> {
-        P make(String name, List<String> command, Path log);
+        P make(String name, Supplier<List<String>> command, Path log);
     }
 
     /** It has no processes until {@link #reread}. */
@@ -64,6 +70,7 @@ public class ProcessGroup<P extends ChildProcess> implements AutoCloseable {
     /** Follows the cluster file: kills the processes that it no longer has, and returns the new ones, not started. */
     public synchronized List<P> reread() {
         ClusterFile file = launch.folder.read();
+        latest = file;
         ClusterMap map = file.map();
         List<P> added = new ArrayList<>();
         follow(
@@ -78,7 +85,7 @@ public class ProcessGroup<P extends ChildProcess> implements AutoCloseable {
                 map.hosts().stream()
                         .filter(host -> launch.runs(host.name(), host.machine()))
                         .map(ClusterMap.Host::name),
-                name -> launch.host(name, file),
+                name -> launch.host(name, Objects.requireNonNull(latest)),
                 added);
         whole = servers.size() == map.servers().size();
         return added;
@@ -93,7 +100,7 @@ public class ProcessGroup<P extends ChildProcess> implements AutoCloseable {
         running.keySet().retainAll(names);
         for (String name : names) {
             if (!running.containsKey(name)) {
-                added.add(maker.make(name, command.apply(name), folder().log(name)));
+                added.add(maker.make(name, () -> command.apply(name), folder().log(name)));
                 running.put(name, added.getLast());
             }
         }
@@ -133,6 +140,21 @@ public class ProcessGroup<P extends ChildProcess> implements AutoCloseable {
         if (hasEveryServer() && folder().hasCredentials(ClusterFolder.ADMIN)) {
             try (ClientNode client = connect()) {
                 new Operator(client).awaitGroupsHealthy(Duration.ofNanos(deadline - System.nanoTime()));
+            }
+        }
+    }
+
+    /** Starts the servers, and takes their map if hosts were removed behind the cluster file's back, as over HTTP. */
+    public void forgetRemovedHosts() throws IOException {
+        startPaced(servers());
+        awaitReady(servers(), System.nanoTime() + START_TIMEOUT.toNanos());
+        if (folder().hasCredentials(ClusterFolder.ADMIN)) {
+            try (ClientNode client = connect()) {
+                Topology known = client.topology().join();
+                if (hosts().stream().anyMatch(host -> known.revokes(new Identity(Identity.Role.HOST, host.name())))) {
+                    folder().refresh(known.map());
+                    reread();
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.fault;
 
+import java.util.function.Supplier;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.runtime.cluster.ChildProcess;
 import java.nio.file.Path;
@@ -28,7 +29,7 @@ public final class Puppet extends ChildProcess implements Impairable {
     private boolean lostPower;
 
     /** With {@code testing}, the command opens a {@link ControlChannel}. */
-    public Puppet(String name, List<String> command, Path log, boolean testing) {
+    public Puppet(String name, Supplier<List<String>> command, Path log, boolean testing) {
         super(name, command, log);
         this.testing = testing;
     }

@@ -50,7 +50,7 @@ final class PuppetTest {
                 address,
                 folder.resolve("trace").toString());
         command = Jvm.command(Jvm.Profile.HOST, List.of(), List.of(), EchoChild.class.getName(), arguments);
-        server = new Puppet("server-0", command, folder.resolve("server.log"), true);
+        server = new Puppet("server-0", () -> command, folder.resolve("server.log"), true);
         Faults faults = new Faults();
         host = new Probe(networks.open(Identity.Role.HOST, "host-0", faults).loop("host"), false);
         weather.add("server-0", server);
@@ -140,7 +140,7 @@ final class PuppetTest {
 
     @Test
     void aChildThatCannotStartSaysWhere() {
-        try (Puppet rival = new Puppet("rival", command, folder.resolve("rival.log"), true)) {
+        try (Puppet rival = new Puppet("rival", () -> command, folder.resolve("rival.log"), true)) {
             rival.start();
             assertThatThrownBy(() -> rival.ready().join()).hasMessageContaining("rival.log");
             assertThat(rival.log()).content().contains("the port is in use");

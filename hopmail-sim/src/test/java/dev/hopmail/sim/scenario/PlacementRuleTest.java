@@ -1,5 +1,7 @@
 package dev.hopmail.sim.scenario;
 
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.cluster.ClusterMap;
@@ -25,5 +27,24 @@ class PlacementRuleTest {
         var lopsided = new ClusterMap.Group(9, ClusterMap.Kind.DEPOT, List.of("server-1", "server-2", "server-4"));
 
         assertThatThrownBy(() -> Placement.check(map, List.of(lopsided))).hasMessageContaining("in region region-0");
+        var spread = new ClusterMap.Group(9, ClusterMap.Kind.DEPOT, List.of("server-1", "server-2", "server-3"));
+        assertThatThrownBy(() -> Placement.check(map, List.of(lopsided), List.of(spread)))
+                .hasMessageContaining("in region region-0");
+    }
+
+    @Test
+    void aGroupFromBeforeThereWereThreeRegionsCanStillBeRepaired() {
+        List<String> regions = List.of("north", "north", "north", "north", "south", "west");
+        List<ClusterMap.Server> servers = IntStream.range(0, regions.size())
+                .mapToObj(i -> new ClusterMap.Server("s" + i, "10.0.0." + i + ":7400", regions.get(i), "m" + i))
+                .toList();
+        var before = new ClusterMap.Group(9, ClusterMap.Kind.DEPOT, List.of("s0", "s1", "s2"));
+        ClusterMap map = new ClusterMap("grid", 1, servers, List.of(before), List.of(), List.of(), 0);
+
+        for (String heir : List.of("s3", "s4", "s5")) {
+            var repaired = new ClusterMap.Group(9, ClusterMap.Kind.DEPOT, List.of("s0", "s1", heir));
+            assertThatNoException().isThrownBy(() -> Placement.check(map, List.of(repaired), List.of(before)));
+            assertThatThrownBy(() -> Placement.check(map, List.of(repaired))).hasMessageContaining("in region north");
+        }
     }
 }

@@ -1,0 +1,57 @@
+package dev.hopmail.runtime.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Layout;
+import dev.hopmail.core.cluster.Planner;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A machine that has joined already joins again. */
+class KitTest {
+    private static final Map<String, String> FLEETS =
+            Map.of("gear.url", "http://gateway/", "gear.stores_ids", "true", "meter.url", "http://meter/");
+
+    private ClusterFolder office;
+    private ClusterFolder machine;
+
+    private static ClusterMap at(int port) throws IOException {
+        return Planner.local(List.of(1), Ports.from(port, 3), Layout.DEFAULT, List.of());
+    }
+
+    @BeforeEach
+    void joinOnce(@TempDir Path temp) throws IOException {
+        office = ClusterFolder.create(temp.resolve("office"), at(7400), FLEETS);
+        machine = ClusterFolder.open(temp.resolve("machine"));
+        join();
+    }
+
+    private void join() throws IOException {
+        Kit.pack(office, office.read(), List.of("host-0")).unpack(machine);
+    }
+
+    @Test
+    void aConnectorOfItsOwnIsKeptAsAWhole() throws IOException {
+        machine.write(new ClusterFile(machine.map(), Map.of("gear.url", "http://own/")));
+
+        join();
+
+        assertThat(machine.read().connectors()).isEqualTo(Map.of("gear.url", "http://own/", "meter.url", "http://meter/"));
+    }
+
+    @Test
+    void itsHostsAreToldOfNewServers() throws IOException {
+        office.refresh(at(7500));
+
+        join();
+
+        assertThat(new KnownServers(at(7400).seeds(), machine.data("host-0").resolve("servers")).addresses())
+                .containsAll(at(7500).seeds());
+    }
+}
