@@ -1,8 +1,8 @@
 package dev.hopmail.api;
 
-import org.jspecify.annotations.Nullable;
 import java.io.Serial;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link Connector} knows about an attempt that got no verdict from its device. */
 public final class AttemptException extends RuntimeException {

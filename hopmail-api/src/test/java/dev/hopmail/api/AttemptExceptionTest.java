@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 class AttemptExceptionTest {
     @Test
     void noWaitIsAWaitOfZero() {
-        assertThat(AttemptException.turnedAway("busy").retryAfter(null).retryAfter()).isZero();
+        assertThat(AttemptException.turnedAway("busy").retryAfter(null).retryAfter())
+                .isZero();
     }
 }

@@ -1,9 +1,9 @@
 package dev.hopmail.testkit;
 
-import dev.hopmail.core.depot.state.Health;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Turn;
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.depot.state.Health;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;

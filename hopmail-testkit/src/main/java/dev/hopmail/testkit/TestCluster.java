@@ -236,7 +236,8 @@ public final class TestCluster {
     public void settle() {
         long limit = world.now() + SETTLE_LIMIT_NANOS;
         lastActivity = world.now();
-        while (world.now() < limit && (world.now() - lastActivity < QUIET_NANOS || world.now() < retryDue || !Lull.in(cluster))) {
+        while (world.now() < limit
+                && (world.now() - lastActivity < QUIET_NANOS || world.now() < retryDue || !Lull.in(cluster))) {
             world.runFor(QUIET_NANOS / 5);
         }
         failIfPaused();

@@ -1,7 +1,5 @@
 package dev.hopmail.runtime.cluster;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.tls.Credentials;
@@ -13,6 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -65,7 +65,8 @@ public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentia
                 map.cluster(), 1, map.servers(), map.groups(), List.copyOf(hosts.values()), map.agentTypes(), 0);
         Map<String, String> connectors = new HashMap<>(file.connectors());
         // Each as a whole: a setting that this machine left out, such as stores_ids, must not come back.
-        Set<String> own = earlier.connectors().keySet().stream().map(Kit::connectorOf).collect(Collectors.toSet());
+        Set<String> own =
+                earlier.connectors().keySet().stream().map(Kit::connectorOf).collect(Collectors.toSet());
         connectors.keySet().removeIf(setting -> own.contains(connectorOf(setting)));
         connectors.putAll(earlier.connectors());
         into.write(new ClusterFile(merged.replacingAfter(map.replaceAfterSeconds()), connectors));

@@ -1,12 +1,9 @@
 package dev.hopmail.runtime.cluster;
 
-import dev.hopmail.core.node.Identity;
-import dev.hopmail.core.cluster.Topology;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.function.Supplier;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.Hopmail;
 import dev.hopmail.runtime.operate.Operator;
 import java.io.IOException;
@@ -19,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -26,8 +24,10 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This machine's share of a cluster, as real child processes that die with this one. It restarts nothing by itself;

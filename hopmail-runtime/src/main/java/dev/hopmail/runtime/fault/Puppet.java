@@ -1,6 +1,5 @@
 package dev.hopmail.runtime.fault;
 
-import java.util.function.Supplier;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.runtime.cluster.ChildProcess;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

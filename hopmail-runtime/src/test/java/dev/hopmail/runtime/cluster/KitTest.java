@@ -42,7 +42,8 @@ class KitTest {
 
         join();
 
-        assertThat(machine.read().connectors()).isEqualTo(Map.of("gear.url", "http://own/", "meter.url", "http://meter/"));
+        assertThat(machine.read().connectors())
+                .isEqualTo(Map.of("gear.url", "http://own/", "meter.url", "http://meter/"));
     }
 
     @Test

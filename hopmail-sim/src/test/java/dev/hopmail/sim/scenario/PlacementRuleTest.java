@@ -1,7 +1,6 @@
 package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThatNoException;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.cluster.ClusterMap;
@@ -14,6 +13,7 @@ import dev.hopmail.sim.cluster.Software;
 import dev.hopmail.sim.world.World;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The planner never makes such a group by itself, but an edited cluster file or a named heir can. */
