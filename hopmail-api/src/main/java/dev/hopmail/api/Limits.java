@@ -5,6 +5,9 @@ public final class Limits {
     public static final int NAME_CHARS = 200;
     public static final int MESSAGE_BYTES = 4 << 20;
     public static final int STATE_BYTES = 64 << 20;
+    /** The servers' memory that one agent may take besides its state: its mail, replies and unfinished effects. */
+    public static final int AGENT_BYTES = 256 << 20;
+
     /** What one turn may write, send and record. */
     public static final int TURN_BYTES = 24 << 20;
     /** The most that a mailbox, or an outbox for one receiver, holds. */

@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
  */
 public final class Headroom {
     private static final long REPORT_NANOS = 2_000_000_000L;
+    private static final long LEAST_TRANSIT_BYTES = 16 << 20;
 
     private record Heard(GroupFrame.MemoryUse use, long nanos) {}
 
@@ -88,6 +89,11 @@ public final class Headroom {
     /** What is left of the whole budget. */
     public long left() {
         return tightest.budget() - tightest.others() - held.getAsLong();
+    }
+
+    /** What may be on its way at once, for each kind of copy. Each takes several times its size, at both ends. */
+    public long transit() {
+        return Math.min(LEAST_TRANSIT_BYTES, budget() / 8) + Math.max(0, spare()) / 8;
     }
 
     public long budget() {

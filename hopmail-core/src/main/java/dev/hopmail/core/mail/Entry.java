@@ -84,5 +84,10 @@ public sealed interface Entry {
         public int bytes() {
             return reading.value().bytes().length;
         }
+
+        @Override
+        public long footprint() {
+            return Footprint.ENTRY + Footprint.of(reading.value());
+        }
     }
 }

@@ -4,6 +4,7 @@ import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.store.Footprint;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -23,6 +24,7 @@ public final class Shipper {
 
     private static final class Shipment {
         final Parcel parcel;
+        final long footprint;
         final Observer.@Nullable Hop hop;
 
         @Nullable
@@ -35,6 +37,7 @@ public final class Shipper {
 
         Shipment(Parcel parcel, Observer.@Nullable Hop hop) {
             this.parcel = parcel;
+            this.footprint = parcel.cargo().footprint();
             this.hop = hop;
         }
     }
@@ -42,6 +45,7 @@ public final class Shipper {
     private static final class Debt {
         int parcels;
         int bulky;
+        long bulkyBytes;
         long smallBytes;
         long landed;
     }
@@ -50,6 +54,7 @@ public final class Shipper {
     private final Consumer<Parcel.Id> onLanded;
     private final Map<Parcel.Id, Shipment> shipments = new LinkedHashMap<>();
     private final Map<Integer, Debt> debts = new HashMap<>();
+    private long encodedBytes;
     private long ticks;
 
     /** Resumes every parcel in {@code outbound}. {@code onLanded} must propose the record that removes one. */
@@ -59,12 +64,27 @@ public final class Shipper {
         outbound.parcels().forEach(parcel -> ship(parcel, null));
     }
 
-    public boolean hasCredit(int target, long weight) {
+    public boolean hasCredit(int target, long footprint) {
         Debt debt = debts.get(target);
+        if (bulky(footprint) && !hasRoom(bulkyBytesMoving(), footprint)) {
+            return false;
+        }
         return debt == null
                 || debt.parcels == 0
                 || (debt.parcels < Grant.PARCELS
-                        && (bulky(weight) ? debt.bulky < CREDIT_BULKY : debt.smallBytes < CREDIT_SMALL_BYTES));
+                        && (bulky(footprint) ? debt.bulky < CREDIT_BULKY : debt.smallBytes < CREDIT_SMALL_BYTES));
+    }
+
+    /** Those for a depot that is out of reach rest, as part of the budget, and must not hold up the others. */
+    private long bulkyBytesMoving() {
+        return debts.entrySet().stream()
+                .filter(debt -> context.connected(debt.getKey()))
+                .mapToLong(debt -> debt.getValue().bulkyBytes)
+                .sum();
+    }
+
+    private boolean hasRoom(long used, long more) {
+        return used == 0 || used + more <= context.headroom().transit();
     }
 
     /**
@@ -92,38 +112,35 @@ public final class Shipper {
         return () -> debt.landed >= all || debt.parcels == 0;
     }
 
-    /** Whether a parcel of that weight needs one of the few credits for large ones. */
-    public boolean bulky(long weight) {
-        return weight > 4L * context.tuning().pieceBytes();
+    /** Whether a parcel of that footprint needs one of the few credits for large ones. */
+    public boolean bulky(long footprint) {
+        return footprint > Footprint.AGENT + 4L * context.tuning().pieceBytes();
     }
 
     /**
      * Takes credit for the parcel whose record has just been proposed, until that commits. Otherwise every agent that
      * waits would leave on the same free credit.
      */
-    public void reserve(int target, long weight) {
-        charge(target, weight, 1);
-        context.afterCommit(() -> charge(target, weight, -1));
+    public void reserve(int target, long footprint) {
+        charge(target, footprint, 1);
+        context.afterCommit(() -> charge(target, footprint, -1));
     }
 
-    private void charge(Parcel parcel, int parcels) {
-        charge(parcel.id().group(), parcel.cargo().weight(), parcels);
-    }
-
-    private void charge(int target, long weight, int parcels) {
+    private void charge(int target, long footprint, int parcels) {
         Debt debt = debts.computeIfAbsent(target, _ -> new Debt());
         debt.parcels += parcels;
-        if (bulky(weight)) {
+        if (bulky(footprint)) {
             debt.bulky += parcels;
+            debt.bulkyBytes += parcels * footprint;
         } else {
-            debt.smallBytes += parcels * weight;
+            debt.smallBytes += parcels * footprint;
         }
     }
 
     public void ship(Parcel parcel, Observer.@Nullable Hop hop) {
         Shipment shipment = new Shipment(parcel, hop);
         shipments.put(parcel.id(), shipment);
-        charge(parcel, 1);
+        charge(parcel.id().group(), shipment.footprint, 1);
         pump(shipment);
     }
 
@@ -134,10 +151,15 @@ public final class Shipper {
             return;
         }
         if (shipment.pieces == null) {
+            // A new leader may find more parcels than it would have let go. Each review tries again.
+            if (bulky(shipment.footprint) && !hasRoom(encodedBytes, shipment.footprint)) {
+                return;
+            }
+            encodedBytes += bulky(shipment.footprint) ? shipment.footprint : 0;
             shipment.pieces = new Pieces(
                     Cargo.class,
                     parcel.cargo(),
-                    parcel.cargo().weight(),
+                    shipment.footprint,
                     context.tuning().pieceBytes());
         }
         Pieces pieces = shipment.pieces;
@@ -155,6 +177,13 @@ public final class Shipper {
         }
     }
 
+    private void dropEncoding(Shipment shipment) {
+        if (shipment.pieces != null && bulky(shipment.footprint)) {
+            encodedBytes -= shipment.footprint;
+            shipment.pieces = null;
+        }
+    }
+
     public void acknowledged(int target, ParcelFrame.Have have) {
         Parcel.Id id = new Parcel.Id(target, have.number());
         Shipment shipment = shipments.get(id);
@@ -163,7 +192,8 @@ public final class Shipper {
         }
         if (have.pieces() == ParcelFrame.Have.ALL) {
             shipments.remove(id);
-            charge(shipment.parcel, -1);
+            charge(target, shipment.footprint, -1);
+            dropEncoding(shipment);
             debts.computeIfAbsent(target, _ -> new Debt()).landed++;
             onLanded.accept(id);
         } else if (have.pieces() > shipment.committed) {
@@ -198,7 +228,11 @@ public final class Shipper {
         int probes = 0;
         for (Shipment shipment : shipments.values()) {
             Parcel.Id id = shipment.parcel.id();
-            if (now - shipment.probeAt >= 0 && context.connected(id.group()) && probes++ < PROBES_PER_REVIEW) {
+            if (!context.connected(id.group())) {
+                dropEncoding(shipment);
+            } else if (shipment.pieces == null && hasRoom(encodedBytes, shipment.footprint)) {
+                pump(shipment);
+            } else if (now - shipment.probeAt >= 0 && probes++ < PROBES_PER_REVIEW) {
                 shipment.patience = Math.min(2 * shipment.patience, MOST_PATIENCE_NANOS);
                 shipment.probeAt = now + shipment.patience;
                 context.send(

@@ -19,6 +19,11 @@ public final class Footprint {
 
     private Footprint() {}
 
+    /** What a key in a table takes beyond one byte for each character. A table has half as much again as room. */
+    public static int beyondChars(Name key) {
+        return key.length() + key.length() / 2 - key.chars();
+    }
+
     public static long of(Payload payload) {
         return ofPayload(payload.kind().length(), payload.bytes().length);
     }

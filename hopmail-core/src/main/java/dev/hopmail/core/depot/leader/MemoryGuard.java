@@ -12,7 +12,6 @@ import dev.hopmail.core.group.Headroom;
  */
 public final class MemoryGuard {
     private static final long LEAST_ALLOWANCE = 4 << 10;
-    private static final long ANY_PARCEL = 256 << 20;
 
     private final Headroom headroom;
 
@@ -50,7 +49,7 @@ public final class MemoryGuard {
     long largestParcel() {
         // On its way it is here three times: in pieces, joined, and decoded.
         long largest = Math.max(headroom.spare() / 3, headroom.left() > headroom.budget() / 8 ? allowance() : 0);
-        return largest >= ANY_PARCEL ? Long.MAX_VALUE : Long.highestOneBit(largest);
+        return Long.highestOneBit(Math.min(largest, Integer.MAX_VALUE));
     }
 
     public ServerAnswer.Refused refusal(String what) {

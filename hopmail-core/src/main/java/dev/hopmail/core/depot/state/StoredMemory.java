@@ -110,7 +110,7 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
     private static void count(AgentHeader agent, Name name, int length, int sign) {
         agent.growMemory(
                 sign * (int) Memory.size(name.chars(), length),
-                sign * (Footprint.ITEM + (int) Footprint.padding(length)));
+                sign * (Footprint.ITEM + Footprint.beyondChars(name) + (int) Footprint.padding(length)));
     }
 
     /** Sets a value to a copy of that range. */

@@ -60,7 +60,8 @@ public final class Totals {
     }
 
     long footprint() {
-        return footprint + mail.footprint() + mail.arena.wastedBytes();
+        // The arena knows its true size, which stands in for whatever an estimate has left out.
+        return footprint + Math.max(mail.footprint(), mail.arena.usedBytes()) + mail.arena.wastedBytes();
     }
 
     public long effects() {

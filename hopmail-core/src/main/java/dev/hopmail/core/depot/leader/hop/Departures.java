@@ -67,7 +67,7 @@ public final class Departures {
     }
 
     private Reason forRoom(Resident agent, ClusterMap.Host host) {
-        Kind credit = shipper.bulky(agent.weight()) ? Kind.BULKY_CREDIT : Kind.CREDIT;
+        Kind credit = shipper.bulky(agent.footprint()) ? Kind.BULKY_CREDIT : Kind.CREDIT;
         return new Reason(fitsInMemory(agent, host) ? credit : Kind.MEMORY, host.depot());
     }
 
@@ -160,7 +160,7 @@ public final class Departures {
 
     boolean hasCredit(Resident agent, ClusterMap.Host host) {
         return host.depot() == context.group()
-                || (shipper.hasCredit(host.depot(), agent.weight()) && fitsInMemory(agent, host));
+                || (shipper.hasCredit(host.depot(), agent.footprint()) && fitsInMemory(agent, host));
     }
 
     private boolean fitsInMemory(Resident agent, ClusterMap.Host host) {
@@ -197,7 +197,7 @@ public final class Departures {
         context.propose(new DepotRecord.Depart(
                 agent.name, agent.incarnation, host.depot(), host.name(), cause, chain, evensOut));
         if (host.depot() != context.group()) {
-            shipper.reserve(host.depot(), agent.weight());
+            shipper.reserve(host.depot(), agent.footprint());
         }
     }
 

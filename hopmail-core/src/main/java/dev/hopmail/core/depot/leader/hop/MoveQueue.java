@@ -72,7 +72,7 @@ final class MoveQueue {
         waiting.clear();
         for (Resident agent : agents) {
             // Large agents are longest on their way.
-            if (agent.memory().bytes() > LARGE_BYTES) {
+            if (agent.footprint() > LARGE_BYTES) {
                 waiting.addFirst(agent);
             } else {
                 waiting.addLast(agent);
@@ -116,7 +116,7 @@ final class MoveQueue {
                 if (move == null) {
                     misses++;
                 } else {
-                    long weight = Math.min(1 + agent.memory().bytes() / BYTES_PER_MOVE, pace.leastMoves / 2);
+                    long weight = Math.min(1 + agent.footprint() / BYTES_PER_MOVE, pace.leastMoves / 2);
                     underWay.add(new UnderWay(move, weight, env.nanos()));
                     used += weight;
                 }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.host;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.MemoryGuard;
 import dev.hopmail.core.depot.state.DepotRecord;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class HeldTurns {
     /** With room to spare, a turn this short is covered by the count of the bytes proposed. */
     private static final int FEW_ACTIONS = 16;
+
+    /** More than the turns of one agent that are proposed at once can add. */
+    private static final long UNCOMMITTED_BYTES = 64 << 20;
 
     private static final int REVIEWS_PER_TICK = 64;
 
@@ -67,16 +71,19 @@ public final class HeldTurns {
         if (stay.hold != null && stay.hold.attachment() == turn.attachment()) {
             return false;
         }
-        if (turn.actions() <= FEW_ACTIONS && !memory.isShort()) {
+        if (turn.actions() <= FEW_ACTIONS
+                && turn.weight() <= context.headroom().spare()
+                && !outgrows(agent, 2 * turn.weight() + UNCOMMITTED_BYTES)) {
             return true;
         }
-        long growth = growth(agent, turn.decode());
+        HostFrame.Turned decoded = turn.decode();
+        long growth = growth(agent, decoded);
         if (growth <= 0) {
             return true;
         }
-        Resident receiver = fullNeighbour(turn.decode());
+        Resident receiver = fullNeighbour(decoded);
         if (receiver == null && fits(agent, growth, 0)) {
-            if (turn.actions() > FEW_ACTIONS) {
+            if (turn.actions() > FEW_ACTIONS || outgrows(agent, growth + UNCOMMITTED_BYTES)) {
                 uncommittedGrowth += growth;
                 context.afterCommit(() -> uncommittedGrowth -= growth);
             }
@@ -90,6 +97,11 @@ public final class HeldTurns {
                         ? new DepotRecord.Attach(agent.name, agent.incarnation, turn.attachment(), false)
                         : new DepotRecord.Detach(turn.attachment()));
         return false;
+    }
+
+    /** Whether one agent would be too large to move and to copy, however much memory there is. */
+    public static boolean outgrows(Resident agent, long growth) {
+        return agent.footprint() - agent.memory().footprint() + growth > Limits.AGENT_BYTES;
     }
 
     private static long growth(Resident agent, HostFrame.Turned turn) {
@@ -127,7 +139,9 @@ public final class HeldTurns {
     }
 
     private boolean fits(Resident agent, long growth, long margin) {
-        if (growth + uncommittedGrowth + margin <= context.headroom().spare()) {
+        if (outgrows(agent, growth + Math.min(uncommittedGrowth, UNCOMMITTED_BYTES))) {
+            return false;
+        } else if (growth + uncommittedGrowth + margin <= context.headroom().spare()) {
             return true;
         }
         AgentSession stay = AgentSession.of(agent);

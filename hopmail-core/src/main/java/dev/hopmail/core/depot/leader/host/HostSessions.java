@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.host;
 
-import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
@@ -9,16 +8,13 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameDraft;
-import dev.hopmail.core.parcel.Pieces;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
-import dev.hopmail.core.uplink.WorkingCopy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,11 +30,6 @@ public final class HostSessions {
     private static final long RECONCILING_PAUSE_NANOS = 200_000;
     private static final int RELOADS_PER_TICK = 256;
     private static final int RELOAD_BACKLOG_BYTES = 2 << 20;
-    // About 350 Mbit/s. Faster, pieces that the host has yet to take could queue below the socket, where every other
-    // link
-    // of the server waits too.
-    private static final long PIECE_NANOS = 3_000_000;
-    private static final int PIECES_AT_ONCE = 4;
     private static final long RETRY_NANOS = 200_000_000;
 
     private final GroupContext<DepotRecord> context;
@@ -50,8 +41,7 @@ public final class HostSessions {
     private final ArrayDeque<IntSupplier> offers = new ArrayDeque<>();
     private final Name sender = new Name();
     private final FrameDraft delivery = new FrameDraft(Frame.Priority.ORDINARY, false);
-    // Those of more than one piece, by attachment.
-    private final Map<Long, Loading> loadings = new HashMap<>();
+    private final Loads loads;
     private int reconciledSincePause;
 
     public HostSessions(
@@ -64,6 +54,7 @@ public final class HostSessions {
         this.state = state;
         this.onLoaded = onLoaded;
         this.parking = new Parking(context);
+        this.loads = new Loads(context, this::loaded);
     }
 
     public Parking parking() {
@@ -184,6 +175,7 @@ public final class HostSessions {
 
     public void tick() {
         parking.tick();
+        loads.admit();
         for (HostSession session : sessions.values()) {
             session.deliveries.feedHungry();
             if (!session.reloads.isEmpty()) {
@@ -196,85 +188,12 @@ public final class HostSessions {
     public void load(Resident agent) {
         HostSession session = AgentSession.of(agent).host;
         if (session != null && session.uplink != null && session.inSession() && !parking.holds(agent, session)) {
-            context.count(Counter.AGENTS_LOADED);
-            Pieces pieces = new Pieces(
-                    WorkingCopy.class,
-                    agent.workingCopy(),
-                    agent.memory().bytes(),
-                    context.tuning().pieceBytes());
-            new Loading(agent, session, session.uplink, pieces).proceed();
+            loads.add(agent, session, session.uplink);
         }
     }
 
     public void tookPiece(HostSession session, long attachment) {
-        Loading loading = loadings.get(attachment);
-        if (loading != null && loading.session == session) {
-            loading.taken();
-        }
-    }
-
-    /**
-     * A working copy on its way. So that it delays nobody's mail, a piece goes only when the host has taken all those
-     * before it, or else at a steady rate and onto an idle link.
-     */
-    private final class Loading {
-        private final Resident agent;
-        private final long attachment;
-        private final HostSession session;
-        private final Uplinks.Uplink uplink;
-        private final Pieces pieces;
-        private final long startNanos = context.env().nanos();
-        private int sent;
-        private int taken;
-
-        Loading(Resident agent, HostSession session, Uplinks.Uplink uplink, Pieces pieces) {
-            this.agent = agent;
-            this.attachment = agent.attachment;
-            this.session = session;
-            this.uplink = uplink;
-            this.pieces = pieces;
-        }
-
-        void proceed() {
-            if (!wanted()) {
-                loadings.remove(attachment, this);
-                return;
-            }
-            if (sent == 0 || uplink.link.backlogBytes() < context.tuning().pieceBytes()) {
-                // A busy leader comes by late, and makes up for it.
-                long due = 1 + (context.env().nanos() - startNanos) / PIECE_NANOS;
-                sendUpTo(Math.clamp(due, sent + 1L, (long) sent + PIECES_AT_ONCE));
-            }
-            if (sent < pieces.count()) {
-                loadings.put(attachment, this);
-                context.env().schedule(PIECE_NANOS, this::proceed);
-            }
-        }
-
-        void taken() {
-            if (++taken == sent && wanted()) {
-                sendUpTo(sent + 1L);
-            }
-        }
-
-        private boolean wanted() {
-            return sent < pieces.count()
-                    && agent.session instanceof AgentSession stay
-                    && stay.host == session
-                    && agent.attachment == attachment
-                    && session.uplink == uplink
-                    && uplink.open;
-        }
-
-        private void sendUpTo(long count) {
-            for (; sent < Math.min(count, pieces.count()); sent++) {
-                session.send(new DepotFrame.Load(attachment, pieces.bytes(), pieces.slice(sent)));
-            }
-            if (sent == pieces.count()) {
-                loadings.remove(attachment);
-                loaded(agent);
-            }
-        }
+        loads.tookPiece(session, attachment);
     }
 
     private void loaded(Resident agent) {

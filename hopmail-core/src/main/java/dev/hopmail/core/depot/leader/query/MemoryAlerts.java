@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.query;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.host.HeldTurns;
@@ -59,10 +60,13 @@ final class MemoryAlerts {
         HeldTurns.Hold hold = agent.session == null ? null : AgentSession.of(agent).hold;
         if (hold != null) {
             Resident receiver = hold.receiver();
+            String cause = HeldTurns.outgrows(agent, hold.growth())
+                    ? " because one agent may hold " + size(Limits.AGENT_BYTES) + " besides its state" + mostly(agent)
+                    : " for servers' memory";
             alerts.add(new DepotStatus.Alert(
                     "memory-held",
                     agent.name,
-                    (hold.timer() ? "its timers wait" : "its turns wait") + " for servers' memory: the next would add "
+                    (hold.timer() ? "its timers wait" : "its turns wait") + cause + ": the next would add "
                             + size(hold.growth())
                             + (receiver == null ? "" : ", and mail is piling up for " + receiver.name)));
         }

@@ -1,0 +1,180 @@
+package dev.hopmail.core.depot.leader.host;
+
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.parcel.Pieces;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.WorkingCopy;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Working copies on their way to hosts. Each is a whole copy of its agent's state, so it is made only once there is room. */
+final class Loads {
+    private static final int SMALL_BYTES = 16 << 10;
+    private static final int BACKLOG_BYTES = 1 << 20;
+    // About 350 Mbit/s. Faster, pieces that the host has yet to take could queue below the socket, where every other
+    // link of the server waits too.
+    private static final long PIECE_NANOS = 3_000_000;
+    private static final int PIECES_AT_ONCE = 4;
+
+    /** One host's share. */
+    private static final class Line {
+        final ArrayDeque<Loading> waiting = new ArrayDeque<>();
+        long bytes;
+    }
+
+    private final GroupContext<?> context;
+    private final Consumer<Resident> onLoaded;
+    // Those of more than one piece, by attachment.
+    private final Map<Long, Loading> underWay = new HashMap<>();
+    // Hosts with loads that wait or are under way. The one that has waited longest for a turn is first.
+    private final LinkedHashMap<HostSession, Line> lines = new LinkedHashMap<>();
+    private long bytes;
+
+    Loads(GroupContext<?> context, Consumer<Resident> onLoaded) {
+        this.context = context;
+        this.onLoaded = onLoaded;
+    }
+
+    void add(Resident agent, HostSession session, Uplinks.Uplink uplink) {
+        Loading loading = new Loading(agent, session, uplink);
+        if (agent.memory().bytes() <= Math.min(SMALL_BYTES, context.tuning().pieceBytes())) {
+            loading.begin(null);
+        } else {
+            lines.computeIfAbsent(session, _ -> new Line()).waiting.add(loading);
+            admit();
+        }
+    }
+
+    /** Begins as many as there is room for, taking hosts in turn. */
+    void admit() {
+        while (!lines.isEmpty() && beginOne()) {}
+    }
+
+    private boolean beginOne() {
+        long room = context.headroom().transit();
+        lines.values().removeIf(line -> {
+            while (!line.waiting.isEmpty() && !line.waiting.element().wanted()) {
+                line.waiting.remove();
+            }
+            return line.waiting.isEmpty() && line.bytes == 0;
+        });
+        for (Map.Entry<HostSession, Line> each : lines.entrySet()) {
+            Line line = each.getValue();
+            Loading next = line.waiting.peek();
+            // A slow host takes at most half of the room.
+            if (next != null
+                    && next.uplink.link.backlogBytes() < BACKLOG_BYTES
+                    && (line.bytes == 0 || line.bytes + next.agent.memory().bytes() <= room / 2)) {
+                long size = next.agent.memory().bytes();
+                if (size > context.tuning().pieceBytes() && bytes > 0 && bytes + size > room) {
+                    continue;
+                }
+                lines.putLast(each.getKey(), line);
+                line.waiting.remove().begin(line);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void tookPiece(HostSession session, long attachment) {
+        Loading loading = underWay.get(attachment);
+        if (loading != null && loading.session == session) {
+            loading.taken();
+        }
+    }
+
+    /** So that it delays nobody's mail, a piece goes only when the host has taken all those before it, or else at a steady rate and onto an idle link. */
+    private final class Loading {
+        final Resident agent;
+        final HostSession session;
+        final Uplinks.Uplink uplink;
+        private final long attachment;
+        private @Nullable Pieces pieces;
+        private @Nullable Line charged;
+        private long startNanos;
+        private int sent;
+        private int taken;
+
+        Loading(Resident agent, HostSession session, Uplinks.Uplink uplink) {
+            this.agent = agent;
+            this.attachment = agent.attachment;
+            this.session = session;
+            this.uplink = uplink;
+        }
+
+        void begin(@Nullable Line line) {
+            context.count(Counter.AGENTS_LOADED);
+            pieces = new Pieces(
+                    WorkingCopy.class,
+                    agent.workingCopy(),
+                    agent.memory().bytes(),
+                    context.tuning().pieceBytes());
+            startNanos = context.env().nanos();
+            charged = line;
+            charge(pieces.bytes());
+            proceed();
+        }
+
+        private void charge(long more) {
+            if (charged != null) {
+                charged.bytes += more;
+                bytes += more;
+            }
+        }
+
+        private void proceed() {
+            if (pieces != null && !wanted()) {
+                end(pieces);
+            }
+            if (pieces != null
+                    && (sent == 0
+                            || uplink.link.backlogBytes() < context.tuning().pieceBytes())) {
+                // A busy leader comes by late, and makes up for it.
+                long due = 1 + (context.env().nanos() - startNanos) / PIECE_NANOS;
+                sendUpTo(pieces, Math.clamp(due, sent + 1L, (long) sent + PIECES_AT_ONCE));
+            }
+            if (pieces != null) {
+                underWay.put(attachment, this);
+                context.env().schedule(PIECE_NANOS, this::proceed);
+            }
+        }
+
+        void taken() {
+            if (++taken == sent && pieces != null && wanted()) {
+                sendUpTo(pieces, sent + 1L);
+            }
+        }
+
+        boolean wanted() {
+            return agent.session instanceof AgentSession stay
+                    && stay.host == session
+                    && agent.attachment == attachment
+                    && session.uplink == uplink
+                    && uplink.open;
+        }
+
+        private void sendUpTo(Pieces copy, long count) {
+            for (; sent < Math.min(count, copy.count()); sent++) {
+                session.send(new DepotFrame.Load(attachment, copy.bytes(), copy.slice(sent)));
+            }
+            if (sent == copy.count()) {
+                end(copy);
+                onLoaded.accept(agent);
+            }
+        }
+
+        private void end(Pieces copy) {
+            underWay.remove(attachment, this);
+            charge(-copy.bytes());
+            pieces = null;
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.StateKey;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.sim.cluster.SimServer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** What is copied on its way somewhere is bounded in bytes, and what rests is counted as it is stored. */
+class TransitTest {
+    private static final int MIB = 1 << 20;
+    private static final int BUDGET = 200 * MIB;
+    /** An eighth of the budget's three quarters, and the least that any server allows. */
+    private static final long MOST_IN_TRANSIT = BUDGET / 8 + 16 * MIB;
+
+    private final Rig rig = new Rig();
+    private final Map<Object, Long> underWay = new HashMap<>();
+    private final AtomicLong most = new AtomicLong();
+
+    private void shrinkServers() {
+        for (SimServer server : rig.cluster.servers()) {
+            server.memory(BUDGET);
+            server.machine().kill();
+            rig.cluster.restart(server.machine());
+            rig.runSeconds(4);
+        }
+    }
+
+    private void note(Object copy, long bytes, boolean last) {
+        underWay.put(copy, bytes);
+        most.accumulateAndGet(
+                underWay.values().stream().mapToLong(Long::longValue).sum(), Math::max);
+        if (last) {
+            underWay.remove(copy);
+        }
+    }
+
+    @Test
+    void aHostThatComesBackIsLoadedAFewAgentsAtATime() {
+        shrinkServers();
+        rig.on("store", (turn, _) -> {
+            turn.stay();
+            turn.set(StateKey.bytes("value"), new byte[MIB - 100]);
+        });
+        List<String> agents = Rig.numbered("a", 80);
+        for (String agent : agents) {
+            rig.create(agent, "host-1");
+            rig.await(rig.sender.ask(agent, "store"));
+        }
+        rig.machine("host-1").kill();
+        rig.runSeconds(5);
+        Map<Long, Long> arrived = new HashMap<>();
+        rig.network.tap((_, _, frame, _) -> {
+            if (frame instanceof DepotFrame.Load(long attachment, int whole, var piece)) {
+                note(attachment, whole, arrived.merge(attachment, (long) piece.length(), Long::sum) == whole);
+            }
+            return true;
+        });
+
+        rig.cluster.restart(rig.machine("host-1"));
+        agents.forEach(agent -> rig.await(rig.sender.ask(agent, "hello")));
+
+        assertThat(most.get()).isBetween(MIB - 100L, MOST_IN_TRANSIT);
+    }
+
+    @Test
+    void aDrainCountsTheMailThatAgentsCarry() {
+        shrinkServers();
+        rig.on("write", (turn, _) -> {
+            turn.send("absent-" + turn.self(), new byte[3 * MIB / 2]);
+            turn.send("missing-" + turn.self(), new byte[3 * MIB / 2]);
+        });
+        List<String> agents = Rig.numbered("a", 24);
+        for (String agent : agents) {
+            rig.create(agent, "host-1");
+            rig.await(rig.sender.ask(agent, "write"));
+        }
+        rig.network.tap((_, _, frame, _) -> {
+            if (frame instanceof ParcelFrame.Piece piece && piece.hop() == null && piece.count() > 1) {
+                most.accumulateAndGet(rig.sum(depot -> depot.parcels()), Math::max);
+            }
+            return true;
+        });
+
+        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Drain(List.of("host-1", "host-2"), true)));
+        rig.until(() -> agents.stream().map(rig::hostOf).noneMatch(List.of("host-1", "host-2")::contains));
+
+        assertThat(most.get() * 3 * MIB).isBetween(1L, MOST_IN_TRANSIT);
+    }
+
+    @Test
+    void keysCountAsTheirBytes() {
+        rig.on(
+                "store",
+                (turn, _) -> Rig.numbered("电".repeat(190), 1_000)
+                        .forEach(key -> turn.set(StateKey.bytes(key), new byte[1])));
+        rig.create("a", "host-1");
+
+        rig.await(rig.sender.ask("a", "store"));
+
+        int depot = rig.depotOf("host-1");
+        assertThat(rig.leaderOf(depot).members().get(depot).service().footprint())
+                .isGreaterThan(1_000 * 3 * 190);
+    }
+
+    @Test
+    void oneAgentsWaitingMailHasALimit() {
+        rig.on(
+                "write",
+                (turn, _) -> Rig.numbered("absent-" + turn.get(Rig.COUNT, 0) + "-", 10)
+                        .forEach(name -> turn.send(name, new byte[MIB + 1])));
+        rig.create("a", "host-1");
+
+        for (int i = 0; i < 14; i++) {
+            rig.send("a", "write");
+        }
+        rig.until(() -> rig.alerts().contains("memory-held a"));
+
+        assertThat(rig.inspect("a").outbox() * 2L * MIB).isBetween(200L * MIB, (long) Limits.AGENT_BYTES);
+        rig.await(rig.client.recall("a", null, true));
+        rig.until(() -> rig.inspect("a").mailbox() == 0);
+    }
+}
