@@ -55,7 +55,7 @@ public final class Hopmail {
                         Problem.TIMEOUT, "no server could be reached. " + String.join("; ", causes.values())));
             }
         });
-        ClientNode client = start(network, seeds, timeout, null);
+        ClientNode client = start(network, seeds, timeout, null, true);
         var _ = client.topology()
                 .handle((_, failure) ->
                         failure == null ? answered.complete(null) : answered.completeExceptionally(failure));
@@ -76,14 +76,17 @@ public final class Hopmail {
     public static ClientNode client(
             Network network, List<String> seeds, Duration timeout, @Nullable Identity onBehalfOf) {
         Addresses.checkSeeds(seeds);
-        return start(network, seeds, timeout, onBehalfOf);
+        return start(network, seeds, timeout, onBehalfOf, false);
     }
 
     private static ClientNode start(
-            Network network, List<String> seeds, Duration timeout, @Nullable Identity onBehalfOf) {
+            Network network, List<String> seeds, Duration timeout, @Nullable Identity onBehalfOf, boolean embedded) {
         NodeLoop loop = network.loop("hopmail-client");
         ClientNode client = new ClientNode(loop, seeds, timeout, onBehalfOf, loop::close);
         client.onMap(map -> network.distrust(map.revokedServers()));
+        if (embedded) {
+            loop.onBug(client::close);
+        }
         loop.start(client);
         return client;
     }

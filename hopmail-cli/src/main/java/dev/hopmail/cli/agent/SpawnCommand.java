@@ -31,7 +31,7 @@ public final class SpawnCommand extends AgentCommand {
 
     private @Nullable Payload first;
 
-    record Spawned(String agent, String type, Location location) {}
+    record Spawned(String agent, String type, @Nullable Location location) {}
 
     @Override
     protected void prepare() throws IOException {
@@ -46,8 +46,10 @@ public final class SpawnCommand extends AgentCommand {
     @Override
     protected void run(ClientNode client) {
         client.create(agent, type, host, first).join();
-        Location location = client.locate(agent).join();
-        String where = location.host().isEmpty() ? "; it waits for a host" : " on " + location.host();
+        // It exists now, even if it cannot be found: its first message may have retired it already.
+        Location location = client.locate(agent).exceptionally(_ -> null).join();
+        String where =
+                location == null ? "" : location.host().isEmpty() ? "; it waits for a host" : " on " + location.host();
         output.print(new Spawned(agent, type, location), "Created " + agent + where + ".");
     }
 }

@@ -1,6 +1,7 @@
 package dev.hopmail.core.call;
 
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Identity;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +49,13 @@ public sealed interface AgentRequest extends Request {
         LANES
     }
 
+    /** {@code ahead} is the most mail that a settled read still waits for. It falls as the read follows its agent. */
     @Tag(1)
-    record Look(View view) implements Op {}
+    record Look(View view, @Since(4) long ahead) implements Op {
+        public Look(View view) {
+            this(view, Long.MAX_VALUE);
+        }
+    }
 
     /** An operation on an outside sender's lane. */
     sealed interface LaneOp extends Op {

@@ -101,6 +101,11 @@ final class Attempt {
         return op() instanceof AgentRequest.LaneOp op ? op.sender() : "";
     }
 
+    /** Whether it has ever left in a form that can take effect. */
+    boolean sent() {
+        return sentSerial != 0;
+    }
+
     /** Whether some copy could still take effect, or could have done so unheard. */
     boolean inDoubt() {
         return copies > 0 || copied;

@@ -12,6 +12,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -42,6 +43,8 @@ final class Calls {
     private static final long REFRESH_NANOS = 1_000_000_000;
     private static final long MAP_NANOS = 60_000_000_000L;
     private static final long HINT_NANOS = 60_000_000_000L;
+
+    private static final Codec<Request> REQUESTS = Codec.of(Request.class);
 
     private record Retry(long at, Attempt call) {}
 
@@ -99,6 +102,7 @@ final class Calls {
             fail(call, Problem.TIMEOUT, "the client is closed");
             return call.answer;
         }
+        checkEncodable(call.request);
         call.id = ++ids;
         call.startedAt = env.nanos();
         pending.put(call.id, call);
@@ -106,6 +110,16 @@ final class Calls {
                 && held.isFull(agent);
         transmit(call, call.startedAt);
         return call.answer;
+    }
+
+    /** Throws to the caller now. A later transmission would throw on the client's thread, and leave its link torn. */
+    private static void checkEncodable(Request request) {
+        if (request instanceof AgentRequest.ToAgent(String agent, long _, AgentRequest.Post post)) {
+            Objects.requireNonNull(agent);
+            Objects.requireNonNull(post.sender());
+        } else {
+            var _ = REQUESTS.encode(request);
+        }
     }
 
     void cancel(Attempt call) {

@@ -56,7 +56,8 @@ public final class ClientNode implements Node, Client {
     private final Calls calls;
     private final Runnable onClose;
     private final Map<String, Map<String, LaneWriter>> senders = new HashMap<>();
-    private volatile boolean closed;
+    private final Object closeLock = new Object();
+    private boolean closed;
 
     /**
      * Makes a client.
@@ -95,19 +96,38 @@ public final class ClientNode implements Node, Client {
 
     /** Runs on the node's thread, and turns a rejected argument into a refusal. */
     private <T extends @Nullable Object> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> work) {
-        if (closed) {
-            return CompletableFuture.failedFuture(new HopmailException(Problem.INVALID, "the client is closed"));
+        CompletableFuture<Supplier<CompletableFuture<T>>> handed = new CompletableFuture<>();
+        CompletableFuture<T> result = handed.thenCompose(task -> checked(task));
+        // The caller gets a copy, so that the work is done even if it cancels that.
+        return handOver(() -> handed.complete(work)) ? result.copy() : CompletableFuture.failedFuture(wasClosed());
+    }
+
+    /** Says whether the task will run. One that does runs before the closing, which ends every call. */
+    private boolean handOver(Runnable task) {
+        synchronized (closeLock) {
+            if (!closed) {
+                env.execute(task);
+            }
+            return !closed;
         }
-        return CompletableFuture.completedFuture(work).thenComposeAsync(task -> checked(task), env);
+    }
+
+    private static HopmailException wasClosed() {
+        return new HopmailException(Problem.INVALID, "the client is closed");
     }
 
     private static <T extends @Nullable Object> CompletableFuture<T> checked(Supplier<CompletableFuture<T>> work) {
         try {
             return work.get();
-        } catch (IllegalArgumentException e) {
-            return CompletableFuture.failedFuture(
-                    new HopmailException(Problem.INVALID, String.valueOf(e.getMessage())));
+        } catch (IllegalArgumentException | NullPointerException e) {
+            return CompletableFuture.failedFuture(invalid(e));
         }
+    }
+
+    private static HopmailException invalid(RuntimeException slip) {
+        return new HopmailException(
+                Problem.INVALID,
+                slip instanceof NullPointerException ? "an argument is null" : String.valueOf(slip.getMessage()));
     }
 
     private <A extends Answer> CompletableFuture<A> ask(String agent, AgentRequest.Op op, Class<A> type) {
@@ -352,11 +372,13 @@ public final class ClientNode implements Node, Client {
 
     @Override
     public void close() {
-        if (!closed) {
+        synchronized (closeLock) {
+            if (!handOver(calls::close)) {
+                return;
+            }
             closed = true;
-            env.execute(calls::close);
-            onClose.run();
         }
+        onClose.run();
     }
 
     private final class NamedSender implements Sender {
@@ -382,22 +404,32 @@ public final class ClientNode implements Node, Client {
             try {
                 Limits.checkName("an agent's", agent);
                 Limits.checkSize(item.payload);
-                if (closed) {
-                    throw new IllegalArgumentException("the client is closed");
-                }
-                env.execute(() -> senders.computeIfAbsent(name, _ -> new LinkedHashMap<>())
-                        .computeIfAbsent(agent, _ -> new LaneWriter(env, calls, name, agent))
-                        .add(item));
             } catch (IllegalArgumentException e) {
-                item.end(Receipt.Status.REFUSED, Problem.INVALID, String.valueOf(e.getMessage()));
+                item.end(Receipt.Status.REFUSED, invalid(e));
+                return item;
+            }
+            if (!handOver(() -> writer(agent).add(item))) {
+                item.end(Receipt.Status.REFUSED, wasClosed());
             }
             return item;
+        }
+
+        private LaneWriter writer(String agent) {
+            return senders.computeIfAbsent(name, _ -> new LinkedHashMap<>())
+                    .computeIfAbsent(agent, _ -> new LaneWriter(env, calls, name, agent, () -> forget(agent)));
+        }
+
+        private void forget(String agent) {
+            senders.computeIfPresent(name, (_, writers) -> {
+                writers.remove(agent);
+                return writers.isEmpty() ? null : writers;
+            });
         }
 
         @Override
         public CompletableFuture<Void> close() {
             return submit(() -> CompletableFuture.allOf(
-                    Objects.requireNonNullElse(senders.remove(name), Map.<String, LaneWriter>of()).values().stream()
+                    List.copyOf(senders.getOrDefault(name, Map.of()).values()).stream()
                             .map(LaneWriter::close)
                             .toArray(CompletableFuture<?>[]::new)));
         }

@@ -24,32 +24,68 @@ final class LaneWriter {
     /** One message. {@code reply} is present if the caller waits for one. */
     static final class Item {
         final Payload payload;
+        // Never read, since the caller may complete them too.
         final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
-        final @Nullable CompletableFuture<Optional<Payload>> reply;
+        private final @Nullable CompletableFuture<Optional<Payload>> reply;
+        private Receipt.@Nullable Status status;
+        private boolean awaitsReply;
         private long number;
         private @Nullable Attempt call;
 
         Item(Payload payload, @Nullable CompletableFuture<Optional<Payload>> reply) {
             this.payload = payload;
             this.reply = reply;
+            this.awaitsReply = reply != null;
         }
 
         private boolean done() {
-            return receipt.isDone() && (reply == null || reply.isDone());
+            return status != null && !awaitsReply;
         }
 
-        void end(Receipt.Status status, Problem problem, String detail) {
-            receipt.complete(new Receipt(status, number, problem, detail));
-            if (reply != null) {
-                reply.completeExceptionally(new HopmailException(problem, detail));
+        private void give(Receipt given) {
+            if (status == null) {
+                status = given.status();
+                receipt.complete(given);
             }
         }
+
+        private void replied(@Nullable Payload answer) {
+            awaitsReply = false;
+            Objects.requireNonNull(reply).complete(Optional.ofNullable(answer));
+        }
+
+        /** Ends it with that status, unless it has a receipt already. */
+        void end(Receipt.Status end, HopmailException failure) {
+            give(new Receipt(end, number, failure.problem(), String.valueOf(failure.getMessage())));
+            if (awaitsReply) {
+                awaitsReply = false;
+                Objects.requireNonNull(reply)
+                        .completeExceptionally(status == Receipt.Status.REFUSED ? failure : unanswered(failure));
+            }
+        }
+
+        /** Has no code that a refusal uses, or the caller would send the message again. */
+        private HopmailException unanswered(HopmailException failure) {
+            if (status == Receipt.Status.UNKNOWN) {
+                return new HopmailException(
+                        Problem.TIMEOUT, "the message may or may not be saved: " + failure.getMessage());
+            }
+            Problem problem = switch (failure.problem()) {
+                case CONFLICT, SKIPPED, TOO_OLD -> failure.problem();
+                default -> Problem.TIMEOUT;
+            };
+            return new HopmailException(problem, "the message is saved, but no reply came: " + failure.getMessage());
+        }
     }
+
+    /** A wish to close the lane, once that many of all the messages ever added have ended. */
+    private record Closing(long after, CompletableFuture<Void> closed) {}
 
     private enum Phase {
         CLOSED,
         OPENING,
         OPEN,
+        CLOSING,
         FENCED
     }
 
@@ -57,19 +93,23 @@ final class LaneWriter {
     private final Calls calls;
     private final String sender;
     private final String agent;
+    private final Runnable onClosed;
+    private final ArrayDeque<Closing> closings = new ArrayDeque<>(1);
     private final ArrayDeque<Item> unsent = new ArrayDeque<>(2);
     private final ArrayDeque<Item> numbered = new ArrayDeque<>(2);
     private Phase phase = Phase.CLOSED;
     private long epoch = AgentRequest.Open.VACANT;
     private long last;
+    private long added;
     private long numberedBytes;
     // After a refusal, until a message is saved: one message at a time, whose refusal then needs no reopening.
     private boolean refused;
     // Kept until an opening is answered, so that one whose answer was lost is not taken for a rival's.
     private long token;
-    private @Nullable CompletableFuture<Void> closing;
 
-    LaneWriter(Env env, Calls calls, String sender, String agent) {
+    /** {@code onClosed} runs when its lane has been closed and it has nothing more to do. */
+    LaneWriter(Env env, Calls calls, String sender, String agent, Runnable onClosed) {
+        this.onClosed = onClosed;
         this.env = env;
         this.calls = calls;
         this.sender = sender;
@@ -79,13 +119,16 @@ final class LaneWriter {
 
     void add(Item item) {
         if (phase == Phase.FENCED) {
-            item.end(Receipt.Status.REFUSED, Problem.FENCED, "another client now sends to " + agent + " as " + sender);
+            item.end(
+                    Receipt.Status.REFUSED,
+                    new HopmailException(Problem.FENCED, "another client now sends to " + agent + " as " + sender));
         } else if (unsent.size() >= Limits.OUTBOX_MESSAGES) {
             item.end(
                     Receipt.Status.REFUSED,
-                    Problem.OVERLOADED,
-                    unsent.size() + " messages already wait in this client for " + agent);
+                    new HopmailException(
+                            Problem.OVERLOADED, unsent.size() + " messages already wait in this client for " + agent));
         } else {
+            added++;
             unsent.add(item);
             pump();
         }
@@ -105,13 +148,13 @@ final class LaneWriter {
                 && numberedBytes < WINDOW_BYTES) {
             post(unsent.remove());
         }
-        if (closing != null && phase != Phase.OPENING && unsent.isEmpty() && numbered.isEmpty()) {
-            closeNow(closing);
+        if (!closings.isEmpty() && phase != Phase.OPENING && phase != Phase.CLOSING) {
+            closeIfDue();
         }
     }
 
     private boolean awaitsReceipt() {
-        return !numbered.isEmpty() && !numbered.getLast().receipt.isDone();
+        return !numbered.isEmpty() && numbered.getLast().status == null;
     }
 
     /** Opening fences every attempt so far, so its answer says for good which were saved. The rest get {@code refusal}. */
@@ -134,11 +177,10 @@ final class LaneWriter {
         token = env.random().nextLong();
         for (Item item : List.copyOf(numbered)) {
             if (item.number <= last) {
-                item.receipt.complete(new Receipt(Receipt.Status.SAVED, item.number, null, ""));
+                item.give(new Receipt(Receipt.Status.SAVED, item.number, null, ""));
                 awaitReply(item);
             } else {
-                HopmailException why = Objects.requireNonNull(refusal);
-                item.end(Receipt.Status.REFUSED, why.problem(), String.valueOf(why.getMessage()));
+                item.end(Receipt.Status.REFUSED, Objects.requireNonNull(refusal));
             }
         }
         if (refusal != null) {
@@ -163,14 +205,14 @@ final class LaneWriter {
     private void posted(Item item, Receipt receipt, @Nullable Throwable thrown) {
         if (thrown == null) {
             refused = false;
-            item.receipt.complete(receipt);
+            item.give(receipt);
             awaitReply(item);
             return;
         }
         HopmailException failure = Calls.cause(thrown);
         switch (failure.problem()) {
             case OVERLOADED, OUT_OF_ORDER -> refused(item, failure);
-            case RETIRED -> item.end(Receipt.Status.REFUSED, Problem.RETIRED, receipt.detail());
+            case RETIRED -> item.end(Receipt.Status.REFUSED, failure);
             default -> abandon(failure);
         }
     }
@@ -178,11 +220,12 @@ final class LaneWriter {
     private void refused(Item item, HopmailException failure) {
         boolean alone = refused && item.number == last;
         refused = true;
-        if (alone && !Objects.requireNonNull(item.call).inDoubt()) {
+        // Its number is used again at once only if the message itself never left, but just an offer of it.
+        if (alone && !Objects.requireNonNull(item.call).sent()) {
             last--;
             numbered.removeLast();
             numberedBytes -= item.payload.bytes().length;
-            item.end(Receipt.Status.REFUSED, failure.problem(), String.valueOf(failure.getMessage()));
+            item.end(Receipt.Status.REFUSED, failure);
             refuseUnsent(failure);
         } else {
             // Another copy, or a later message, could still be saved.
@@ -191,18 +234,15 @@ final class LaneWriter {
     }
 
     private void awaitReply(Item item) {
-        CompletableFuture<Optional<Payload>> reply = item.reply;
-        if (reply == null || reply.isDone()) {
+        if (!item.awaitsReply) {
             return;
         }
         item.call = calls.toAgent(agent, new AgentRequest.AwaitReply(sender, epoch, item.number));
         var _ = calls.start(item.call).whenComplete((answer, thrown) -> {
             if (answer instanceof AgentAnswer.Replied replied) {
-                reply.complete(Optional.ofNullable(replied.reply()));
+                item.replied(replied.reply());
             } else {
-                HopmailException failure = Calls.cause(thrown);
-                reply.completeExceptionally(new HopmailException(
-                        failure.problem(), "the message is saved, but no reply came: " + failure.getMessage()));
+                item.end(Receipt.Status.UNKNOWN, Calls.cause(thrown));
             }
             pump();
         });
@@ -213,7 +253,7 @@ final class LaneWriter {
         phase = Phase.OPENING;
         cancelCalls();
         for (Item item : List.copyOf(numbered)) {
-            item.end(Receipt.Status.UNKNOWN, failure.problem(), String.valueOf(failure.getMessage()));
+            item.end(Receipt.Status.UNKNOWN, failure);
         }
         refuseUnsent(failure);
         phase = failure.problem() == Problem.FENCED ? Phase.FENCED : Phase.CLOSED;
@@ -225,7 +265,7 @@ final class LaneWriter {
     /** Only those that wait now: a receipt's callback may add more. */
     private void refuseUnsent(HopmailException failure) {
         for (int left = unsent.size(); left > 0; left--) {
-            unsent.remove().end(Receipt.Status.REFUSED, failure.problem(), String.valueOf(failure.getMessage()));
+            unsent.remove().end(Receipt.Status.REFUSED, failure);
         }
     }
 
@@ -238,25 +278,45 @@ final class LaneWriter {
     }
 
     CompletableFuture<Void> close() {
-        CompletableFuture<Void> closed = new CompletableFuture<>();
-        closing = closed;
+        Closing closing = new Closing(added, new CompletableFuture<>());
+        closings.add(closing);
         pump();
-        return closed;
+        return closing.closed();
     }
 
-    private void closeNow(CompletableFuture<Void> closed) {
-        closing = null;
-        if (epoch == AgentRequest.Open.VACANT) {
-            closed.complete(null);
+    private void closeIfDue() {
+        long ended = added - unsent.size() - numbered.size();
+        if (ended < added) {
+            // Later mail would only open the lane again.
+            while (!closings.isEmpty() && closings.element().after() <= ended) {
+                closings.remove().closed().complete(null);
+            }
             return;
         }
-        var _ = calls.start(calls.toAgent(agent, new AgentRequest.Close(sender, epoch)))
-                .whenComplete((_, thrown) -> {
-                    if (thrown == null || Calls.cause(thrown).problem() == Problem.RETIRED) {
-                        closed.complete(null);
-                    } else {
-                        closed.completeExceptionally(Calls.cause(thrown));
-                    }
-                });
+        List<Closing> due = List.copyOf(closings);
+        closings.clear();
+        phase = Phase.CLOSING;
+        if (epoch == AgentRequest.Open.VACANT) {
+            closed(due, null);
+        } else {
+            var _ = calls.start(calls.toAgent(agent, new AgentRequest.Close(sender, epoch)))
+                    .whenComplete((_, thrown) -> closed(due, thrown));
+        }
+    }
+
+    private void closed(List<Closing> due, @Nullable Throwable thrown) {
+        phase = Phase.CLOSED;
+        epoch = AgentRequest.Open.VACANT;
+        if (unsent.isEmpty() && closings.isEmpty()) {
+            onClosed.run();
+        }
+        for (Closing closing : due) {
+            if (thrown == null || Calls.cause(thrown).problem() == Problem.RETIRED) {
+                closing.closed().complete(null);
+            } else {
+                closing.closed().completeExceptionally(Calls.cause(thrown));
+            }
+        }
+        pump();
     }
 }

@@ -21,6 +21,9 @@ final class KeptFrames {
     private long since;
 
     void keep(Frame frame, long now) {
+        if (!frame.mayBeCopied()) {
+            return;
+        }
         if (frames == null) {
             frames = new Out(256);
             since = now;

@@ -225,23 +225,8 @@ final class HomeLeader {
                         new RouteFrame.Room(
                                 agent, request.sender(), Place.UNKNOWN, Limits.MAILBOX_MESSAGES, Limits.QUEUE_BYTES));
             case Body.AskMark ask -> reply(ask.receiver(), ask.place(), new Body.Mark(agent, Long.MAX_VALUE));
-            case Body.Query(Ticket ticket, AgentRequest.Post post) -> {
-                Lane lane = lanes.stream()
-                        .filter(each -> each.sender().equals(post.sender()) && each.epoch() == post.epoch())
-                        .findAny()
-                        .orElse(null);
-                if (lane == null) {
-                    desk.refuse(ticket, Problem.FENCED, "this lane ended before " + agent + " retired");
-                } else if (post.number() <= lane.last()) {
-                    desk.refuse(
-                            ticket,
-                            Problem.TOO_OLD,
-                            "a message with this number was saved before " + agent + " retired");
-                } else {
-                    desk.refuse(ticket, Problem.RETIRED, agent + " has retired");
-                }
-            }
-            case Body.Query query -> desk.refuse(query.ticket(), Problem.RETIRED, agent + " has retired");
+            case Body.Query query ->
+                desk.answer(query.ticket(), RetiredAnswers.to(query.op(), agent, lanes), Place.UNKNOWN);
             case Body.Bar bar -> barredWhole(envelope, bar);
             case Body.Response _, Body.Mark _, Body.Barred _ -> {}
         }

@@ -35,6 +35,11 @@ public interface Frame {
         return Priority.ORDINARY;
     }
 
+    /** Whether a server may send it twice. A client trusts a refusal by counting its own copies and their refusals. */
+    default boolean mayBeCopied() {
+        return true;
+    }
+
     /** Frames with one key keep their order, whatever their sizes. Two things that share a key lose only time. */
     default long orderKey() {
         return 0;

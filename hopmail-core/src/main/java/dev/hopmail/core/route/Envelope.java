@@ -1,5 +1,6 @@
 package dev.hopmail.core.route;
 
+import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.codec.Tag;
 
 /**
@@ -46,6 +47,12 @@ public record Envelope(String to, long seek, Via via, int legs, int forwards, bo
     @Override
     public Priority priority() {
         return body instanceof Body.Response ? Priority.CONTROL : Priority.ORDINARY;
+    }
+
+    @Override
+    public boolean mayBeCopied() {
+        return !(body instanceof Body.Query query
+                && (query.op() instanceof AgentRequest.Post || query.op() instanceof AgentRequest.Command));
     }
 
     @Override

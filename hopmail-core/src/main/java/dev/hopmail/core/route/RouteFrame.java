@@ -3,6 +3,7 @@ package dev.hopmail.core.route;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Frame;
 import java.util.List;
@@ -35,6 +36,11 @@ public sealed interface RouteFrame extends Frame
         @Override
         public long orderKey() {
             return answer.orderKey();
+        }
+
+        @Override
+        public boolean mayBeCopied() {
+            return !(answer.answer() instanceof ServerAnswer.Refused);
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
 /** Which thread runs a loop. It stays the same, unless it is caught in a task that blocks, and another takes over. */
 final class LoopHandover {
@@ -28,12 +29,22 @@ final class LoopHandover {
     // Whoever clears a task's number has the loop, and sees all that was done before the number was set.
     private final AtomicLong risked = new AtomicLong(NO_TASK);
     private long risks;
+    private Consumer<Throwable> onBug = Halt::because;
 
     /** Each thread that takes over calls {@code loop} afresh. */
     LoopHandover(String name, SteppedEventLoop io, Runnable loop) {
         this.name = name;
         this.io = io;
         this.loop = loop;
+    }
+
+    /** Sets what follows a failure of the loop's own code, in place of halting. Call it before {@link #start}. */
+    void onBug(Consumer<Throwable> stopNode) {
+        onBug = stopNode;
+    }
+
+    void failed(Throwable bug) {
+        onBug.accept(bug);
     }
 
     /** Does nothing the second time. */
@@ -54,7 +65,8 @@ final class LoopHandover {
             thread.setDaemon(true);
             thread.start();
         } catch (OutOfMemoryError e) {
-            Halt.because(e);
+            ended.countDown();
+            failed(e);
         }
     }
 
@@ -65,7 +77,17 @@ final class LoopHandover {
         } catch (Relieved _) {
             // Its task is done, and nothing else is this thread's any more.
         } catch (Throwable bug) {
-            Halt.because(bug);
+            windUp(bug);
+        }
+    }
+
+    /** The node has been told to stop, so the loop only ends its calls and links. */
+    private void windUp(Throwable bug) {
+        try {
+            failed(bug);
+            loop.run();
+        } finally {
+            ended.countDown();
         }
     }
 

@@ -91,6 +91,21 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         afterFlush = task;
     }
 
+    /**
+     * For a node in someone else's process, which a failure of its code must not halt. {@code stop} must close this
+     * loop. Call it before {@link #start}.
+     */
+    public void onBug(Runnable stop) {
+        thread.handover.onBug(bug -> {
+            LOG.error("closing, because {} failed", Thread.currentThread().getName(), bug);
+            stop.run();
+        });
+    }
+
+    void failed(Throwable bug) {
+        thread.handover.failed(bug);
+    }
+
     public boolean isOwnThread() {
         return io.inEventLoop();
     }
@@ -232,7 +247,12 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         }
         hasOwnTasks = false;
         for (int i = 0; i < due.size(); i++) {
-            due.get(i).run();
+            try {
+                due.get(i).run();
+            } catch (RuntimeException bug) {
+                // If the process lives on, the later tasks' callers still need their answers.
+                failed(bug);
+            }
         }
         due.clear();
         spareTasks = due;

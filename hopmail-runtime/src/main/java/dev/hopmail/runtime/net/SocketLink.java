@@ -249,7 +249,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
             }
         } catch (Throwable bug) {
             // Netty would catch it and carry on, with the node half changed.
-            Halt.because(bug);
+            loop.failed(bug);
         }
     }
 

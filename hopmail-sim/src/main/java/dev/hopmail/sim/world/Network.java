@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 
 /** Who can reach whom, and how well. */
 public final class Network {
@@ -48,6 +49,8 @@ public final class Network {
     /** A one-way block. */
     public record Cut(Set<SimMachine> from, Set<SimMachine> to) {}
 
+    private record Hold(Predicate<Frame> which, List<Runnable> arrivals) {}
+
     private final World world;
     private final long nearNanos;
     private final long farNanos;
@@ -56,6 +59,7 @@ public final class Network {
     private final Set<SimLink> stalled = new LinkedHashSet<>();
     private final Map<SimMachine, Long> detours = new HashMap<>();
     private final List<Tap> taps = new ArrayList<>();
+    private final List<Hold> holds = new ArrayList<>();
     private final Map<String, SimMachine> servers = new HashMap<>();
     private final Map<SimMachine, AccessLine> lines = new HashMap<>();
     private BiFunction<SimMachine, Frame, Frame> forger = (_, frame) -> frame;
@@ -110,6 +114,17 @@ public final class Network {
 
     public void untap(Tap tap) {
         taps.remove(tap);
+    }
+
+    /** Keeps back each frame that matches, while others pass it, until the returned action is run. */
+    public Runnable hold(Predicate<Frame> which) {
+        Hold hold = new Hold(which, new ArrayList<>());
+        holds.add(hold);
+        return () -> {
+            if (holds.remove(hold)) {
+                hold.arrivals().forEach(Runnable::run);
+            }
+        };
     }
 
     /** Blocks traffic until the returned action is run. */
@@ -203,19 +218,30 @@ public final class Network {
 
     /** Gives a node a frame that its link has carried. Between servers, bad weather does so any number of times. */
     void deliver(SimNode to, StreamLink link, Frame frame, int bytes) {
+        for (Hold hold : holds) {
+            if (hold.which().test(frame)) {
+                world.trace(() -> "holding " + Printer.print(frame));
+                hold.arrivals().add(arrival(to, link, frame, bytes));
+                return;
+            }
+        }
         boolean betweenServers = link.peer().role() == Identity.Role.SERVER
                 && to.process().identity().role() == Identity.Role.SERVER;
         if (!betweenServers || (weather.loss == 0 && weather.repeats == 0)) {
             hand(to, link, frame, bytes);
         } else if (!world.dice().chance(weather.loss)) {
-            byte[] encoded = FRAMES.encode(frame);
-            Runnable arrival = () -> to.deliver(() -> hand(to, link, FRAMES.decode(encoded), bytes));
+            Runnable arrival = arrival(to, link, frame, bytes);
             world.after(delay(sender(link), to.process().machine()) / 2, arrival);
             if (world.dice().chance(weather.repeats)) {
                 // Long enough for a repeat to outlive its lane, its pointer and several incarnations.
                 world.after(world.dice().anyScale(100 * World.MICRO, 10 * World.SECOND), arrival);
             }
         }
+    }
+
+    private Runnable arrival(SimNode to, StreamLink link, Frame frame, int bytes) {
+        byte[] encoded = FRAMES.encode(frame);
+        return () -> to.deliver(() -> hand(to, link, FRAMES.decode(encoded), bytes));
     }
 
     private SimMachine sender(StreamLink link) {

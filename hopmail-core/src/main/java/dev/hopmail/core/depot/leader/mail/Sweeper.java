@@ -6,11 +6,14 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.store.Name;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Keeps lanes from growing for ever: visits each agent in turn, and asks the senders of idle lanes for their marks. */
 public final class Sweeper {
     private static final int QUESTIONS_PER_TICK = 1_024;
+    private static final long IDLE_TIMES_KEPT = 3;
 
     /** One that is over its tick's budget. */
     private record Question(Resident agent, String sender) {}
@@ -21,6 +24,7 @@ public final class Sweeper {
     private final Consumer<Resident> onSweptClean;
     private final ArrayDeque<Resident> round = new ArrayDeque<>();
     private final ArrayDeque<Question> questions = new ArrayDeque<>();
+    private final Map<String, Long> seenEnded = new HashMap<>();
     private int budget;
     private int visitsPerTick;
     private long nanosPerVisit;
@@ -45,6 +49,7 @@ public final class Sweeper {
         if (round.isEmpty() && now - nextRound >= 0) {
             long roundNanos = context.tuning().laneIdleMillis() * 500_000L;
             nextRound = now + roundNanos;
+            seenEnded.keySet().removeIf(name -> state.agent(name) == null);
             round.addAll(state.agents());
             visitsPerTick = (int) (round.size() * GroupContext.TICK_NANOS / roundNanos) + 1;
             nanosPerVisit = roundNanos / Math.max(1, round.size());
@@ -84,11 +89,19 @@ public final class Sweeper {
         }
     }
 
+    /** An ended agent's outside lanes hold its last receipts and replies. Each new leader counts the time afresh. */
+    private boolean callersHaveHadTime(Resident agent) {
+        long now = context.env().nanos();
+        return agent.outside.isEmpty()
+                || now - seenEnded.computeIfAbsent(agent.name, _ -> now)
+                        >= IDLE_TIMES_KEPT * context.tuning().laneIdleMillis() * 1_000_000L;
+    }
+
     private void visit(Resident agent, long idleBefore) {
         if (agent.session == null) {
             return;
         }
-        if (agent.ended && agent.lanes().size() == 0) {
+        if (agent.ended && callersHaveHadTime(agent) && agent.lanes().size() == 0) {
             onSweptClean.accept(agent);
         }
         agent.lanes().forEachIdle(agent.ended ? Long.MAX_VALUE : idleBefore, sender -> ask(agent, sender));

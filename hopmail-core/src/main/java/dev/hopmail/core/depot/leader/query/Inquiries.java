@@ -34,7 +34,7 @@ public final class Inquiries {
     private static final int MAX_WAITERS = 4_096;
 
     /** A call that waits. A read waits until the mailbox has given up {@code taken} entries. */
-    public record Waiter(Envelope envelope, Body.Query query, long taken) {}
+    public record Waiter(Resident agent, Envelope envelope, Body.Query query, long taken) {}
 
     private final GroupContext<DepotRecord> context;
     private final Router router;
@@ -146,16 +146,20 @@ public final class Inquiries {
 
     /** Answers a query now if it can be, and otherwise when it can. */
     public void await(Resident agent, Envelope envelope) {
+        Body.Query query = (Body.Query) envelope.body();
+        long ahead = query.op() instanceof AgentRequest.Look look ? look.ahead() : Long.MAX_VALUE;
         Waiter waiter = new Waiter(
+                agent,
                 envelope,
-                (Body.Query) envelope.body(),
-                agent.mailbox().taken() + agent.mailbox().size());
+                query,
+                agent.mailbox().taken() + Math.min(ahead, agent.mailbox().size()));
         if (!settle(agent, waiter)) {
             AgentSession stay = AgentSession.of(agent);
             stay.waiters = stay.waiters.isEmpty() ? new ArrayList<>() : stay.waiters;
             List<Waiter> waiters = stay.waiters;
             // A repeat keeps the first call's place, or a read would never catch up with a busy mailbox.
             Ticket ticket = waiter.query().ticket();
+            waiters.removeIf(other -> other.query().ticket().sameCall(ticket) && other.taken() > waiter.taken());
             if (waiters.stream().noneMatch(other -> other.query().ticket().sameCall(ticket))) {
                 waiters.add(waiter);
             }
@@ -175,9 +179,16 @@ public final class Inquiries {
         }
     }
 
-    /** Sends an agent's waiters after it. */
+    /** Sends an agent's waiters after it. A read keeps its place in the mailbox. */
     public void follow(List<Waiter> waiters) {
-        waiters.forEach(waiter -> router.route(Envelope.of(waiter.envelope().to(), 0, waiter.query())));
+        for (Waiter waiter : waiters) {
+            Body.Query query = waiter.query();
+            if (query.op() instanceof AgentRequest.Look look) {
+                long ahead = waiter.taken() - waiter.agent().mailbox().taken();
+                query = new Body.Query(query.ticket(), new AgentRequest.Look(look.view(), ahead));
+            }
+            router.route(Envelope.of(waiter.envelope().to(), 0, query));
+        }
     }
 
     private boolean settle(Resident agent, Waiter waiter) {

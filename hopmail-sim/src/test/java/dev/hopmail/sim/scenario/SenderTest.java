@@ -1,0 +1,140 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
+import dev.hopmail.client.Lane;
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.client.Sender;
+import dev.hopmail.core.call.AgentAnswer;
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Receipts stay true whatever a caller does with its futures and lanes, and whatever servers do with its calls. */
+class SenderTest {
+    private final Rig rig = new Rig();
+
+    @BeforeEach
+    void createAgent() {
+        rig.create("a", "host-1");
+    }
+
+    private ClientNode hastyClient() {
+        return rig.cluster.connect(rig.cluster.addClientMachine(), Duration.ofSeconds(2));
+    }
+
+    @Test
+    void aCallerThatGivesUpOnItsFuturesChangesNoReceipt() {
+        Sender sender = hastyClient().sender("ops/hasty");
+        rig.await(sender.send("a", "first"));
+        Runnable mend = rig.network.hold(frame -> Calling.called(frame) instanceof AgentRequest.LaneOp);
+        Map<String, CompletableFuture<Receipt>> receipts = new LinkedHashMap<>();
+        for (int i = 0; i < 400; i++) {
+            CompletableFuture<Receipt> receipt = sender.send("a", "m" + i);
+            receipts.put("m" + i, receipt);
+            rig.world.after(300 * World.MILLI, () -> receipt.cancel(false));
+            rig.world.runFor(10 * World.MILLI);
+            if (i == 250) {
+                mend.run();
+            }
+        }
+        rig.runSeconds(5);
+
+        rig.await(sender.send("a", "last"));
+        rig.runSeconds(1);
+        receipts.values()
+                .removeIf(receipt -> receipt.isCancelled() || !receipt.join().acknowledged());
+        assertThat(rig.diary("a")).containsAll(receipts.keySet()).endsWith("last");
+    }
+
+    @Test
+    void mailSentAfterAnUnawaitedCloseKeepsItsOrder() {
+        List<String> texts = Rig.numbered("m", 300);
+        List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+        List<CompletableFuture<Void>> closings = new ArrayList<>();
+        for (String text : texts) {
+            Sender sender = rig.client.sender("ops/jobs");
+            receipts.add(sender.send("a", text));
+            closings.add(sender.close());
+            rig.world.runFor(rig.world.dice().anyScale(100 * World.MICRO, 50 * World.MILLI));
+        }
+
+        assertThat(receipts).allMatch(receipt -> rig.await(receipt).acknowledged());
+        closings.forEach(rig::await);
+        assertThat(rig.awaitDiary("a", texts.size())).isEqualTo(texts);
+        assertThat(rig.await(rig.client.lanes("a"))).isEmpty();
+    }
+
+    @Test
+    void anAskThatWasAppliedNeverFailsAsARefusalDoes() {
+        rig.send("a", "first");
+        ServerAnswer.Refused overloaded = new ServerAnswer.Refused(Problem.OVERLOADED, "no room");
+        rig.network.forge((_, frame) -> frame instanceof CallFrame.Return answer
+                        && (answer.answer() instanceof AgentAnswer.Posted
+                                || answer.answer() instanceof AgentAnswer.Opened)
+                ? CallFrame.Return.of(answer.id(), overloaded)
+                : frame);
+
+        CompletableFuture<Optional<Payload>> reply = rig.sender.ask("a", "trip");
+
+        assertThat(Calling.problem(rig, reply)).isEqualTo(Problem.TIMEOUT);
+        assertThat(rig.awaitDiary("a", 2)).containsExactly("first", "trip");
+    }
+
+    @Test
+    void aServerThatFindsItsPeerAgainDoesNotRepeatARefusedMessage() {
+        Lane lane = rig.await(rig.client.openLane("ops/lane", "a"));
+        rig.await(rig.client.pause("a"));
+        for (int i = 0; i < Limits.QUEUE_BYTES / Limits.MESSAGE_BYTES; i++) {
+            rig.await(rig.sender.send("a", new Payload("", new byte[Limits.MESSAGE_BYTES])));
+        }
+        ClientNode stranger = rig.newClient();
+        rig.await(stranger.topology());
+        Runnable mend = rig.drop(frame -> frame instanceof GroupFrame.Leading);
+        rig.runSeconds(2.7);
+
+        Receipt receipt = rig.await(stranger.post(lane, 1, Payload.of("trip"), null));
+        rig.await(rig.client.purge("a"));
+        mend.run();
+        rig.runSeconds(2);
+
+        assertThat(receipt.status()).isEqualTo(Receipt.Status.REFUSED);
+        assertThat(rig.inspect("a").mailbox()).isZero();
+    }
+
+    @Test
+    void aNullArgumentFailsItsCallAndNothingLater() {
+        ClientNode client = rig.newClient();
+        List<CompletableFuture<?>> slips = List.of(
+                client.move("a", null),
+                client.create("b", null),
+                client.skip("a", null),
+                client.failure("a", null),
+                client.locate(null),
+                client.openLane(null, "a"),
+                client.closeLane(new Lane("ops/lane", null, 1, 0)));
+
+        assertThat(slips)
+                .allSatisfy(slip -> assertThat(Calling.problem(rig, slip)).isEqualTo(Problem.INVALID));
+        assertThat(rig.await(client.post(new Lane(null, "a", 1, 0), 1, Payload.of("m"), null))
+                        .problem())
+                .isEqualTo(Problem.INVALID);
+        rig.leaderOf(rig.depotOf("host-1")).machine().kill();
+        assertThat(rig.await(client.move("a", "host-2")).host()).isEqualTo("host-2");
+    }
+}
