@@ -19,6 +19,11 @@ public final class TrustDiskCommand extends OperatorCommand {
     @Option(names = "--yes", description = "Confirms that its disk was not restored, replaced or rolled back.")
     private boolean confirmed;
 
+    @Option(
+            names = "--accept-loss",
+            description = "Trusts even a log that is known to be damaged, old or empty. Acknowledged mail may be lost.")
+    private boolean acceptLoss;
+
     @Override
     int run(Operator operator) {
         if (!confirmed) {
@@ -26,12 +31,12 @@ public final class TrustDiskCommand extends OperatorCommand {
                     "if " + server + "'s disk was restored, replaced or rolled back, this loses acknowledged mail. "
                             + "Bring the missing server back if you can; otherwise repeat with --yes");
         }
-        List<String> groups = operator.trustDisk(server);
+        List<String> groups = operator.trustDisk(server, acceptLoss);
         output.print(
                 Map.of("server", server, "groups", groups),
                 groups.isEmpty()
                         ? "No stalled group needs " + server + " verified, so nothing changed."
-                        : server + " now counts in " + Names.summary(groups) + ".");
+                        : server + " now counts in " + Names.summary(groups) + ". Never start it on an earlier data folder.");
         return 0;
     }
 }

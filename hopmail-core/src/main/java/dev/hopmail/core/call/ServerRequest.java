@@ -24,9 +24,13 @@ public sealed interface ServerRequest extends Request {
     @Tag(3)
     record GetStatus() implements ServerRequest {}
 
-    /** Of any member: the operator's override of the restart rule. */
+    /**
+     * Of any member: the operator's override of the restart rule.
+     *
+     * @param acceptLoss even if the member knows that it has lost part of its log
+     */
     @Tag(4)
-    record TrustDisk() implements ServerRequest {
+    record TrustDisk(boolean acceptLoss) implements ServerRequest {
         @Override
         public Identity.Role needs() {
             return Identity.Role.ADMIN;

@@ -1,5 +1,6 @@
 package dev.hopmail.core.group;
 
+import dev.hopmail.core.call.Answer;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Counter;
@@ -243,14 +244,25 @@ public final class Member<R> implements Node, GroupContext<R> {
             service.depotStatus(depot -> link.send(CallFrame.Return.of(call.id(), status(depot))));
         } else if (request instanceof ServerRequest.GetEvents) {
             link.send(CallFrame.Return.of(call.id(), new ServerAnswer.Events(events.latest())));
-        } else if (request instanceof ServerRequest.TrustDisk) {
-            log.trustDisk();
-            link.send(CallFrame.Return.of(call.id(), new ServerAnswer.Done()));
+        } else if (request instanceof ServerRequest.TrustDisk(boolean acceptLoss)) {
+            link.send(CallFrame.Return.of(call.id(), trustDisk(acceptLoss)));
         } else if (leading) {
             service.call(link, call.id(), caller, request);
         } else {
             link.send(new CallFrame.NotLeader(call.id(), Objects.requireNonNullElse(log.leader(), ""), log.term()));
         }
+    }
+
+    private Answer trustDisk(boolean acceptLoss) {
+        String loss = log.status().knownLoss();
+        if (!loss.isEmpty() && !acceptLoss) {
+            return new ServerAnswer.Refused(
+                    Problem.CONFLICT,
+                    server + " is not trusted in " + label() + ", since " + loss
+                            + ". Bring the missing server back; or, if acknowledged mail may be lost, add --accept-loss");
+        }
+        log.trustDisk();
+        return new ServerAnswer.Done();
     }
 
     /** Only on this member's thread. */

@@ -149,6 +149,10 @@ final class LocalLog {
         return found;
     }
 
+    LogPosition end() {
+        return new LogPosition(last, lastTerm);
+    }
+
     /** Positive if this log is more up to date than one that ends as given, and 0 if they are level. */
     int compareTo(long otherLastIndex, long otherLastTerm) {
         return lastTerm != otherLastTerm ? Long.compare(lastTerm, otherLastTerm) : Long.compare(last, otherLastIndex);

@@ -9,6 +9,7 @@ import java.util.List;
  * @param mapVersion a leader whose map is older than this changes no members
  * @param appendedBytes since the member started
  * @param waitingFor why the group cannot commit, naming the members, or empty
+ * @param knownLoss why this unverified member is known to lack what it may have promised, or empty
  */
 public record LogStatus(
         long term,
@@ -20,4 +21,5 @@ public record LogStatus(
         long lastIndex,
         long appliedIndex,
         long appendedBytes,
-        String waitingFor) {}
+        String waitingFor,
+        String knownLoss) {}

@@ -32,6 +32,7 @@ public final class MemoryStorage implements Storage {
     private Snapshot snapshot = Snapshot.NONE;
     private List<byte[]> chunks = List.of();
     private String damage = "";
+    private LogPosition leftAt = LogPosition.START;
 
     // What a crash takes.
     private final ArrayDeque<Runnable> unsynced = new ArrayDeque<>();
@@ -87,6 +88,7 @@ public final class MemoryStorage implements Storage {
         copy.snapshot = snapshot;
         copy.chunks = chunks;
         copy.damage = damage;
+        copy.leftAt = leftAt;
         copy.machine = machine;
         return copy;
     }
@@ -96,6 +98,19 @@ public final class MemoryStorage implements Storage {
         MemoryStorage copy = copy();
         copy.machine = new Machine();
         return copy;
+    }
+
+    /** What a server that leaves the group notes before it deletes this. */
+    public LogPosition end() {
+        LogPosition end = leftAt.max(new LogPosition(snapshot.index(), snapshot.term()));
+        return entries.isEmpty()
+                ? end
+                : end.max(new LogPosition(entries.lastKey(), entries.lastEntry().getValue().entry().term()));
+    }
+
+    /** Makes this the disk of a server that has been in the group before. */
+    public void rejoinAfter(LogPosition end) {
+        leftAt = end;
     }
 
     /** As {@link #crash}, and the machine's memory goes too. */
@@ -306,6 +321,11 @@ public final class MemoryStorage implements Storage {
     @Override
     public @Nullable RestartEvidence evidence() {
         return machine.evidence;
+    }
+
+    @Override
+    public LogPosition leftAt() {
+        return leftAt;
     }
 
     @Override

@@ -82,6 +82,26 @@ final class Replica {
         return rank < 0 ? aim.members().size() : rank;
     }
 
+    /**
+     * Whether this server once had more of the log than one that ends there. Without this, servers that left the group and
+     * rejoin it with nothing would elect any disk that still has a roll from their first stay.
+     */
+    boolean leftAfter(LogPosition end) {
+        return storage.leftAt().after(end);
+    }
+
+    /** Why this disk is known to lack what it may have promised, or empty. */
+    String knownLoss() {
+        if (verified) {
+            return "";
+        } else if (!damage.isEmpty()) {
+            return "its log is damaged: " + damage;
+        } else if (resumption.rolledBack()) {
+            return "its disk is older than what it had promised on this machine";
+        }
+        return log.lastIndex() == 0 ? "its log is empty" : "";
+    }
+
     /** Numbered across peers, since a member may leave and join again within one term. */
     int nextAttempt() {
         return attempts++;
@@ -186,6 +206,7 @@ final class Replica {
                 log.lastIndex(),
                 applier.applied(),
                 log.appendedBytes(),
-                fault.isEmpty() ? role.waitingFor() : self + " has stopped until its disk works again: " + fault);
+                fault.isEmpty() ? role.waitingFor() : self + " has stopped until its disk works again: " + fault,
+                knownLoss());
     }
 }

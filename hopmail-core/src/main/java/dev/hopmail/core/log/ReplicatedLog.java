@@ -72,7 +72,7 @@ public interface ReplicatedLog {
      */
     void aimFor(MembershipGoal goal);
 
-    /** The operator's override: counts this member as verified, on the operator's word that its disk is current. */
+    /** The operator's override: counts this member as verified, even against {@link LogStatus#knownLoss}. */
     void trustDisk();
 
     /** Whether it has won the current term, even if it is still applying earlier terms' entries. */

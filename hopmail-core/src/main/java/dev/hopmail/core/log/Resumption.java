@@ -20,6 +20,7 @@ final class Resumption {
     private final Set<String> witnesses = new HashSet<>();
     private final Set<String> verifiedWitnesses = new HashSet<>();
     private final @Nullable ResumeRequest request;
+    private final boolean rolledBack;
     private @Nullable RestartEvidence left;
     private Ballot durableBallot;
     private long nextAskAt;
@@ -30,6 +31,18 @@ final class Resumption {
         this.durableBallot = log.ballot();
         RestartEvidence found = replica.storage.evidence();
         this.request = found != null && replica.damage.isEmpty() ? requestFor(found) : null;
+        this.rolledBack = found != null && isAhead(found);
+    }
+
+    /** Entries of earlier terms prove nothing, since a leader may have replaced them just before the kill. */
+    private boolean isAhead(RestartEvidence found) {
+        return found.ballot().term() > durableBallot.term()
+                || (found.term() == durableBallot.term() && !log.holds(found.index(), found.term()));
+    }
+
+    /** Whether the evidence shows that the disk has gone back. */
+    boolean rolledBack() {
+        return rolledBack;
     }
 
     private @Nullable ResumeRequest requestFor(RestartEvidence found) {

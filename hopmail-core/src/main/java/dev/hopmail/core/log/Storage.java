@@ -84,6 +84,9 @@ public interface Storage {
     @Nullable
     RestartEvidence evidence();
 
+    /** Where the log ended that this server deleted when it last left the group, or the start if it never has. */
+    LogPosition leftAt();
+
     /** Why nothing can be synced at present, or empty. Pending writes are kept, and complete when this clears. */
     String fault();
 }

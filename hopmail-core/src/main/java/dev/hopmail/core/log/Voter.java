@@ -18,7 +18,8 @@ final class Voter {
     void answer(String member, Poll poll) {
         int lead = replica.log.compareTo(poll.lastIndex(), poll.lastTerm());
         boolean opposed = replica.role().opposes(member);
-        boolean granted = !opposed && lead <= 0 && !(lead == 0 && claimsColdStart());
+        boolean granted = !opposed && lead <= 0 && !(lead == 0 && claimsColdStart())
+                && !replica.leftAfter(new LogPosition(poll.lastIndex(), poll.lastTerm()));
         replica.network.send(member, new PollAnswer(replica.term(), replica.boot, replica.verified, granted));
         if (granted && replica.role() instanceof Candidate candidate) {
             if (lead < 0 || replica.rank(member) < replica.rank(replica.self)) {
@@ -47,6 +48,7 @@ final class Voter {
         long votedFor = replica.log.ballot().votedForBoot();
         if ((votedFor != 0 && votedFor != request.candidateBoot())
                 || replica.log.compareTo(request.lastIndex(), request.lastTerm()) > 0
+                || replica.leftAfter(new LogPosition(request.lastIndex(), request.lastTerm()))
                 || replica.role().leader() != null) {
             return;
         }

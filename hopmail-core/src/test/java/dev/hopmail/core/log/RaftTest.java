@@ -299,6 +299,32 @@ class RaftTest {
     }
 
     @Test
+    void membersThatLeftAndRejoinDoNotElectADiskFromTheirFirstStay() {
+        TestGroup group = TestGroup.running(1, 3);
+        MemoryStorage old = group.member(0).disk.copy();
+        List<String> heirs = List.of("s3", "s4", "s5");
+        heirs.forEach(name -> group.add(name).start());
+        group.aimFor(heirs);
+        group.awaitAgreement();
+        group.commit();
+        group.members.values().forEach(TestMember::powerCut);
+        for (TestMember former : List.of(group.member(1), group.member(2))) {
+            LogPosition end = former.disk.end();
+            former.emptyDisk();
+            former.disk.rejoinAfter(end);
+        }
+        group.member(0).disk = old;
+        group.aimFor(group.founders);
+        group.founders.forEach(name -> group.members.get(name).start());
+
+        assertThat(group.runUntil(10_000, () -> group.leader() != null)).isFalse();
+
+        heirs.forEach(name -> group.members.get(name).start());
+        group.commit();
+        group.awaitAgreement();
+    }
+
+    @Test
     void aLoneMemberWithDamageWaitsForAnOperator() {
         TestGroup group = TestGroup.running(1, 1);
         group.member(0).disk.damage();

@@ -126,7 +126,7 @@ final class ClusterRoutes {
     }
 
     private static void trustDisk(Call call) {
-        call.answer(Map.of("groups", operator(call).trustDisk(call.context().pathParam("server"))));
+        call.answer(Map.of("groups", operator(call).trustDisk(call.context().pathParam("server"), false)));
     }
 
     private static void revoke(Call call) {

@@ -12,7 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** A data folder that this process holds, and whose format it can read. */
+/** A data folder that this process holds, that is this server's, and whose format it can read. */
 final class DataFolder implements AutoCloseable {
     static final int VERSION = 1;
 
@@ -22,18 +22,21 @@ final class DataFolder implements AutoCloseable {
     private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();
 
     private final Path root;
+    private final String owner;
     private final FileChannel lock;
 
-    private DataFolder(Path root, FileChannel lock) {
+    private DataFolder(Path root, String owner, FileChannel lock) {
+        this.owner = owner;
         this.root = root;
         this.lock = lock;
     }
 
-    static DataFolder open(Path path) throws IOException {
+    static DataFolder open(Path path, String owner) throws IOException {
         try {
-            DataFolder folder = lock(Files.createDirectories(path).toRealPath());
+            DataFolder folder = lock(Files.createDirectories(path).toRealPath(), owner);
             try {
                 folder.checkFormat();
+                folder.checkOwner();
                 return folder;
             } catch (IOException e) {
                 folder.close();
@@ -44,7 +47,7 @@ final class DataFolder implements AutoCloseable {
         }
     }
 
-    private static DataFolder lock(Path root) throws IOException {
+    private static DataFolder lock(Path root, String owner) throws IOException {
         if (!HELD.add(root)) {
             throw inUse(root);
         }
@@ -55,7 +58,7 @@ final class DataFolder implements AutoCloseable {
                 lock.close();
                 throw inUse(root);
             }
-            return new DataFolder(root, lock);
+            return new DataFolder(root, owner, lock);
         } catch (IOException e) {
             HELD.remove(root);
             throw e;
@@ -84,6 +87,23 @@ final class DataFolder implements AutoCloseable {
         for (Path folder = root; folder != null && Files.isWritable(folder); folder = folder.getParent()) {
             PrivateFiles.sync(folder);
         }
+    }
+
+    /** Raft takes entries of equal index and term for equal, so another cluster's log would pass for a prefix of this one's. */
+    private void checkOwner() throws IOException {
+        Path file = root.resolve("identity");
+        if (Files.notExists(file)) {
+            PrivateFiles.replace(file, (owner + "\n").getBytes(StandardCharsets.UTF_8));
+        }
+        String found = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).strip();
+        if (!found.equals(owner)) {
+            throw new IOException("the data folder " + root + " belongs to " + found + ", not to " + owner
+                    + "; give this server its own folder, or an empty one that its peers will fill");
+        }
+    }
+
+    String owner() {
+        return owner;
     }
 
     Path root() {

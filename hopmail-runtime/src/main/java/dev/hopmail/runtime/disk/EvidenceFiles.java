@@ -34,6 +34,7 @@ final class EvidenceFiles {
     private static final Logger LOG = LoggerFactory.getLogger(EvidenceFiles.class);
     private static final Path MEMORY = Path.of("/dev/shm");
     private static final String LINK = "data";
+    private static final String OWNER = "owner-";
     private static final int BYTES = 5 * Long.BYTES;
     private static final long INDEX_AT = 3 * Long.BYTES;
     private static final VarHandle NUMBER =
@@ -51,10 +52,10 @@ final class EvidenceFiles {
         }
     }
 
-    EvidenceFiles(Path data, boolean rebooted) {
+    EvidenceFiles(Path data, String owner, boolean rebooted) {
         Path found = null;
         try {
-            found = folderFor(data, rebooted);
+            found = folderFor(data, owner, rebooted);
         } catch (IOException e) {
             LOG.info(
                     "Cannot use {}, so a restart of this process will count as one of its machine: {}",
@@ -64,7 +65,7 @@ final class EvidenceFiles {
         folder = found;
     }
 
-    private static Path folderFor(Path data, boolean rebooted) throws IOException {
+    private static Path folderFor(Path data, String owner, boolean rebooted) throws IOException {
         if (!Files.getFileStore(MEMORY).type().equals("tmpfs")) {
             throw new IOException("it is not a tmpfs");
         }
@@ -76,10 +77,13 @@ final class EvidenceFiles {
         // Containers that share this memory may each have a different folder at one path.
         String identity = data + " "
                 + Files.readAttributes(data, BasicFileAttributes.class).fileKey();
-        Path own = all.resolve(UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8))
-                .toString());
+        Path own = all.resolve(hash(identity));
+        String tag = OWNER + hash(owner);
         for (Path other : Disk.list(all)) {
-            if (Files.isSymbolicLink(other.resolve(LINK)) && Files.notExists(other.resolve(LINK))) {
+            boolean gone = Files.isSymbolicLink(other.resolve(LINK)) && Files.notExists(other.resolve(LINK));
+            // This boot may promise more than its earlier folder has, and after trust-disk no majority would know.
+            boolean superseded = !other.equals(own) && Files.exists(other.resolve(tag));
+            if (gone || superseded) {
                 deleteStray(other);
             }
         }
@@ -89,7 +93,12 @@ final class EvidenceFiles {
         if (Files.notExists(own)) {
             Files.createSymbolicLink(PrivateFiles.folder(own).resolve(LINK), data);
         }
+        Files.write(own.resolve(tag), new byte[0]);
         return own;
+    }
+
+    private static String hash(String text) {
+        return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
     }
 
     private static void deleteStray(Path stray) {

@@ -28,6 +28,7 @@ public final class FileStorage implements Closeable {
     final WalWriter writer;
     final WalReader reader;
     final EvidenceFiles evidence;
+    final Departures departures;
     final ExecutorService readers = threads("disk-reader", READERS);
 
     // One thread, so that all changes to snapshot files happen in the order asked for.
@@ -48,7 +49,8 @@ public final class FileStorage implements Closeable {
         this.tuning = tuning;
         Disk disk = new Disk(folder.formatFile(), faults);
         snapshots = new SnapshotFiles(folder.snapshots(), disk);
-        evidence = new EvidenceFiles(folder.root(), faults.rebooted());
+        evidence = new EvidenceFiles(folder.root(), folder.owner(), faults.rebooted());
+        departures = new Departures(folder.root());
         long startNanos = System.nanoTime();
         Recovery recovery = new Recovery(folder.wal(), disk, snapshots);
         if (!recovery.used().isEmpty()) {
@@ -63,13 +65,17 @@ public final class FileStorage implements Closeable {
         writer.start();
     }
 
-    /** Locks the folder, creating it if need be, and recovers what it holds. The exception says what to do. */
-    public static FileStorage open(Path folder, DiskFaults faults) throws IOException {
-        return open(folder, faults, DiskTuning.DEFAULT);
+    /**
+     * Locks the folder, creating it if need be, and recovers what it holds. The exception says what to do.
+     *
+     * @param owner one line that names this server among those of all clusters
+     */
+    public static FileStorage open(Path folder, String owner, DiskFaults faults) throws IOException {
+        return open(folder, owner, faults, DiskTuning.DEFAULT);
     }
 
-    static FileStorage open(Path path, DiskFaults faults, DiskTuning tuning) throws IOException {
-        DataFolder folder = DataFolder.open(path);
+    static FileStorage open(Path path, String owner, DiskFaults faults, DiskTuning tuning) throws IOException {
+        DataFolder folder = DataFolder.open(path, owner);
         try {
             return new FileStorage(folder, faults, tuning);
         } catch (IOException | RuntimeException e) {
@@ -111,6 +117,7 @@ public final class FileStorage implements Closeable {
         MemberStorage member = members.remove(group);
         if (member != null) {
             member.end();
+            attempt("note where a log ended", () -> departures.note(group, member.furthest()));
             writer.write(WalRecord.drop(group), null);
             writer.sync(this::reclaim);
             snapshotThread.execute(() -> attempt("delete a snapshot", () -> snapshots.delete(group)));

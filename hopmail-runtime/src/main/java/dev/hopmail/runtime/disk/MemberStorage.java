@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.disk;
 
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.Ballot;
 import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.ReplayBudget;
@@ -38,6 +39,7 @@ final class MemberStorage implements Storage {
     private volatile @Nullable Callbacks callbacks;
     private volatile @Nullable SnapshotJob job;
     private volatile long snapshotBytes;
+    private volatile LogPosition furthest;
 
     // The rest is for the member's thread.
     private @Nullable Recovered recovered;
@@ -57,7 +59,9 @@ final class MemberStorage implements Storage {
         snapshot = holding.snapshot;
         snapshotBytes = holding.snapshotBytes;
         index.clear(snapshot.index());
+        furthest = new LogPosition(snapshot.index(), snapshot.term());
         for (SegmentScan.Found found : holding.entries) {
+            furthest = new LogPosition(found.record().index(), found.record().term());
             index.add(found.record().index(), found.place());
             logBytes += found.place().bytes();
         }
@@ -92,6 +96,7 @@ final class MemberStorage implements Storage {
     @Override
     public void append(long at, long previousTerm, LogEntry entry) {
         logBytes += entry.bytes();
+        furthest = new LogPosition(at, entry.term());
         write(WalRecord.of(group, at, previousTerm, entry), index);
     }
 
@@ -164,6 +169,16 @@ final class MemberStorage implements Storage {
         }
     }
 
+    /** Where its log ends. From any thread. */
+    LogPosition furthest() {
+        return furthest;
+    }
+
+    @Override
+    public LogPosition leftAt() {
+        return files.departures.of(group);
+    }
+
     long snapshotBytes() {
         return snapshotBytes;
     }
@@ -201,6 +216,7 @@ final class MemberStorage implements Storage {
                 bytes -> {
                     job = null;
                     snapshot = next;
+                    furthest = furthest.max(new LogPosition(next.index(), next.term()));
                     snapshotBytes = bytes;
                     snapshotAtNanos = System.nanoTime();
                     logBytes -= coveredBytes;

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.operate;
 
+import java.util.Comparator;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -201,24 +202,36 @@ public final class Operator {
     /**
      * Overrides the restart rule for that server's unverified members of stalled groups, and returns those groups. If its
      * disk is in fact old, acknowledged mail can be lost.
+     *
+     * @param acceptLoss even where it is known to have lost part of its log
      */
-    public List<String> trustDisk(String server) {
-        ClusterStatus status = status();
+    public List<String> trustDisk(String server, boolean acceptLoss) {
+        ClusterMap map = await(client.topology()).map();
+        CompletableFuture<List<ServerAnswer.MemberStatus>> accounts = client.status(map);
+        ClusterStatus status = status(map, accounts);
         if (status.servers().stream().noneMatch(known -> known.name().equals(server) && known.up())) {
             throw new HopmailException(Problem.INVALID, "no running server is named " + server);
         }
-        List<ClusterStatus.Group> stalled = status.groups().stream()
-                .filter(group -> group.members().get(server) == ClusterStatus.State.UNVERIFIED
-                        && !group.waitingFor().isEmpty())
+        Set<Integer> stalledIds = status.groups().stream()
+                .filter(group -> !group.waitingFor().isEmpty())
+                .map(ClusterStatus.Group::id)
+                .collect(Collectors.toSet());
+        // By its own account, since a member that is leaving still votes. Any that will refuse goes first.
+        List<Integer> unverified = await(accounts).stream()
+                .filter(member -> member.server().equals(server)
+                        && !member.log().verified()
+                        && stalledIds.contains(member.group()))
+                .sorted(Comparator.comparing(member -> member.log().knownLoss().isEmpty()))
+                .map(ServerAnswer.MemberStatus::group)
                 .toList();
-        stalled.stream()
-                .map(group -> client.callMember(server, group.id(), new ServerRequest.TrustDisk()))
-                .toList()
-                .forEach(Operator::await);
+        unverified.forEach(group -> await(client.callMember(server, group, new ServerRequest.TrustDisk(acceptLoss))));
+        List<ClusterStatus.Group> stalled = status.groups().stream()
+                .filter(group -> unverified.contains(group.id()))
+                .toList();
         List<String> names = stalled.stream().map(ClusterStatus.Group::name).toList();
         if (!names.isEmpty()) {
             try {
-                ask(new RosterRequest.Note("trust disk", server, String.join(", ", names)));
+                ask(new RosterRequest.Note("trust disk", server, String.join(", ", names) + (acceptLoss ? ", accepting loss" : "")));
             } catch (HopmailException e) {
                 throw new HopmailException(
                         e.problem(),

@@ -1,5 +1,7 @@
 package dev.hopmail.runtime.server;
 
+import dev.hopmail.runtime.tls.Credentials;
+import java.util.UUID;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Observer;
@@ -46,12 +48,12 @@ public final class ServerProcess implements AutoCloseable {
     /** Returns once it listens. It owns the network from then on, whose credentials give the server its name. */
     public static ServerProcess start(Network network, Settings settings) throws IOException {
         String name = network.credentials().identity().name();
-        // The store's lock comes first, since it guards the map's file too.
+        // First, since a folder of an earlier release names its owner only here, and opening the store adopts it.
+        MapFile maps = new MapFile(settings.data(), settings.seed().cluster(), name);
         FileStorage storage = FileStorage.open(
-                PrivateFiles.folder(settings.data()), network.hooks().disk());
+                PrivateFiles.folder(settings.data()), ownerOf(network.credentials()), network.hooks().disk());
         ServerProcess server = new ServerProcess(network, storage);
         try {
-            MapFile maps = new MapFile(settings.data(), settings.seed().cluster(), name);
             RunningMembers members = new RunningMembers(name, network, storage, settings.observer(), settings.tuning());
             NodeLoop loop = network.loop("steward", Link.SUPERVISOR);
             ServerSupervisor steward = new ServerSupervisor(loop, name, settings.seed(), maps, members);
@@ -64,12 +66,19 @@ public final class ServerProcess implements AutoCloseable {
             loop.execute(() -> membersStarted.complete(null));
             loop.start(steward);
             membersStarted.join();
-        } catch (IOException | RuntimeException e) {
+        } catch (RuntimeException e) {
             server.close();
             throw e;
         }
         LOG.info("{} listens on {}, with its data in {}", name, settings.listen(), settings.data());
         return server;
+    }
+
+    /** Names will not do alone, since every cluster has the same ones by default. */
+    static String ownerOf(Credentials credentials) {
+        byte[] key = credentials.authority().getPublicKey().getEncoded();
+        return credentials.identity().name() + " of cluster " + credentials.cluster() + " with authority "
+                + UUID.nameUUIDFromBytes(key);
     }
 
     @Override

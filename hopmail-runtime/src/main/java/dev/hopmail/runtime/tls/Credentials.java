@@ -198,6 +198,10 @@ public final class Credentials {
         return subjectPart(authority, "O");
     }
 
+    public X509Certificate authority() {
+        return authority;
+    }
+
     public X509Certificate certificate() {
         return proof().certificate();
     }

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.disk;
 
+import dev.hopmail.core.log.LogPosition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -43,7 +44,7 @@ class FileStorageTest {
 
     private FileStorage open() throws IOException {
         faults = new DiskFaults();
-        return FileStorage.open(folder, faults, SMALL);
+        return FileStorage.open(folder, owner(), faults, SMALL);
     }
 
     private List<Path> files(String suffix) throws IOException {
@@ -131,7 +132,7 @@ class FileStorageTest {
             throws IOException {
         Path recorded = folder.resolve("reads.jfr");
         DiskTuning roomy = new DiskTuning(256 << 10, 100 << 20, 300 << 20, 8, Duration.ofDays(1));
-        try (FileStorage files = FileStorage.open(folder, faults, roomy);
+        try (FileStorage files = FileStorage.open(folder, owner(), faults, roomy);
                 Recording recording = new Recording()) {
             TestLog log = new TestLog(files, 1).nextTerm();
             TestLog other = new TestLog(files, 2).nextTerm();
@@ -190,7 +191,7 @@ class FileStorageTest {
     @ValueSource(ints = {0, 1})
     void aShortLogIsSnapshottedOnlyOnceItIsOldAndLargerThanTheState(int patienceDays) throws IOException {
         DiskTuning tuning = new DiskTuning(1 << 20, 100 << 10, 100 << 20, 8, Duration.ofDays(patienceDays));
-        try (FileStorage files = FileStorage.open(folder, faults, tuning)) {
+        try (FileStorage files = FileStorage.open(folder, owner(), faults, tuning)) {
             TestLog log = new TestLog(files, 1).nextTerm().append(10).sync();
             assertThat(log.storage.wantsSnapshot()).isEqualTo(patienceDays == 0);
             assertThat(log.snapshot()).isTrue();
@@ -261,7 +262,7 @@ class FileStorageTest {
     }
 
     private Path writeThreeBatches() throws IOException {
-        try (FileStorage files = FileStorage.open(folder, faults)) {
+        try (FileStorage files = FileStorage.open(folder, owner(), faults)) {
             TestLog log = new TestLog(files, 1).nextTerm();
             for (int i = 0; i < 3; i++) {
                 log.append(1).sync();
@@ -307,13 +308,13 @@ class FileStorageTest {
         scan(segment).records().stream()
                 .filter(found -> found.record().index() == entry)
                 .forEach(found -> faults.makeUnreadable(segment, found.place().offset()));
-        try (FileStorage files = FileStorage.open(folder, faults, SMALL)) {
+        try (FileStorage files = FileStorage.open(folder, owner(), faults, SMALL)) {
             TestLog log = new TestLog(files, 1).verify();
             assertThat(log.last).isEqualTo(entry - 1);
             assertThat(log.recovered.damage()).endsWith(segment.getFileName() + " has unreadable sectors");
             log.nextTerm().append(1).sync();
         }
-        try (FileStorage files = FileStorage.open(folder, faults, SMALL)) {
+        try (FileStorage files = FileStorage.open(folder, owner(), faults, SMALL)) {
             assertThat(new TestLog(files, 1).verify().last).isEqualTo(entry);
         }
     }
@@ -325,7 +326,7 @@ class FileStorageTest {
                     .isTrue();
         }
         faults.makeUnreadable(files(".snapshot").getFirst(), 0);
-        try (FileStorage files = FileStorage.open(folder, faults, SMALL)) {
+        try (FileStorage files = FileStorage.open(folder, owner(), faults, SMALL)) {
             TestLog log = new TestLog(files, 1).verify();
             assertThat(log.last).isEqualTo(3);
             assertThat(log.recovered.damage()).contains("set aside");
@@ -334,14 +335,14 @@ class FileStorageTest {
 
     @Test
     void aDeviceThatCannotBeReadAtAllStopsTheStartAndKeepsItsFiles() throws IOException {
-        try (FileStorage files = FileStorage.open(folder, faults)) {
+        try (FileStorage files = FileStorage.open(folder, owner(), faults)) {
             new TestLog(files, 1).nextTerm().append(600).sync();
         }
         Path segment = files(".log").getFirst();
         for (long at = 0; at < Files.size(segment); at += Disk.BLOCK_BYTES) {
             faults.makeUnreadable(segment, at);
         }
-        assertThatThrownBy(() -> FileStorage.open(folder, faults)).hasMessageContaining("cannot read the log");
+        assertThatThrownBy(() -> FileStorage.open(folder, owner(), faults)).hasMessageContaining("cannot read the log");
         try (FileStorage files = open()) {
             assertThat(new TestLog(files, 1).last).isEqualTo(600);
         }
@@ -487,15 +488,46 @@ class FileStorageTest {
         for (Path file : files("")) {
             Files.copy(file, elsewhere.resolve(folder.relativize(file)), StandardCopyOption.REPLACE_EXISTING);
         }
-        try (FileStorage files = open();
-                FileStorage copy = FileStorage.open(elsewhere, faults, SMALL)) {
+        try (FileStorage files = open()) {
             assertThat(files.group(1).evidence()).isEqualTo(evidence);
             assertThat(files.group(2).evidence()).isNull();
+        }
+        try (FileStorage copy = FileStorage.open(elsewhere, owner(), faults, SMALL)) {
             assertThat(copy.group(1).evidence()).isNull();
         }
+        try (FileStorage files = open()) {
+            assertThat(files.group(1).evidence()).as("after a boot on another folder").isNull();
+            files.group(1).leaveEvidence(evidence);
+        }
         faults.reboot();
-        try (FileStorage files = FileStorage.open(folder, faults, SMALL)) {
+        try (FileStorage files = FileStorage.open(folder, owner(), faults, SMALL)) {
             assertThat(files.group(1).evidence()).isNull();
+        }
+    }
+
+    @Test
+    void aServerRemembersWhereEachLogEndedThatItDeleted() throws IOException {
+        for (int stay = 1; stay <= 2; stay++) {
+            try (FileStorage files = open()) {
+                new TestLog(files, 1).nextTerm().append(3 * stay).sync();
+                files.delete(1);
+            }
+        }
+        try (FileStorage files = open()) {
+            assertThat(files.group(1).leftAt()).isEqualTo(new LogPosition(6, 1));
+            assertThat(files.group(2).leftAt()).isEqualTo(LogPosition.START);
+        }
+    }
+
+    @Test
+    void anotherOwnersFolderIsRefusedAndKept() throws IOException {
+        try (FileStorage files = open()) {
+            new TestLog(files, 1).nextTerm().append(3).sync();
+        }
+        assertThatThrownBy(() -> FileStorage.open(folder, "another", faults))
+                .hasMessageContaining("belongs to " + owner() + ", not to another");
+        try (FileStorage files = open()) {
+            assertThat(new TestLog(files, 1).last).isEqualTo(3);
         }
     }
 
@@ -506,7 +538,11 @@ class FileStorageTest {
         }
         Files.writeString(folder.resolve("format"), "hopmail-data 2\n");
         assertThatThrownBy(this::open).hasMessageContainingAll("hopmail-data 2", "run the release that wrote it");
-        assertThatThrownBy(() -> FileStorage.open(folder.resolve("format"), faults))
+        assertThatThrownBy(() -> FileStorage.open(folder.resolve("format"), owner(), faults))
                 .hasMessageContaining("must be a writable folder");
+    }
+
+    private String owner() {
+        return "the server of " + folder;
     }
 }

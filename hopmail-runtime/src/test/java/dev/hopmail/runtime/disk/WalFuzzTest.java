@@ -44,7 +44,7 @@ class WalFuzzTest {
             if (random.nextInt(4) > 0) {
                 faults.trackRenames();
             }
-            try (FileStorage files = FileStorage.open(folder, faults, TUNING)) {
+            try (FileStorage files = FileStorage.open(folder, folder.toString(), faults, TUNING)) {
                 for (int group = 0; group < groups.size(); group++) {
                     groups.get(group).recover(files.group(group));
                 }

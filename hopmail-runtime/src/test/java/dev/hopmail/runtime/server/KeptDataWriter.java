@@ -92,7 +92,7 @@ class KeptDataWriter {
         List<RunningMembers> servers = new ArrayList<>();
         for (ClusterMap.Server server : map.servers()) {
             Network network = new Network(Credentials.load(folder.credentials(server.name())));
-            FileStorage files = FileStorage.open(folder.data(server.name()), new DiskFaults());
+            FileStorage files = FileStorage.open(folder.data(server.name()), ServerProcess.ownerOf(network.credentials()), new DiskFaults());
             RunningMembers members = new RunningMembers(server.name(), network, files, Observer.NONE, Tuning.DEFAULT);
             network.listen(server.address());
             for (ClusterMap.Group group : map.groups()) {
@@ -137,7 +137,8 @@ class KeptDataWriter {
         try (Stream<Path> files = Files.walk(cluster.resolve("data"));
                 var zip = new ZipOutputStream(Files.newOutputStream(archive, StandardOpenOption.CREATE_NEW))) {
             for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
-                if (!file.toString().endsWith("spare")) {
+                // A folder's identity ties it to keys that are not kept.
+                if (!file.toString().endsWith("spare") && !file.endsWith("identity")) {
                     zip.putNextEntry(new ZipEntry(cluster.relativize(file).toString()));
                     Files.copy(file, zip);
                 }

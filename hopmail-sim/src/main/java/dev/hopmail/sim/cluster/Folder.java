@@ -1,5 +1,6 @@
 package dev.hopmail.sim.cluster;
 
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.roster.MapStore;
@@ -17,6 +18,7 @@ public final class Folder implements MapStore {
     private final World world;
     private final int snapshotBytes;
     private final SortedMap<Integer, MemoryStorage> disks = new TreeMap<>();
+    private final Map<Integer, LogPosition> left = new TreeMap<>();
     private @Nullable ClusterMap map;
 
     Folder(World world, int snapshotBytes) {
@@ -51,6 +53,7 @@ public final class Folder implements MapStore {
     private Folder copy(UnaryOperator<MemoryStorage> how) {
         Folder copy = empty();
         copy.map = map;
+        copy.left.putAll(left);
         disks.forEach((group, disk) -> copy.disks.put(group, how.apply(disk)));
         return copy;
     }
@@ -75,10 +78,16 @@ public final class Folder implements MapStore {
                 group, _ -> new MemoryStorage(world.dice().split().nextLong()));
         disk.syncDelay(World.MILLI / 10, World.MILLI);
         disk.snapshotEvery(snapshotBytes);
+        disk.rejoinAfter(left.getOrDefault(group, LogPosition.START));
         return disk;
     }
 
     void keepOnly(Collection<Integer> groups) {
+        disks.forEach((group, disk) -> {
+            if (!groups.contains(group)) {
+                left.put(group, disk.end());
+            }
+        });
         disks.keySet().retainAll(groups);
     }
 }

@@ -1,0 +1,49 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.log.MemoryStorage;
+import dev.hopmail.sim.cluster.Folder;
+import dev.hopmail.sim.cluster.SimServer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An operator's word does not outweigh what a server knows about its own disk. */
+class TrustDiskTest {
+    private final Rig rig = new Rig();
+    private final SimServer server = rig.cluster.servers().getFirst();
+    private final int depot = rig.depotOf("host-1");
+
+    @ParameterizedTest
+    @CsvSource({"damaged", "older", "empty"})
+    void aLogThatIsKnownToHaveLostEntriesIsTrustedOnlyIfTheLossIsAccepted(String disk) {
+        Folder old = server.folder().copy();
+        rig.create("a", "host-1");
+        rig.send("a", "saved");
+        rig.runSeconds(1);
+        rig.cluster.servers().forEach(each -> each.machine().kill());
+        switch (disk) {
+            case "damaged" -> server.folder().disks().values().forEach(MemoryStorage::damage);
+            case "older" -> server.swapFolder(old);
+            default -> server.swapFolder(old.empty());
+        }
+        rig.cluster.restart(server.machine());
+        rig.runSeconds(1);
+
+        assertThatThrownBy(() -> trust(false)).hasMessageContaining(disk);
+        assertThat(verified()).isFalse();
+
+        trust(true);
+        assertThat(verified()).isTrue();
+    }
+
+    private void trust(boolean acceptLoss) {
+        rig.await(rig.client.callMember(server.machine().name(), depot, new ServerRequest.TrustDisk(acceptLoss)));
+    }
+
+    private boolean verified() {
+        return server.members().get(depot).member().logStatus().verified();
+    }
+}

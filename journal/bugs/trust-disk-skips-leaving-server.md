@@ -1,0 +1,13 @@
+# `trust-disk` could not free groups that were moving
+
+**Found by** a model, as tester of the operator's tools.
+
+**How it showed.** After a power cut during a replacement, `trust-disk` said that no group needed the leaving server, and the groups stayed stalled.
+
+**Cause.** It looked for the state "unverified", which "leaving" hides, though a leaving member still votes.
+
+**Fix.** It goes by each member's own account.
+
+**Test.** Only the script, `faults/trust-disk-skips-leaving-server`.
+
+**Cost.** None.

@@ -1,0 +1,32 @@
+# Rollbacks that nothing can detect
+
+A member can notice that it has gone back only by comparing its disk with something that did not go back with it: its
+machine's memory, its folder's anchor, or another member. Each case below takes all of those back, or out of reach.
+
+## A machine that resumes from a snapshot with its memory
+
+Take members A, B and C, and two runs.
+
+1. A is snapshotted with its memory at time t. C is cut off. A and B commit an entry. Then B is cut off, A is put back to
+   the snapshot, and C can reach A again.
+2. A is paused at time t. C is cut off, so B commits nothing. Then B is cut off, A wakes, and C can reach A again.
+
+A has the same memory and disk in both, and so has C. Their clocks agree, and they exchange the same frames. So they act
+alike in both. In the second run they are a healthy majority, which has to serve. In the first, that loses the entry.
+
+One could treat every long pause as a restart, and wait for all members. That needs a clock that the snapshot does not
+take back, which a guest does not have, and it would stall a group whenever one member is down and another pauses. A
+hypervisor's generation id could tell the runs apart, but Linux gives processes no portable way to read it. So this stays
+an assumption: restore such a machine without its memory, or count it as a bad disk and keep the other members up.
+
+## An earlier folder on another machine, after `trust-disk`
+
+The same two runs, with "snapshot" read as "its folder is copied to another machine and trusted there". The first
+machine's evidence is true of its own folder, and C has heard of no later boot. Without `trust-disk` a majority would have
+verified that boot, so C or B would know. On one machine the later boot deletes the earlier evidence.
+
+## Images of every disk at one moment
+
+With the anchors left in and the machines rebooted, these are a power cut in every bit that a server has. A power cut must
+need no operator. Hosts that kept running have seen later terms and could raise an alert, which is not built. So the steps
+for a restore delete the anchor. Copies that an earlier release made have no anchor either way.
