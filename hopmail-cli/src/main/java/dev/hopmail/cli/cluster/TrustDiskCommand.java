@@ -36,7 +36,8 @@ public final class TrustDiskCommand extends OperatorCommand {
                 Map.of("server", server, "groups", groups),
                 groups.isEmpty()
                         ? "No stalled group needs " + server + " verified, so nothing changed."
-                        : server + " now counts in " + Names.summary(groups) + ". Never start it on an earlier data folder.");
+                        : server + " now counts in " + Names.summary(groups)
+                                + ". Never start it on an earlier data folder.");
         return 0;
     }
 }

@@ -1,7 +1,7 @@
 package dev.hopmail.core.group;
 
-import dev.hopmail.core.call.Answer;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;

@@ -98,7 +98,9 @@ final class Candidate implements Role {
         boolean foundedElsewhere = log.lastIndex() == 0
                 && !replica.verified
                 && !Set.copyOf(replica.aim.members()).equals(Set.copyOf(replica.founders));
-        if (foundedElsewhere || replica.leftAfter(log.end()) || !(outranksPoller || log.roll().voters().contains(replica.self))) {
+        if (foundedElsewhere
+                || replica.leftAfter(log.end())
+                || !(outranksPoller || log.roll().voters().contains(replica.self))) {
             return "a leader, to bring " + replica.self + " into the group";
         }
         if (log.roll().voters().size() == 1 && !replica.verified && !replica.damage.isEmpty()) {

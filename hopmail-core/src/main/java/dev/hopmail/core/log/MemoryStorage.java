@@ -105,7 +105,9 @@ public final class MemoryStorage implements Storage {
         LogPosition end = leftAt.max(new LogPosition(snapshot.index(), snapshot.term()));
         return entries.isEmpty()
                 ? end
-                : end.max(new LogPosition(entries.lastKey(), entries.lastEntry().getValue().entry().term()));
+                : end.max(new LogPosition(
+                        entries.lastKey(),
+                        entries.lastEntry().getValue().entry().term()));
     }
 
     /** Makes this the disk of a server that has been in the group before. */

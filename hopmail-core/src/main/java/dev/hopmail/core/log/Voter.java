@@ -18,7 +18,9 @@ final class Voter {
     void answer(String member, Poll poll) {
         int lead = replica.log.compareTo(poll.lastIndex(), poll.lastTerm());
         boolean opposed = replica.role().opposes(member);
-        boolean granted = !opposed && lead <= 0 && !(lead == 0 && claimsColdStart())
+        boolean granted = !opposed
+                && lead <= 0
+                && !(lead == 0 && claimsColdStart())
                 && !replica.leftAfter(new LogPosition(poll.lastIndex(), poll.lastTerm()));
         replica.network.send(member, new PollAnswer(replica.term(), replica.boot, replica.verified, granted));
         if (granted && replica.role() instanceof Candidate candidate) {

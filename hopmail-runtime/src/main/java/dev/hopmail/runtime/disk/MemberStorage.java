@@ -1,8 +1,8 @@
 package dev.hopmail.runtime.disk;
 
-import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.Ballot;
 import dev.hopmail.core.log.LogEntry;
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.ReplayBudget;
 import dev.hopmail.core.log.RestartEvidence;
 import dev.hopmail.core.log.Snapshot;

@@ -1,6 +1,5 @@
 package dev.hopmail.runtime.operate;
 
-import java.util.Comparator;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -16,6 +15,7 @@ import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.roster.SupervisorRequest;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -206,21 +206,17 @@ public final class Operator {
      * @param acceptLoss even where it is known to have lost part of its log
      */
     public List<String> trustDisk(String server, boolean acceptLoss) {
-        ClusterMap map = await(client.topology()).map();
-        CompletableFuture<List<ServerAnswer.MemberStatus>> accounts = client.status(map);
-        ClusterStatus status = status(map, accounts);
+        ClusterStatus status = status();
         if (status.servers().stream().noneMatch(known -> known.name().equals(server) && known.up())) {
             throw new HopmailException(Problem.INVALID, "no running server is named " + server);
         }
-        Set<Integer> stalledIds = status.groups().stream()
-                .filter(group -> !group.waitingFor().isEmpty())
-                .map(ClusterStatus.Group::id)
-                .collect(Collectors.toSet());
         // By its own account, since a member that is leaving still votes. Any that will refuse goes first.
-        List<Integer> unverified = await(accounts).stream()
-                .filter(member -> member.server().equals(server)
-                        && !member.log().verified()
-                        && stalledIds.contains(member.group()))
+        List<Integer> unverified = status.groups().stream()
+                .filter(group -> group.members().containsKey(server)
+                        && !group.waitingFor().isEmpty())
+                .map(group -> (ServerAnswer.MemberStatus)
+                        await(client.callMember(server, group.id(), new ServerRequest.GetStatus())))
+                .filter(member -> !member.log().verified())
                 .sorted(Comparator.comparing(member -> member.log().knownLoss().isEmpty()))
                 .map(ServerAnswer.MemberStatus::group)
                 .toList();
@@ -231,7 +227,8 @@ public final class Operator {
         List<String> names = stalled.stream().map(ClusterStatus.Group::name).toList();
         if (!names.isEmpty()) {
             try {
-                ask(new RosterRequest.Note("trust disk", server, String.join(", ", names) + (acceptLoss ? ", accepting loss" : "")));
+                ask(new RosterRequest.Note(
+                        "trust disk", server, String.join(", ", names) + (acceptLoss ? ", accepting loss" : "")));
             } catch (HopmailException e) {
                 throw new HopmailException(
                         e.problem(),

@@ -1,7 +1,5 @@
 package dev.hopmail.runtime.server;
 
-import dev.hopmail.runtime.tls.Credentials;
-import java.util.UUID;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Observer;
@@ -11,8 +9,10 @@ import dev.hopmail.runtime.disk.FileStorage;
 import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
+import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,7 +51,9 @@ public final class ServerProcess implements AutoCloseable {
         // First, since a folder of an earlier release names its owner only here, and opening the store adopts it.
         MapFile maps = new MapFile(settings.data(), settings.seed().cluster(), name);
         FileStorage storage = FileStorage.open(
-                PrivateFiles.folder(settings.data()), ownerOf(network.credentials()), network.hooks().disk());
+                PrivateFiles.folder(settings.data()),
+                ownerOf(network.credentials()),
+                network.hooks().disk());
         ServerProcess server = new ServerProcess(network, storage);
         try {
             RunningMembers members = new RunningMembers(name, network, storage, settings.observer(), settings.tuning());

@@ -1,12 +1,12 @@
 package dev.hopmail.runtime.disk;
 
-import dev.hopmail.core.log.LogPosition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.log.Ballot;
 import dev.hopmail.core.log.LogEntry;
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.RestartEvidence;
 import dev.hopmail.core.log.Snapshot;
 import dev.hopmail.core.log.Storage;
@@ -496,7 +496,9 @@ class FileStorageTest {
             assertThat(copy.group(1).evidence()).isNull();
         }
         try (FileStorage files = open()) {
-            assertThat(files.group(1).evidence()).as("after a boot on another folder").isNull();
+            assertThat(files.group(1).evidence())
+                    .as("after a boot on another folder")
+                    .isNull();
             files.group(1).leaveEvidence(evidence);
         }
         faults.reboot();

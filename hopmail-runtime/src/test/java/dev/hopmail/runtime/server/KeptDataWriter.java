@@ -92,7 +92,8 @@ class KeptDataWriter {
         List<RunningMembers> servers = new ArrayList<>();
         for (ClusterMap.Server server : map.servers()) {
             Network network = new Network(Credentials.load(folder.credentials(server.name())));
-            FileStorage files = FileStorage.open(folder.data(server.name()), ServerProcess.ownerOf(network.credentials()), new DiskFaults());
+            FileStorage files = FileStorage.open(
+                    folder.data(server.name()), ServerProcess.ownerOf(network.credentials()), new DiskFaults());
             RunningMembers members = new RunningMembers(server.name(), network, files, Observer.NONE, Tuning.DEFAULT);
             network.listen(server.address());
             for (ClusterMap.Group group : map.groups()) {

@@ -1,7 +1,7 @@
 package dev.hopmail.sim.cluster;
 
-import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.roster.MapStore;
 import dev.hopmail.sim.world.World;
