@@ -78,8 +78,10 @@ public interface Turn {
      * Asks to move, with state, mailbox and timers, once this turn commits. The agent then hears {@link
      * Agent#onArrival} or {@link Agent#onHopFailed}. While a hop has to wait the agent keeps running here, and a later
      * request replaces it. It waits for the agent's effects on local connectors, and for some of the mail, due timers and
-     * other effects that the agent brought to this host, so that one which never rests still finishes its work. Any
-     * other turn that records a local effect without naming its host runs only after the hop.
+     * other effects that the agent brought to this host, so that one which never rests still finishes its work.
+     *
+     * <p>From the next turn on, a local effect or read that names no host is for this one, and acts there or nowhere. That
+     * holds for every kind of turn, and if the hop fails. Such a turn runs after the hop.
      */
     void hop(String host);
 

@@ -53,6 +53,7 @@ public final class Simulation {
         SimCluster cluster = new SimCluster(
                 world, plan.shape(), new Software(Map.of(Worker.TYPE, _ -> new Worker(stage)), devices::connectors));
         cluster.observe(ledger);
+        cluster.observe(ledger.effectsOnce());
         Nemesis nemesis = new Nemesis(cluster, plan.faults());
         Load load = new Load(stage, cluster);
 

@@ -16,6 +16,7 @@ import dev.hopmail.verify.evidence.Evidence.Flow;
 import dev.hopmail.verify.evidence.Evidence.Goodput;
 import dev.hopmail.verify.evidence.Evidence.Guard;
 import dev.hopmail.verify.evidence.Evidence.Look;
+import dev.hopmail.verify.evidence.Evidence.Move;
 import dev.hopmail.verify.evidence.Evidence.Operation;
 import dev.hopmail.verify.evidence.Evidence.Reaction;
 import dev.hopmail.verify.evidence.Evidence.Send;
@@ -37,6 +38,7 @@ final class SampleRun {
     final List<Guard> guards = new ArrayList<>();
     final Map<String, List<Step>> histories = Map.of("a", new ArrayList<>(), "b", new ArrayList<>());
     final Map<String, String> endings = new HashMap<>(Map.of("a", "", "b", ""));
+    final List<Move> moves = new ArrayList<>();
     final List<Span> wrongClocks = new ArrayList<>();
     final List<Goodput> goodput = new ArrayList<>();
     final List<Flow> flows = new ArrayList<>(List.of(new Flow("source", new Totals(100, 7, 0), new Totals(100, 7, 0))));
@@ -122,6 +124,19 @@ final class SampleRun {
                 how);
     }
 
+    /** An operator orders agent "a" to that host, and is answered well before its next turn. */
+    void move(String to, boolean done) {
+        moves.add(new Move("a", to, millis + 100, millis + 200, done));
+        millis += 300;
+    }
+
+    void arrive(String at, String cause) {
+        incarnation++;
+        String from = host;
+        host = at;
+        take("a", Cause.ARRIVAL, from, cause);
+    }
+
     Asked withdrawn(Asked asked) {
         guards.add(new Guard(Via.JAVA, Trial.WITHDRAWAL, asked.act().effect(), Long.toString(millis++)));
         return asked;
@@ -151,7 +166,7 @@ final class SampleRun {
                 guards,
                 histories,
                 endings,
-                Map.of(),
+                moves,
                 wrongClocks,
                 goodput,
                 flows,

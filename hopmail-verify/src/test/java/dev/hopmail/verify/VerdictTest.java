@@ -89,7 +89,7 @@ class VerdictTest {
     @Test
     void anEmptyRecordChecksNothing() {
         Evidence empty = new Evidence(
-                List.of(), List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of(), List.of(), List.of(),
+                List.of(), List.of(), List.of(), List.of(), Map.of(), Map.of(), List.of(), List.of(), List.of(),
                 List.of(), List.of());
         assertThat(with(Result.UNCHECKED, empty))
                 .containsExactlyElementsOf(EnumSet.complementOf(EnumSet.of(FLOOD, GOODPUT)));
@@ -136,6 +136,32 @@ class VerdictTest {
                 breaks(Promise.AFTER_HOP, "operated at the last stop", run -> {
                     run.act(Verb.HOP, "host-2");
                     run.effect(Verb.OPERATE, List.of(ACTED), "CONFIRMED");
+                }),
+                breaks(Promise.AFTER_HOP, "a move cancels a waiting hop", run -> {
+                    run.act(Verb.HOP, "host-2");
+                    run.move("host-1", true);
+                    run.effect(Verb.OPERATE, List.of(ACTED), "CONFIRMED");
+                }),
+                breaks(Promise.AFTER_HOP, "operated in the turn that heads home", run -> {
+                    run.act(Verb.HOP, "host-2");
+                    Step step =
+                            run.apply("a", run.saved(Task.of(Verb.OPERATE, "breaker"), Task.of(Verb.HOP, "host-1")));
+                    run.attempt(new Asked(step.token("a", 0), step.acts().getFirst()), ACTED);
+                }),
+                breaks(Promise.AFTER_HOP, "a refuge that an old move once named", run -> {
+                    run.arrive("host-1", "HOPPED");
+                    run.move("host-2", false);
+                    run.act(Verb.CANCEL_TIMER, "t");
+                    run.arrive("host-2", "RECOVERED");
+                    run.effect(Verb.OPERATE, List.of(ACTED), "CONFIRMED");
+                }),
+                breaks(Promise.AFTER_HOP, "an adoption is forgotten", run -> {
+                    run.arrive("host-1", "HOPPED");
+                    run.arrive("host-2", "RECOVERED");
+                    run.move("host-2", true);
+                    Asked asked = run.ask(Verb.OPERATE, "breaker", 0);
+                    run.host = "host-1";
+                    run.attempt(asked, ACTED);
                 }));
     }
 

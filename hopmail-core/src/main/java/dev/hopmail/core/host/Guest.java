@@ -23,11 +23,12 @@ final class Guest {
     final String name;
     final String type;
     final long incarnation;
-    final String chosenHost;
 
     // Changed by turns.
     final Memory memory;
     long turns;
+    String goal;
+    boolean hopAsked;
 
     @Nullable
     Arrival arrival;
@@ -74,7 +75,8 @@ final class Guest {
         name = copy.name();
         type = copy.type();
         incarnation = copy.incarnation();
-        chosenHost = copy.chosenHost();
+        goal = copy.goal();
+        hopAsked = copy.hopAsked();
         memory = new Memory(copy.memory());
         turns = copy.turns();
         arrival = copy.arrival();

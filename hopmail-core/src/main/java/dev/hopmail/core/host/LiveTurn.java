@@ -59,6 +59,7 @@ final class LiveTurn implements Turn {
     private long number;
     private int bytes;
     private int effects;
+    private boolean sawHost;
     private boolean retire;
     private boolean timersChanged;
     // Null once it is over. No other may act, or one that a handler left running could write into a later turn's
@@ -106,6 +107,8 @@ final class LiveTurn implements Turn {
         }
         if (hop != null) {
             actions.add(new Action.Hop(hop));
+            guest.goal = hop;
+            guest.hopAsked = true;
         }
         if (timersChanged || retire) {
             guest.findNextTimer();
@@ -220,6 +223,7 @@ final class LiveTurn implements Turn {
 
     @Override
     public String host() {
+        sawHost = true;
         return workshop.host();
     }
 
@@ -406,9 +410,14 @@ final class LiveTurn implements Turn {
         return act(new Effect(read.connector(), read.device(), read.query(), deadline, read.host()), true);
     }
 
+    /** A handler that has looked at the host which it is leaving may mean that one, so its command must reach no other. */
+    private String impliedHost() {
+        return sawHost && guest.hopAsked && !guest.goal.equals(workshop.host()) ? Action.Act.AMBIGUOUS : guest.goal;
+    }
+
     private String act(Effect effect, boolean read) {
         Connector connector = workshop.connectors().get(effect.connector());
-        String place = effect.host() == null ? guest.chosenHost : Limits.checkText("a host's", effect.host());
+        String place = effect.host() == null ? impliedHost() : Limits.checkText("a host's", effect.host());
         String bound = connector != null && connector.shared() ? "" : place;
         // Another host's local connector may differ from this one's, and only that host knows.
         boolean elsewhere = !bound.isEmpty() && !bound.equals(workshop.host());

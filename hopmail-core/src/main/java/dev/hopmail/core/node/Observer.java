@@ -33,4 +33,13 @@ public interface Observer {
      * @param note what the handler attached, or empty
      */
     default void turnCommitted(String agent, long incarnation, long turn, String host, byte[] note) {}
+
+    /**
+     * An agent has been created on that host, or an operator's move to it has taken effect. Called as {@link
+     * #turnCommitted} is.
+     *
+     * @param turns how many the agent has had
+     * @param micros the time of the log entry, by which a repeat is known
+     */
+    default void placed(String agent, long turns, long micros, String host) {}
 }

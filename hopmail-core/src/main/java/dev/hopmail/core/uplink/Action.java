@@ -70,7 +70,7 @@ public sealed interface Action {
      * @param atMostOnce the device stores no ids, so the effect is never retried
      * @param host the only one that may perform it, or empty if its connector is shared
      * @param nonce sets its id apart from those of another cluster, or of another run of restored data. Never 0
-     * @param hostImplied its agent named no host, and {@code host} is the one that it last chose
+     * @param hostImplied its agent named no host, and {@code host} is the one that it last asked for
      */
     @Tag(9)
     record Act(
@@ -86,6 +86,9 @@ public sealed interface Action {
             @Since(3) boolean hostImplied,
             @Since(3) long recordedMicros)
             implements Action {
+        /** In place of a host, if its handler looked at one that its agent was leaving. No host can have this name. */
+        public static final String AMBIGUOUS = "(ambiguous)";
+
         public Act boundTo(String other) {
             return new Act(
                     connector,

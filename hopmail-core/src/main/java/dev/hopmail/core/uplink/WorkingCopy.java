@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * What a host needs to run an agent. Its mail follows separately.
  *
  * @param effects how many it has ever recorded
- * @param chosenHost where its effects on local connectors are bound, unless they name a host
+ * @param goal where its effects on local connectors are bound, unless they name a host
+ * @param hopAsked it has asked to hop to that host, and has not arrived
  * @param careful it may have killed hosts, so each turn must be announced and run alone
  */
 public record WorkingCopy(
@@ -21,4 +22,5 @@ public record WorkingCopy(
         int unfinishedEffects,
         boolean retiring,
         boolean careful,
-        String chosenHost) {}
+        String goal,
+        boolean hopAsked) {}

@@ -19,6 +19,10 @@ final class Choices {
         byOperators.add(host);
     }
 
+    boolean ordered(String host) {
+        return byOperators.contains(host);
+    }
+
     void committed(Step.Deed deed) {
         if (deed instanceof Step.AskedToHop(String host)) {
             lastAsked = host;

@@ -2,6 +2,7 @@ package dev.hopmail.sim.check;
 
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Outcome;
+import dev.hopmail.core.node.Observer;
 import dev.hopmail.sim.world.World;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -22,11 +23,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A host may wake late, so a command whose outcome was unknown may act at any later time, though still only once.
  */
-public final class EffectsOnce extends Checker {
+public final class EffectsOnce extends Checker implements Observer {
     private static final class Entry {
         final String agent;
         final Step.Commanded recorded;
-        final Predicate<String> places;
+        /** The one host whose device it is for, if its connector is local. */
+        final String host;
+
         final Moves moves;
         final long incarnation;
         final int unaskedMoves;
@@ -42,10 +45,10 @@ public final class EffectsOnce extends Checker {
         boolean acted;
         Outcome.@Nullable Status outcome;
 
-        Entry(String agent, Step.Commanded recorded, Predicate<String> places, Moves moves, List<Entry> ahead) {
+        Entry(String agent, Step.Commanded recorded, String host, Moves moves, List<Entry> ahead) {
             this.agent = agent;
             this.recorded = recorded;
-            this.places = places;
+            this.host = host;
             this.moves = moves;
             this.ahead = ahead;
             incarnation = moves.incarnation();
@@ -86,6 +89,7 @@ public final class EffectsOnce extends Checker {
     private final Map<Key, Entry> lastSent = new HashMap<>();
     private final Map<Key, Entry> lastActed = new HashMap<>();
     private final Map<String, Choices> choices = new HashMap<>();
+    private final Map<String, Goal> goals = new HashMap<>();
     private final Map<String, Moves> moves = new HashMap<>();
     private final Map<Key, List<Entry>> queues = new HashMap<>();
     private final Set<String> unfinished = new LinkedHashSet<>();
@@ -101,6 +105,7 @@ public final class EffectsOnce extends Checker {
     @Override
     void turned(String agent, Step step) {
         moves(agent).turned(step);
+        goal(agent).turned(step);
     }
 
     @Override
@@ -110,7 +115,7 @@ public final class EffectsOnce extends Checker {
             Entry entry = new Entry(
                     agent,
                     recorded,
-                    recorded.host().isEmpty() ? choices(agent).now() : recorded.host()::equals,
+                    recorded.host().isEmpty() ? goal(agent).ofLatestTurn() : recorded.host(),
                     moves(agent),
                     List.copyOf(queue(agent, recorded)));
             queue(agent, recorded).add(entry);
@@ -119,7 +124,7 @@ public final class EffectsOnce extends Checker {
         } else if (deed instanceof Step.Heard(String id, Outcome.Status status)) {
             heard(agent, id, status);
         } else if (deed instanceof Step.AskedToRead(String id, boolean shared)) {
-            reads.put(id, shared ? _ -> true : choices(agent).now());
+            reads.put(id, shared ? _ -> true : goal(agent).ofLatestTurn()::equals);
             unfinished.add(id);
         } else if (deed instanceof Step.HeardReading(String id, String host)) {
             Predicate<String> places = reads.remove(id);
@@ -179,6 +184,18 @@ public final class EffectsOnce extends Checker {
         choices(agent).operatorAsked(host);
     }
 
+    private Goal goal(String agent) {
+        return goals.computeIfAbsent(agent, _ -> new Goal());
+    }
+
+    @Override
+    public void placed(String agent, long turns, long micros, String host) {
+        require(
+                turns == 0 || choices(agent).ordered(host),
+                () -> agent + " was moved to " + host + " by nobody's order");
+        goal(agent).placed(turns, micros, host);
+    }
+
     /** An operator is about to withdraw the effect. */
     public void withdrawing(String id) {
         Entry entry = effects.get(id);
@@ -200,8 +217,8 @@ public final class EffectsOnce extends Checker {
         require(entry.recorded.mayExpire() == (command.deadline() != null), () -> id + " lost its deadline");
         if (!entry.recorded.kind().shared) {
             require(
-                    entry.place == null ? entry.places.test(host) : entry.place.equals(host),
-                    () -> id + " went to the device at " + host + ", which is not its own");
+                    entry.host.equals(host),
+                    () -> id + " went to the device at " + host + ", and is for " + entry.host);
             entry.place = host;
         }
     }

@@ -219,5 +219,10 @@ public final class SimCluster {
         public void turnCommitted(String agent, long incarnation, long turn, String host, byte[] note) {
             all.forEach(observer -> observer.turnCommitted(agent, incarnation, turn, host, note));
         }
+
+        @Override
+        public void placed(String agent, long turns, long micros, String host) {
+            all.forEach(observer -> observer.placed(agent, turns, micros, host));
+        }
     }
 }

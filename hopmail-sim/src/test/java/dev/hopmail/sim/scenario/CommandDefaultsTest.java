@@ -50,10 +50,8 @@ class CommandDefaultsTest {
         grid.run(turn -> turn.hop("nowhere"));
         grid.run(turn -> turn.effect(Effect.of(UNIT, "breaker-7", "named").at(turn.host())));
         grid.runSeconds(1);
-        grid.run(turn -> {
-            turn.effect(Effect.of(UNIT, "breaker-7", "adopted"));
-            turn.hop(turn.host());
-        });
+        grid.run(turn -> turn.hop(turn.host()));
+        command(UNIT, "adopted");
         grid.runSeconds(1);
         grid.run(turn -> turn.hop("nowhere"));
         grid.runSeconds(1);
@@ -140,16 +138,21 @@ class CommandDefaultsTest {
     }
 
     @Test
-    void anOperatorWhoCancelsAWaitingHopLetsTheCommandsBehindItRun() {
+    void anOperatorWhoCancelsAWaitingMoveLetsTheTurnsBehindItRun() {
         grid.answerNanos = 3 * World.SECOND;
         command(UNIT, "first");
-        grid.run(turn -> turn.hop("host-5"));
-        command(UNIT, "second");
         grid.runSeconds(1);
+        var _ = grid.client.move(CREW, "host-5");
+        grid.runSeconds(1);
+        command(UNIT, "second");
+        grid.runSeconds(2);
+        command(UNIT, "third");
+        grid.runSeconds(1);
+        assertThat(grid.inspect().unfinishedEffects()).isOne();
         grid.await(grid.client.move(CREW, "host-1"));
         grid.runSeconds(8);
 
-        assertThat(grid.operated).containsExactly("first@host-1", "second@host-1");
+        assertThat(grid.operated).containsExactly("first@host-1", "second@host-1", "third@host-1");
     }
 
     @Test

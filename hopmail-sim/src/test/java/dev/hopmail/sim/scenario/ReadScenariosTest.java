@@ -67,14 +67,14 @@ class ReadScenariosTest {
     }
 
     @Test
-    void aReadThatKeepsFailingExpiresWithItsErrorAndNoAlert() {
+    void aReadThatKeepsFailingExpiresWithItsErrorAndAlertsOnlyOfTheHopThatItHolds() {
         grid.failure = AttemptException.uncertain("no answer");
         grid.run(turn -> {
             turn.read(POSITION.before(turn.now().plusSeconds(20)));
             turn.hop("host-5");
         });
         grid.runSeconds(19);
-        assertThat(grid.inspect().problem()).isEmpty();
+        assertThat(grid.inspect().problem()).isEqualTo("its hop to host-5 waits for its effects");
         grid.runSeconds(2);
 
         assertThat(grid.readings).singleElement().satisfies(reading -> {

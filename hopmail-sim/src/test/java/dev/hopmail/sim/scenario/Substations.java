@@ -1,10 +1,12 @@
 package dev.hopmail.sim.scenario;
 
 import dev.hopmail.api.Agent;
+import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.Outcome;
+import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Sender;
@@ -17,6 +19,7 @@ import dev.hopmail.sim.cluster.Software;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class Substations {
     static final String GATEWAY = "gateway";
     static final String UNIT = "unit";
+    /** A unit's connector that only host-5 has. */
+    static final String RARE = "rare";
+
     static final String CREW = "crew";
 
     final World world;
@@ -42,12 +48,14 @@ final class Substations {
     final Set<Outcome> outcomes = new LinkedHashSet<>();
     final Set<DeviceReading> readings = new LinkedHashSet<>();
     long answerNanos = 20 * World.MILLI;
+    long readNanos;
     /** While it is set, each attempt fails with it. */
     @Nullable
     RuntimeException failure;
 
     private final Sender sender;
     private final List<Consumer<Turn>> turns = new ArrayList<>();
+    private final Map<String, Consumer<Turn>> reactions = new HashMap<>();
     private final Set<String> storedIds = new HashSet<>();
 
     Substations(long seed, int districtSize) {
@@ -71,6 +79,8 @@ final class Substations {
                                 GATEWAY,
                                 new Device(host.machine().name(), true),
                                 UNIT,
+                                new Device(host.machine().name(), false),
+                                host.machine().name().equals("host-5") ? RARE : "spare",
                                 new Device(host.machine().name(), false))));
         cluster.start();
         client = cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(30));
@@ -85,6 +95,11 @@ final class Substations {
     void run(Consumer<Turn> turn) {
         turns.add(turn);
         var _ = sender.send(CREW, turns.size() - 1);
+    }
+
+    /** An event is {@code arrival}, {@code timer}, or the name of a device whose command or read has ended. */
+    void on(String event, Consumer<Turn> reaction) {
+        reactions.put(event, reaction);
     }
 
     void runSeconds(double seconds) {
@@ -128,11 +143,27 @@ final class Substations {
         @Override
         public void onOutcome(Turn turn, Outcome outcome) {
             outcomes.add(outcome);
+            react(turn, outcome.device());
         }
 
         @Override
         public void onReading(Turn turn, DeviceReading reading) {
             readings.add(reading);
+            react(turn, reading.device());
+        }
+
+        @Override
+        public void onArrival(Turn turn, Arrival arrival) {
+            react(turn, "arrival");
+        }
+
+        @Override
+        public void onTimer(Turn turn, Timer timer) {
+            react(turn, "timer");
+        }
+
+        private void react(Turn turn, String event) {
+            reactions.getOrDefault(event, _ -> {}).accept(turn);
         }
     }
 
@@ -157,9 +188,12 @@ final class Substations {
             Object value = query.payload().is(Integer.class)
                     ? new byte[query.payload().as(Integer.class)]
                     : operated + " at " + host;
-            return failure == null
+            if (failure != null) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            return readNanos == 0
                     ? CompletableFuture.completedFuture(Value.of(value))
-                    : CompletableFuture.failedFuture(failure);
+                    : after(readNanos, Value.of(value));
         }
 
         @Override
@@ -171,8 +205,12 @@ final class Substations {
             if (!storesIds || storedIds.add(host + command.id())) {
                 operated.add(command.payload().as(String.class) + "@" + host);
             }
-            CompletableFuture<Result> answer = new CompletableFuture<>();
-            world.after(answerNanos, () -> answer.complete(new Result(true, "")));
+            return after(answerNanos, new Result(true, ""));
+        }
+
+        private <T> CompletableFuture<T> after(long nanos, T result) {
+            CompletableFuture<T> answer = new CompletableFuture<>();
+            world.after(nanos, () -> answer.complete(result));
             return answer;
         }
     }

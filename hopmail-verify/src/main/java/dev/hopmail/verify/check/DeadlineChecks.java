@@ -15,7 +15,7 @@ import java.util.Map;
  */
 final class DeadlineChecks {
     /** For the clocks of separate machines. */
-    private static final long SKEW_MILLIS = 50;
+    static final long SKEW_MILLIS = 50;
 
     private DeadlineChecks() {}
 

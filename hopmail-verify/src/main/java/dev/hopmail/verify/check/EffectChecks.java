@@ -3,18 +3,15 @@ package dev.hopmail.verify.check;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Outcome.Status;
 import dev.hopmail.verify.agent.Errand.Verb;
-import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.agent.Step.Cause;
 import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.verify.check.Ledger.Output;
 import dev.hopmail.verify.evidence.Evidence.Operation;
 import dev.hopmail.verify.evidence.Evidence.Reaction;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /** Compares the effects that agents recorded, and the outcomes that they heard, with what a device did. */
 final class EffectChecks {
@@ -61,37 +58,20 @@ final class EffectChecks {
         order(ledger, verdict, operations);
     }
 
-    /**
-     * "Go to B" and then "operate" acts at B or nowhere, whether the hop waits, fails or is diverted. That is judged
-     * while an agent's mail alone has asked for its hops, since other causes may race with the mail.
-     */
+    /** "Go to B" and then "operate" acts at B or nowhere, whether the hop waits, fails or is diverted. */
     static void afterHop(Ledger ledger, Verdict verdict) {
-        Map<String, Output> hops = new HashMap<>();
-        Set<String> raced = new HashSet<>(ledger.evidence.moves().keySet());
+        Map<String, Places.Place> places = Places.of(ledger);
         for (Output output : ledger.outputs.values()) {
-            Step step = output.step();
-            Verb verb = output.act().verb();
-            Output hop = hops.get(output.agent());
-            if (verb == Verb.ROAM || (verb == Verb.HOP && step.cause() != Cause.MAIL)) {
-                raced.add(output.agent());
-            } else if (verb == Verb.HOP) {
-                hops.put(output.agent(), output);
-            } else if (output.isForDevice()
-                    && step.cause() == Cause.MAIL
-                    && hop != null
-                    && hop.step().number() < step.number()
-                    && !raced.contains(output.agent())
-                    && Witness.namedHost(output.act().target()).isEmpty()) {
-                boolean adopts = step.acts().stream()
-                        .anyMatch(act -> act.verb() == Verb.HOP && act.target().equals(step.host()));
+            Places.Place place = places.get(output.token());
+            if (place != null && place.afterHop()) {
                 List<Operation> got = ledger.attempts(output);
-                verdict.saw(step.host().equals(hop.act().target()) ? "had arrived" : "was elsewhere");
+                verdict.saw(
+                        place.hosts().size() > 1
+                                ? "raced with a move"
+                                : place.allows(output.step().host()) ? "had arrived" : "was elsewhere");
                 verdict.require(
-                        got.stream()
-                                .allMatch(operation ->
-                                        operation.host().equals(hop.act().target())
-                                                || (adopts && operation.host().equals(step.host()))),
-                        () -> output + " followed " + hop + ", and went to " + got);
+                        got.stream().allMatch(operation -> place.allows(operation.host())),
+                        () -> output + " is for " + place.hosts() + ", and went to " + got);
             }
         }
     }

@@ -7,7 +7,6 @@ import dev.hopmail.verify.agent.Step;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -15,7 +14,6 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param histories the steps in each lasting agent's state, read after the faults had ended
  * @param endings for each agent, empty if it came to rest, or else what it was still waiting for
- * @param moves for each agent, every host that an operator asked to move it to
  * @param wrongClocks when a fault had clocks jump
  * @param goodput measured only in a run with overload, as are {@code flows}
  * @param faults what was done to the cluster, for people to read
@@ -27,7 +25,7 @@ public record Evidence(
         List<Guard> guards,
         Map<String, List<Step>> histories,
         Map<String, String> endings,
-        Map<String, Set<String>> moves,
+        List<Move> moves,
         List<Span> wrongClocks,
         List<Goodput> goodput,
         List<Flow> flows,
@@ -60,6 +58,13 @@ public record Evidence(
             return status == Receipt.Status.SAVED || status == Receipt.Status.DUPLICATE;
         }
     }
+
+    /**
+     * An operator's move, with its times in milliseconds by the machine's clock.
+     *
+     * @param until when it was done or refused, or {@code Long.MAX_VALUE} if it may take effect at any later time
+     */
+    public record Move(String agent, String host, long from, long until, boolean done) {}
 
     public enum Look {
         READ,

@@ -1,10 +1,13 @@
 package dev.hopmail.verify.evidence;
 
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.evidence.Evidence.Guard;
 import dev.hopmail.verify.evidence.Evidence.Look;
+import dev.hopmail.verify.evidence.Evidence.Move;
 import dev.hopmail.verify.evidence.Evidence.Operation;
 import dev.hopmail.verify.evidence.Evidence.Send;
 import dev.hopmail.verify.evidence.Evidence.Sighting;
@@ -16,7 +19,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -34,7 +36,7 @@ public final class Recorder {
     private final Queue<Guard> guards = new ConcurrentLinkedQueue<>();
     private final Queue<String> faults = new ConcurrentLinkedQueue<>();
     private final Map<String, String> stuck = new ConcurrentHashMap<>();
-    private final Map<String, Set<String>> moves = new ConcurrentHashMap<>();
+    private final Queue<Move> moves = new ConcurrentLinkedQueue<>();
     private final Queue<Evidence.Span> wrongClocks = new ConcurrentLinkedQueue<>();
     private final Queue<Evidence.Goodput> goodput = new ConcurrentLinkedQueue<>();
     private final Consumer<String> progress;
@@ -76,9 +78,24 @@ public final class Recorder {
         operations.add(operation);
     }
 
-    /** Call it just before an operator's move. */
-    public void moving(String agent, String host) {
-        moves.computeIfAbsent(agent, _ -> ConcurrentHashMap.newKeySet()).add(host);
+    /** Records the move that {@code order} makes and waits for. */
+    public void move(String agent, String host, Runnable order) {
+        Move open = new Move(agent, host, System.currentTimeMillis(), Long.MAX_VALUE, false);
+        moves.add(open);
+        try {
+            order.run();
+            close(open, true);
+        } catch (HopmailException refusal) {
+            if (refusal.problem() == Problem.CONFLICT) {
+                close(open, false);
+            }
+            throw refusal;
+        }
+    }
+
+    private void close(Move open, boolean done) {
+        moves.add(new Move(open.agent(), open.host(), open.from(), System.currentTimeMillis(), done));
+        moves.remove(open);
     }
 
     public void tried(Via via, Trial trial, String subject, String answer) {
@@ -133,7 +150,7 @@ public final class Recorder {
                 List.copyOf(guards),
                 histories,
                 allEndings,
-                new TreeMap<>(moves),
+                List.copyOf(moves),
                 List.copyOf(wrongClocks),
                 List.copyOf(goodput),
                 flows,

@@ -177,8 +177,7 @@ public final class Load implements AutoCloseable {
         crew.repeat(millis(300), () -> {
             String agent = script.any(script.agents);
             String host = script.host();
-            recorder.moving(agent, host);
-            JavaDoor.await(hasty.move(agent, host));
+            recorder.move(agent, host, () -> JavaDoor.await(hasty.move(agent, host)));
         });
         crew.repeat(millis(500), () -> guards.roles(admin, sender, reader));
         crew.repeat(millis(500), () -> guards.roles(httpAdmin, httpSender, httpReader));

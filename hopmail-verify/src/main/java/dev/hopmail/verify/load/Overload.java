@@ -79,8 +79,7 @@ final class Overload {
     private void moveSink() {
         String sink = script.any(script.sinks);
         String host = script.host();
-        recorder.moving(sink, host);
-        JavaDoor.await(client.move(sink, host));
+        recorder.move(sink, host, () -> JavaDoor.await(client.move(sink, host)));
     }
 
     private void fillMailbox() {

@@ -609,6 +609,11 @@ public final class DepotLeader implements DepotEvents {
     }
 
     @Override
+    public void putOff(Resident agent) {
+        departures.review(agent);
+    }
+
+    @Override
     public void failed(Resident agent) {
         context.count(Counter.TURNS_FAILED);
         hosts.retry(agent);

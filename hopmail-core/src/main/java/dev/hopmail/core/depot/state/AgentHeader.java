@@ -18,6 +18,9 @@ public abstract class AgentHeader extends MailHeader {
     /** From its own request for a hop until it next has a host of its choice. */
     @Nullable
     HopRequest hopRequest;
+    /** Until that turn commits, or another is put off. */
+    @Nullable
+    PutOff putOff;
     /** Present exactly while it is resident and this member leads. Not replicated. */
     public Resident.@Nullable LeaderData session;
 

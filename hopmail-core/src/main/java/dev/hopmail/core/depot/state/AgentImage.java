@@ -45,7 +45,9 @@ public record AgentImage(
         @Since(3) String chosenHost,
         @Since(3) boolean staying,
         @Since(3) @Nullable HopRequest hopRequest,
-        @Since(3) Map<String, Long> closedLanes)
+        @Since(3) Map<String, Long> closedLanes,
+        @Since(4) @Nullable PutOff putOff,
+        @Since(4) long effectsBeforeHop)
         implements Cargo {
 
     static AgentImage of(Newborn newborn, long micros) {
@@ -83,7 +85,9 @@ public record AgentImage(
                 "",
                 false,
                 null,
-                Map.of());
+                Map.of(),
+                null,
+                0);
     }
 
     /** Its weight leaves out what follows. */

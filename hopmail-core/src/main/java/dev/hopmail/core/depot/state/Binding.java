@@ -3,16 +3,35 @@ package dev.hopmail.core.depot.state;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.AgentInfo;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Which host an agent's effects belong to, and what that means for its moves. */
 public final class Binding {
     /** No host can have this name, so effects are refused until the agent chooses one. */
     private static final String FORGOTTEN = "(not known)";
 
-    /** Nor this one, which marks an effect that named no host after its agent's hop had failed. */
+    /** Nor this one, with which format 3 marks an effect that named no host after its agent's hop had failed. */
     public static final String UNDECIDED = "(undecided)";
 
     private Binding() {}
+
+    /**
+     * The host of each local effect that it records without naming one: the last that it asked to hop to, whether or not
+     * it has got there, unless it has since been moved by name. Its copy is given this, and follows its own turns' hops.
+     */
+    public static String goal(Resident agent) {
+        return agent.hopRequest == null ? chosenHost(agent) : agent.hopRequest.host();
+    }
+
+    /** Whether the hop that waits is to a host that the agent itself asked for. */
+    static boolean ownHopWaits(Resident agent) {
+        return agent.hopRequest != null && agent.hopRequest.host().equals(agent.wantedHost);
+    }
+
+    /** Whether it is on that host by choice. A displaced agent's hop to its own host is a real one. */
+    static boolean isSettledAt(Resident agent, String host) {
+        return host.equals(agent.host) && host.equals(chosenHost(agent));
+    }
 
     /** The host that it was created on, hopped to or was moved to by name. Never one that a crash or a drain picked. */
     public static String chosenHost(Resident agent) {
@@ -51,13 +70,14 @@ public final class Binding {
 
     /** Whether a hop to that host now would strand a local effect, or could make an outcome unknown. */
     public static boolean holdsHop(Resident agent, String target) {
-        for (Effects.Pending effect : agent.effects.heads()) {
-            if (needsThisHost(agent, effect)
-                    || (awaitsOtherHost(agent, effect) && !hostOf(agent, effect).equals(target))) {
-                return true;
-            }
-        }
-        return false;
+        return agent.effects.size() > 0 && holdingHop(agent, target).findAny().isPresent();
+    }
+
+    static Stream<Effects.Pending> holdingHop(Resident agent, String target) {
+        return agent.effects.heads().stream()
+                .filter(effect -> needsThisHost(agent, effect)
+                        || (awaitsOtherHost(agent, effect)
+                                && !hostOf(agent, effect).equals(target)));
     }
 
     static void stay(Resident agent, boolean staying) {

@@ -219,7 +219,9 @@ public final class ClientRules {
     /** Obeys an order, or says why it cannot. */
     private @Nullable String obey(Resident agent, AgentRequest.Command command, String operator) {
         switch (command.verb()) {
-            case MOVE -> move(agent, command.argument());
+            case MOVE -> {
+                return HopRequestRules.move(rules, agent, command.argument());
+            }
             case WITHDRAW -> {
                 return effects.withdraw(agent, command.argument(), operator);
             }
@@ -277,19 +279,6 @@ public final class ClientRules {
             }
         }
         return null;
-    }
-
-    private void move(Resident agent, String host) {
-        agent.wantedHost = host.equals(agent.host) ? "" : host;
-        if (rules.format >= 3 && host.equals(agent.host) && !host.equals(Binding.chosenHost(agent))) {
-            // It adopts the host that a crash or a drain picked, and its copy must bind effects to that one from now
-            // on.
-            agent.chosenHost = host;
-            rules.reattach(agent);
-        }
-        if (host.equals(agent.host)) {
-            HopRequestRules.ended(rules, agent, false);
-        }
     }
 
     private void resume(Resident agent) {

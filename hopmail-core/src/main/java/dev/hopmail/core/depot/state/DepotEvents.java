@@ -55,6 +55,9 @@ public interface DepotEvents {
 
     default void turnFenced() {}
 
+    /** A turn must wait for its hop, so it has no copy until that ends. */
+    default void putOff(Resident agent) {}
+
     default void failed(Resident agent) {}
 
     default void started(Resident agent) {}

@@ -9,17 +9,21 @@ public final class DepotMachine {
     /** About as much as a window of records takes. */
     private static final int FETCHED_BYTES = 16 << 10;
 
-    public final Rules rules = new Rules();
+    public final Rules rules;
 
-    public final Lookahead lookahead = new Lookahead(rules);
+    public final Lookahead lookahead;
 
     private final RecordWindow window = new RecordWindow(Lookahead.WIDTH);
     private final TurnRules turns;
-    private final EffectRules effects = new EffectRules(rules);
-    private final MailRules mail = new MailRules(rules, new ClientRules(rules, effects));
+    private final EffectRules effects;
+    private final MailRules mail;
     private final HopRules hops;
 
     public DepotMachine(GroupContext<DepotRecord> context) {
+        rules = new Rules(context);
+        lookahead = new Lookahead(rules);
+        effects = new EffectRules(rules);
+        mail = new MailRules(rules, new ClientRules(rules, effects));
         turns = new TurnRules(rules, context);
         hops = new HopRules(rules, context.group());
     }

@@ -1,86 +1,75 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.mail.StoredEntry;
-import dev.hopmail.core.uplink.Action;
-import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.uplink.Input;
-import java.util.List;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Keeps an effect that names no host from acting at the host that its agent has asked to leave. Otherwise "go to B" and
- * then "open the breaker" would open A's whenever the hop had to wait, or failed.
- */
+/** Keeps the hop or move that an agent waits for, and with it the agent's {@link Binding#goal}. */
 final class HopRequestRules {
     private HopRequestRules() {}
 
-    /** A turn has asked for a hop. */
+    /** Makes that the host that it waits to go to. */
+    static void want(Rules rules, Resident agent, String host) {
+        if (rules.format >= 4 && agent.wantedHost.isEmpty()) {
+            agent.effectsBeforeHop = agent.effects.recorded();
+        }
+        agent.wantedHost = host;
+    }
+
+    /** It was a turn of its own that asked. */
     static void asked(Rules rules, Resident agent, Input.Kind by) {
-        if (rules.format >= 3 && !isSettledAt(agent, agent.wantedHost)) {
-            boolean failed = agent.hopRequest != null && agent.hopRequest.failed();
-            agent.hopRequest = new HopRequest(agent.wantedHost, by, rules.micros, failed, false);
+        if (rules.format >= 4) {
+            agent.hopRequest = new HopRequest(agent.wantedHost, by, rules.micros, false, false);
+        } else {
+            Format3HopRules.asked(rules, agent, by);
         }
     }
 
-    /** A displaced agent's hop to its own host is a real one: until it ends, its copy binds effects to the last stop. */
-    private static boolean isSettledAt(Resident agent, String host) {
-        return host.equals(agent.host) && host.equals(Binding.chosenHost(agent));
-    }
-
-    /** Before a turn behind a request commits. Says whether it must run again after the hop, and if so fences its copy. */
-    static boolean defers(Rules rules, Resident agent, Input input, Actions actions) {
-        HopRequest request = Objects.requireNonNull(agent.hopRequest);
-        List<Action> list = actions.list();
-        if (!list.isEmpty() && list.getLast() instanceof Action.Hop hop && isSettledAt(agent, hop.host())) {
-            agent.hopRequest = null;
-            return false;
+    /** Obeys an operator's move, or says why it cannot. */
+    static @Nullable String move(Rules rules, Resident agent, String host) {
+        if (rules.format >= 4 && Binding.ownHopWaits(agent)) {
+            return host.equals(agent.wantedHost)
+                    ? null
+                    : agent.name + " has asked to hop to " + agent.wantedHost
+                            + ", and its next commands are for that host; move it when that hop has ended,"
+                            + " and pause it first if it never rests";
         }
-        if (agent.wantedHost.isEmpty()
-                || belongsHere(agent, request, input)
-                || list.stream().noneMatch(action -> action instanceof Action.Act act && act.hostImplied())) {
-            return false;
+        if (!host.equals(agent.host)) {
+            want(rules, agent, host);
+            return null;
         }
-        agent.hopRequest = new HopRequest(request.host(), request.askedBy(), request.micros(), request.failed(), true);
-        rules.events.turnFenced();
-        rules.detach(agent);
-        return true;
+        agent.wantedHost = "";
+        boolean adopts = !host.equals(Binding.chosenHost(agent));
+        if (rules.format >= 3 && (adopts || (rules.format >= 4 && agent.hopRequest != null))) {
+            // Its copy binds effects to another host, and must bind them to this one from now on.
+            agent.chosenHost = host;
+            agent.hopRequest = rules.format >= 4 ? null : agent.hopRequest;
+            rules.reattach(agent);
+        }
+        ended(rules, agent, false);
+        rules.placed(agent);
+        return null;
     }
 
-    /** Outcomes, and the older work that a hop waits for so that an agent which never rests still does it. */
-    private static boolean belongsHere(Resident agent, HopRequest request, Input input) {
-        boolean otherKind = input.kind() != request.askedBy();
-        return switch (input.kind()) {
-            case ARRIVAL -> true;
-            case TIMER ->
-                otherKind
-                        && Objects.requireNonNull(agent.memory().timer(input.key()))
-                                        .dueMicros()
-                                <= request.micros();
-            case ENTRY -> {
-                StoredEntry entry = agent.mailbox().oldestFrom(input.key());
-                yield entry != null && (!entry.isLetter() || (otherKind && entry.sentMicros() <= request.micros()));
-            }
-        };
-    }
-
-    /** The effect as it is to be recorded. */
-    static Action.Act bind(Resident agent, Action.Act act) {
-        return act.hostImplied() && agent.hopRequest != null && agent.hopRequest.failed()
-                ? act.boundTo(Binding.UNDECIDED)
-                : act;
+    /** It has begun an incarnation on the host that it waited to go to. */
+    static void reached(Rules rules, Resident agent) {
+        if (!Binding.ownHopWaits(agent)) {
+            rules.placed(agent);
+        }
+        agent.wantedHost = "";
+        agent.hopRequest = null;
+        var _ = PutOffRules.hopEnded(agent);
     }
 
     /** The hop will not happen: it has failed, or an operator has chosen the present host. */
     static void ended(Rules rules, Resident agent, boolean failed) {
         HopRequest request = agent.hopRequest;
-        if (request != null) {
-            // If it only failed to get back to its chosen host, effects are bound to the host that it means.
-            agent.hopRequest = failed && !request.host().equals(Binding.chosenHost(agent))
-                    ? new HopRequest(request.host(), request.askedBy(), request.micros(), true, false)
-                    : null;
-            if (request.deferred() && agent.attachment == 0) {
-                rules.reattach(agent);
-            }
+        // If it only failed to get back to its chosen host, it needs no request to remember that by.
+        agent.hopRequest = request != null && failed && !request.host().equals(Binding.chosenHost(agent))
+                ? new HopRequest(request.host(), request.askedBy(), request.micros(), true, false)
+                : null;
+        boolean fenced = PutOffRules.hopEnded(agent) || (request != null && request.deferred());
+        if (fenced && agent.attachment == 0) {
+            rules.reattach(agent);
         }
     }
 }

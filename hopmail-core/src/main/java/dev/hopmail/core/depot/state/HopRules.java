@@ -81,12 +81,11 @@ final class HopRules {
         if (depart.cause() == Arrival.Cause.RECOVERED) {
             agent.health = agent.health.afterHostLoss();
         }
-        if (agent.wantedHost.equals(depart.host())) {
-            agent.wantedHost = "";
-            agent.hopRequest = null;
-        }
         agent.incarnation++;
         agent.host = depart.host().intern();
+        if (agent.wantedHost.equals(depart.host())) {
+            HopRequestRules.reached(rules, agent);
+        }
         agent.noteHop(new AgentInfo.Hop(rules.micros, agent.host, agent.incarnation, depart.cause()));
     }
 
@@ -115,6 +114,9 @@ final class HopRules {
                 : state.add(
                         cargo instanceof Newborn newborn ? AgentImage.of(newborn, rules.micros) : (AgentImage) cargo);
         if (agent != null) {
+            if (cargo instanceof Newborn) {
+                rules.placed(agent);
+            }
             rules.events.landed(agent);
             seat(agent);
         }

@@ -51,6 +51,8 @@ public final class Resident extends AgentHeader {
     public @Nullable Arrival arrival;
     /** A hop that was asked for and has neither happened nor failed, or empty. */
     public String wantedHost;
+    /** How many effects it had recorded when it began to wait for that hop. */
+    long effectsBeforeHop;
     /** Empty while the trail shows it. Read it through {@link Binding#chosenHost}. */
     String chosenHost;
     /** Whether it has asked to be parked, and not moved, when its host crashes or drains. */
@@ -96,6 +98,8 @@ public final class Resident extends AgentHeader {
         chosenHost = image.chosenHost();
         staying = image.staying();
         hopRequest = image.hopRequest();
+        putOff = image.putOff();
+        effectsBeforeHop = image.effectsBeforeHop();
         closedLanes = image.closedLanes().isEmpty() ? Map.of() : new LinkedHashMap<>(image.closedLanes());
         chain = image.chain();
         trail = image.trail();
@@ -144,7 +148,9 @@ public final class Resident extends AgentHeader {
                 chosenHost,
                 staying,
                 hopRequest,
-                closedLanes);
+                closedLanes,
+                putOff,
+                effectsBeforeHop);
     }
 
     public long weight() {
@@ -226,7 +232,13 @@ public final class Resident extends AgentHeader {
                 unfinishedEffects(),
                 mailbox().closed(),
                 health.careful(),
-                Binding.chosenHost(this));
+                Binding.goal(this),
+                hopRequest != null);
+    }
+
+    /** Whether it stands still until its hop or move ends. */
+    public boolean awaitsHop() {
+        return putOff != null && !putOff.owed();
     }
 
     public List<AgentInfo.Hop> trail() {

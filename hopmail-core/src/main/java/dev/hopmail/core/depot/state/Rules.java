@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.EncodedContent;
 import dev.hopmail.core.mail.Entry;
 
@@ -12,6 +13,19 @@ public final class Rules {
 
     /** That of the record's log entry. */
     public int format;
+
+    private final GroupContext<DepotRecord> context;
+
+    Rules(GroupContext<DepotRecord> context) {
+        this.context = context;
+    }
+
+    /** It has been created on its host, or an operator has moved it there. */
+    void placed(Resident agent) {
+        if (context.elected()) {
+            context.observer().placed(agent.name, agent.turns, micros, agent.host);
+        }
+    }
 
     /** Format 1 kept no part of a mailbox in reserve. */
     boolean fullFor(Resident agent, String sender) {

@@ -59,10 +59,11 @@ final class TurnRules {
         if (rules.format >= 3 && breaksLimit(agent, turn)) {
             return;
         }
-        if (agent.hopRequest != null
-                && HopRequestRules.defers(
-                        rules, agent, turn.input(), turn.frame().actions())) {
+        if (waitsForHop(agent, turn)) {
             return;
+        }
+        if (agent.putOff != null) {
+            PutOffRules.ran(agent, turn.input());
         }
         agent.turns++;
         StoredEntry consumed = queued ? agent.consume(kind, key) : null;
@@ -92,6 +93,15 @@ final class TurnRules {
             agent.mailbox().release(consumed);
         }
         rules.endIfDrained(agent);
+    }
+
+    private boolean waitsForHop(Resident agent, ParsedRecord turn) {
+        if (rules.format >= 4) {
+            return PutOffRules.putsOff(rules, agent, turn);
+        }
+        return agent.hopRequest != null
+                && Format3HopRules.defers(
+                        rules, agent, turn.input(), turn.frame().actions());
     }
 
     /** Gives the turn's reply. */
@@ -157,8 +167,8 @@ final class TurnRules {
                         Name.of(send.receiver()),
                         EncodedContent.of(new Content(send.payload(), send.traceparent())),
                         send.spawn());
-            case Action.Hop hop -> agent.wantedHost = hop.host();
-            case Action.Act act -> agent.effects.record(HopRequestRules.bind(agent, act));
+            case Action.Hop hop -> HopRequestRules.want(rules, agent, hop.host());
+            case Action.Act act -> agent.effects.record(rules.format >= 4 ? act : Format3HopRules.bind(agent, act));
             case Action.Stay stay -> Binding.stay(agent, stay.staying());
             case Action.Retire _ -> agent.retire();
             case Action.Put _, Action.Patch _, Action.Remove _, Action.SetTimer _, Action.CancelTimer _ ->

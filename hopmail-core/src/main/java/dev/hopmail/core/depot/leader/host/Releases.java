@@ -11,6 +11,7 @@ import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.HashMap;
@@ -31,6 +32,9 @@ public final class Releases {
     private static final long LONGEST_SLEEP_NANOS = 1_000_000_000;
     // Long enough for a host that was wrongly suspected, or only restarted, to be back.
     private static final long AWAY_NANOS = 5_000_000_000L;
+
+    private static final String AMBIGUOUS = "it names no host, and its handler looked at the one that its agent had"
+            + " asked to leave, by a hop that waited or had failed; to mean that host, write at(turn.host())";
 
     /** Takes an agent back to the host that it chose. */
     public interface WayBack {
@@ -130,8 +134,12 @@ public final class Releases {
         } else if (host.equals(Binding.UNDECIDED)) {
             abandon(agent, effect, false, "it names no host, and its agent has chosen none since a hop failed");
             return;
+        } else if (host.equals(Action.Act.AMBIGUOUS)) {
+            abandon(agent, effect, false, AMBIGUOUS);
+            return;
         } else if (!host.equals(Binding.chosenHost(agent))) {
-            abandon(agent, effect, false, bound + ", and its agent is on " + agent.host);
+            String why = host.equals(Binding.goal(agent)) ? ", but the hop failed" : "";
+            abandon(agent, effect, false, bound + why + ", and its agent is on " + agent.host);
             return;
         }
         long now = context.env().nanos();
@@ -153,6 +161,10 @@ public final class Releases {
     private void advance(Resident agent, Progress progress, Effects.Pending effect) {
         if (effect.released()) {
             perform(agent, effect, true);
+            return;
+        }
+        if (effect.act().read() && agent.mailbox().full() && agent.awaitsHop()) {
+            abandon(agent, effect, false, "its agent's mailbox is full, and is not emptied before its hop ends");
             return;
         }
         boolean noRoom = effect.act().read()

@@ -33,11 +33,7 @@ final class EffectAlerts {
             }
         }
 
-        // A read ends by itself, at its deadline.
-        boolean onlyReads = !heads.isEmpty()
-                && heads.stream().allMatch(effect -> effect.act().read());
-        if (!onlyReads
-                && !agent.wantedHost.isEmpty()
+        if (!agent.wantedHost.isEmpty()
                 && agent.session != null
                 && AgentSession.of(agent).hopDelay.overdue()) {
             String cause = heads.isEmpty() ? "a slow handler" : "its effects";
