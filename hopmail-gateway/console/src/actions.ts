@@ -58,7 +58,7 @@ export function ask(action: Action): void {
       problem.textContent = describe(error) + (inDoubt(error) ? " It may or may not have taken effect." : "");
       confirm.disabled = false;
       if (!dialog.open) {
-        toast(`${action.label}: ${problem.textContent}`);
+        toast(`${action.label}: ${problem.textContent}`, true);
       }
     }
   };
@@ -77,8 +77,8 @@ export function ask(action: Action): void {
   dialog.showModal();
 }
 
-function toast(text: string): void {
-  const note = el("div", { className: "toast", role: "status" }, text);
+function toast(text: string, failed = false): void {
+  const note = el("div", { className: failed ? "toast failed" : "toast", role: failed ? "alert" : "status" }, text);
   document.querySelector(".toast")?.remove();
   document.body.append(note);
   setTimeout(() => note.remove(), 6000);

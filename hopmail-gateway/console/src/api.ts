@@ -1,17 +1,23 @@
 // Local storage belongs to one origin. A cookie would be sent to every other port on this machine too.
 const TOKEN = "hopmail-token";
 
+/** The one answer whose decimals are for arithmetic, and not someone's data. */
+export const STATUS_PATH = "/v1/status";
+
 /** A problem+json answer, or status 0 when none came. */
 export class ApiError extends Error {
   constructor(
     readonly status: number,
     detail: string,
+    readonly code = "",
   ) {
     super(detail);
   }
 }
 
 /** Longer than the gateway's own wait for the cluster, so that its answer is heard. */
+const POLL_MILLIS = 20_000;
+/** Some actions wait for the cluster twice. */
 const PATIENCE_MILLIS = 35_000;
 
 /** Calls the API. A body that is a string is sent as it is. */
@@ -32,28 +38,33 @@ export async function call<T>(
     signal: AbortSignal.timeout(patienceMillis),
   }).catch(unanswered);
   const text = await response.text().catch(unanswered);
-  const answer = text ? JSON.parse(text, keepLongIntegers) : undefined;
+  const answer = text ? JSON.parse(text, path === STATUS_PATH ? undefined : keepDigits) : undefined;
   if (!response.ok) {
-    throw new ApiError(response.status, answer?.detail ?? response.statusText);
+    throw new ApiError(response.status, answer?.detail ?? response.statusText, answer?.code);
   }
   return answer as T;
 }
 
 /** Reads something that is read again soon, so a hung connection is given up early. */
 export function poll<T>(path: string): Promise<T> {
-  return call<T>("GET", path, undefined, 10_000);
+  return call<T>("GET", path, undefined, POLL_MILLIS);
 }
 
 /** Whether the request may have taken effect although it failed. */
 export function inDoubt(error: unknown): boolean {
-  return error instanceof ApiError && (error.status === 0 || error.status >= 500);
+  return error instanceof ApiError && (error.status === 0 || error.status >= 500 || error.code === "fenced");
 }
 
-/** Where the browser can, keeps the digits of an integer that a double would round, such as a hash in a state. */
-function keepLongIntegers(_key: string, value: unknown, context?: { source?: string }): unknown {
-  const rounded = Number.isInteger(value) && !Number.isSafeInteger(value);
+/** Where the browser can, keeps the text of a number that a double would change, such as a hash or a price. */
+function keepDigits(_key: string, value: unknown, context?: { source?: string }): unknown {
+  const changed = typeof value === "number" && String(value) !== context?.source;
   const json = JSON as JSON & { rawJSON?: (text: string) => unknown };
-  return rounded && context?.source && json.rawJSON ? json.rawJSON(context.source) : value;
+  return changed && context?.source && json.rawJSON ? json.rawJSON(context.source) : value;
+}
+
+/** Browsers take these two for parts of a path, however they are written. */
+export function hasUrl(agent: string): boolean {
+  return agent !== "." && agent !== "..";
 }
 
 export function agentPath(name: string): string {

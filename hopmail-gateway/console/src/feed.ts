@@ -1,4 +1,4 @@
-import { describe, poll } from "./api";
+import { ApiError, describe, poll, STATUS_PATH } from "./api";
 import type { Status } from "./model";
 
 const HISTORY = 120;
@@ -28,6 +28,8 @@ export class Feed {
   readonly history: Moment[] = [];
   /** Why `latest` is out of date, or an empty string. */
   trouble = "";
+  /** Whether the trouble is this browser's sign-in, and not the cluster. */
+  signedOut = false;
   private readonly watchers = new Set<(status: Status) => void>();
   private expiry: ReturnType<typeof setTimeout> | undefined;
 
@@ -36,9 +38,12 @@ export class Feed {
     this.expectNews();
     repeat(
       () =>
-        poll<Status>("/v1/status").then(
+        poll<Status>(STATUS_PATH).then(
           (status) => this.accept(status),
-          (error) => this.report(describe(error)),
+          (error) => {
+            this.signedOut = error instanceof ApiError && error.status === 401;
+            this.report(describe(error));
+          },
         ),
       new AbortController().signal,
     );
@@ -57,6 +62,7 @@ export class Feed {
       return;
     }
     this.latest = status;
+    this.signedOut = false;
     this.history.push({ totals: status.totals, rates: status.rates });
     this.history.splice(0, this.history.length - HISTORY);
     this.expectNews();

@@ -1,3 +1,4 @@
+import { hasUrl } from "./api";
 import { el } from "./dom";
 
 export function href(page: string, query: Record<string, string> = {}): string {
@@ -6,7 +7,9 @@ export function href(page: string, query: Record<string, string> = {}): string {
 }
 
 export function agentLink(name: string): HTMLElement {
-  return el("a", { href: href("agent", { name }) }, name);
+  return hasUrl(name)
+    ? el("a", { href: href("agent", { name }) }, name)
+    : el("span", { title: "No URL can name this agent. Use hopmail inspect." }, name);
 }
 
 export function hostLink(host: string): HTMLElement {

@@ -36,7 +36,10 @@ function searchBox(): HTMLElement {
   return el("form", { className: "search", onsubmit }, input);
 }
 
-function health(status: Status, trouble: string): HTMLElement {
+function health(status: Status, { trouble, signedOut }: Feed): HTMLElement {
+  if (signedOut) {
+    return badge("degraded", "Signed out");
+  }
   if (trouble || status.servers.every((server) => !server.up)) {
     return badge("stalled", "Out of reach");
   }
@@ -54,13 +57,14 @@ function start(caller: Caller): void {
   const who = el("div", "caller", caller.name, badge("role", caller.role));
   fill(document.body, el("header", "", brand(), cluster, tabs, searchBox(), who), banner, main);
 
-  const feed = new Feed((trouble) => {
-    banner.textContent = trouble && `The cluster is out of reach, so what you see is out of date. ${trouble}`;
+  const feed: Feed = new Feed((trouble) => {
+    const cause = feed.signedOut ? "You are signed out" : "The cluster is out of reach";
+    banner.textContent = trouble && `${cause}, so what you see is out of date. ${trouble}`;
     document.body.classList.toggle("stale", trouble !== "");
   });
   feed.watch((status) => {
     document.title = `${status.cluster} · Hopmail`;
-    fill(cluster, status.cluster, health(status, feed.trouble));
+    fill(cluster, status.cluster, health(status, feed));
   });
 
   let leave = new AbortController();
@@ -68,6 +72,9 @@ function start(caller: Caller): void {
     if (location.hash.startsWith("#code=")) {
       location.reload();
       return;
+    }
+    for (const dialog of document.querySelectorAll("dialog")) {
+      dialog.close();
     }
     leave.abort();
     leave = new AbortController();

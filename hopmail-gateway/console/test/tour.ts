@@ -1,5 +1,6 @@
 // Uses the console as an operator would. ConsoleTest runs it, with a sign-in link, against a real cluster.
 import assert from "node:assert/strict";
+import type { Status } from "../src/model";
 import { launch } from "./browser";
 
 const [link = "", hostile = "", screenshots = ".", gateway = "", credentials = ""] = process.argv.slice(2);
@@ -145,6 +146,108 @@ async function neverOffersToCancelWhatWasSent(): Promise<void> {
   await see("Retiring", ".toast");
 }
 
+async function openAgent(name: string): Promise<void> {
+  await page.goto(`${new URL(link).origin}/#/agent?name=${encodeURIComponent(name)}`);
+  await page.getByRole("heading", { name }).waitFor();
+}
+
+/** Changes the answers to matching requests, until `page.unrouteAll`. */
+function alter<T>(pattern: string | RegExp, change: (answer: T) => void): Promise<unknown> {
+  return page.route(pattern, async (route) => {
+    const response = await route.fetch();
+    const json = await response.json();
+    change(json);
+    await route.fulfill({ response, json });
+  });
+}
+
+async function neverDoublesASendInDoubt(): Promise<void> {
+  await openAgent("meter-03");
+  const reading = { Kind: "Reading", Value: '{"number": 100}' };
+  const sendUnheard = async (fields: Record<string, string>) => {
+    await page.route("**/messages/*", (route) => route.fetch().then(() => route.abort()));
+    await act("Send", fields, "cannot double");
+    await page.unrouteAll({ behavior: "wait" });
+  };
+  await sendUnheard(reading);
+  await page.reload();
+  assert.equal(await elsewhere("/v1/lanes", { agent: "meter-03", sender: "admin/console" }), 201);
+  await act("Send", { ...reading, Value: '{ "number":100 }' }, /Saved.* as message 1\b/);
+  await sendUnheard({ ...reading, Value: '{"number": 200}' });
+  await act("Send", { ...reading, Value: '{"number": 300}' }, /Message 2.*was saved.*Saved as message 3/s);
+  await see(/\[\s*100,\s*200,\s*300\s*]/, card("State"));
+}
+
+async function showsNumbersAsTheyAreStored(): Promise<void> {
+  await openAgent("meter-04");
+  const stored = /99999999999999\.99,\s*19\.90,\s*1e\+?400,\s*5\.0000000000000000001/i;
+  await act("Send", { Kind: "Note", Value: "[99999999999999.99, 19.90, 1e400, 5.0000000000000000001]" }, stored);
+  await see(stored, card("State"));
+}
+
+async function marksOldAndUnknownFigures(): Promise<void> {
+  await openAgent("meter-05");
+  await act("Send", { Kind: "Note", Value: `"${"x".repeat(140_000)}"` }, "Saved");
+  await button("Read this large state now").click();
+  await see("As read at", card("State"));
+
+  await alter<Status>("**/v1/status", ({ hosts }) => {
+    Object.assign(hosts.find((host) => host.name === "host-1") ?? {}, { state: "unknown", agents: 0 });
+  });
+  await page.goto(`${new URL(link).origin}/#/agents?host=host-1`);
+  await see("agents unknown", ".title");
+  await page.unrouteAll({ behavior: "wait" });
+
+  await page.getByLabel("Host", { exact: true }).fill("");
+  await see("meter-05", "table");
+  const release = await hang("**/v1/agents?*");
+  await page.getByLabel("Host", { exact: true }).fill("host-2");
+  assert.equal(await page.locator("tbody tr").count(), 0);
+  await release();
+}
+
+async function avoidsDeadEnds(): Promise<void> {
+  await alter<Status>("**/v1/status", ({ alerts }) => {
+    alerts.unshift(
+      { kind: "memory", subject: "group-9", detail: "" },
+      { kind: "certificate", subject: "server-0", detail: "" },
+      { kind: "certificate", subject: "host-3", detail: "" },
+      { kind: "paused", subject: "..", detail: "" },
+    );
+  });
+  await tab("overview");
+  const target = (name: string) => page.locator(card("Alerts")).getByRole("link", { name }).getAttribute("href");
+  assert.equal(await target("group-9"), "#/cluster");
+  assert.equal(await target("server-0"), "#/cluster");
+  assert.equal(await target("host-3"), "#/agents?host=host-3");
+  assert.equal(await page.getByRole("link", { name: "..", exact: true }).count(), 0);
+  await page.unrouteAll({ behavior: "wait" });
+
+  await tab("agents");
+  await page.getByLabel("Phase").selectOption("running");
+  await act("Retry failed", {}, "Nothing was retried");
+
+  await openAgent("meter-06");
+  await openAgent("meter-07");
+  await button("Retire").click();
+  await page.goBack();
+  await dialog.waitFor({ state: "detached" });
+
+  await page.getByRole("heading", { name: "meter-06" }).waitFor();
+  const release = await hang("**/move");
+  await confirm("Move", { Host: "nowhere" });
+  await button("Close").click();
+  await release();
+  await see("no host is named", ".toast.failed");
+
+  const token = await page.evaluate(() => localStorage.getItem("hopmail-token") ?? "");
+  await page.evaluate(() => localStorage.setItem("hopmail-token", "ended"));
+  await see("You are signed out", ".banner");
+  await see("Signed out", "header");
+  await page.evaluate((token) => localStorage.setItem("hopmail-token", token), token);
+  await page.getByText("out of date").waitFor({ state: "hidden" });
+}
+
 async function drainsARegion(): Promise<void> {
   await tab("hosts");
   await page.getByLabel("Name, region or state").fill("host-0");
@@ -197,6 +300,10 @@ try {
     operatesAnAgent,
     showsWhatAnAgentWaitsFor,
     neverOffersToCancelWhatWasSent,
+    neverDoublesASendInDoubt,
+    showsNumbersAsTheyAreStored,
+    marksOldAndUnknownFigures,
+    avoidsDeadEnds,
     drainsARegion,
     saysWhenItIsOutOfDate,
     isServedToACertificate,

@@ -1,9 +1,9 @@
 import { type Action, actionButton, ask, field } from "../actions";
-import { agentPath, call, describe, inDoubt, poll } from "../api";
+import { agentPath, call } from "../api";
 import { el } from "../dom";
-import type { Agent, Caller, Failure, Message } from "../model";
+import type { Agent, Failure } from "../model";
 import type { Visit } from "../page";
-import { messageView } from "../values";
+import { sending } from "./sending";
 
 interface Order {
   label: string;
@@ -48,7 +48,7 @@ export function agentButtons(visit: Visit, { name, phase }: Agent, failure: Fail
       button({ label: "Skip", verb: "skip", question, done: "Skipped", body: { id: failure.id }, danger: true }),
     );
   }
-  const onclick = () => ask(sending(caller, name));
+  const onclick = () => ask(sending(visit, name));
   return [
     el("button", { type: "button", disabled: caller.role === "read", onclick }, "Send"),
     actionButton(caller, "Move", () => moving(name, feed.latest?.hosts.map((host) => host.name) ?? [])),
@@ -112,42 +112,4 @@ function moving(agent: string, hosts: string[]): Omit<Action, "label"> {
       return `Moved to ${now.host}`;
     },
   };
-}
-
-/** One dialog keeps one lane and one number, so pressing Send again after a failure cannot send twice. */
-function sending(caller: Caller, agent: string): Action {
-  const kind = el("input", { required: true, placeholder: "The message's class, such as Reading" });
-  const value = el("textarea", { required: true, value: "{}", rows: 5, spellcheck: false });
-  let lane: { id: string; next: number } | undefined;
-  let doubtful = false;
-  return {
-    label: "Send",
-    question: `Send ${agent} a message from @${caller.name}/console.`,
-    fields: [field("Kind", kind), field("Value, as JSON", value)],
-    perform: async () => {
-      JSON.parse(value.value);
-      lane ??= await call<{ id: string; next: number }>("POST", "/v1/lanes", {
-        agent,
-        sender: `${caller.name}/console`,
-      });
-      // Spliced as text, since parsing would round long integers.
-      const body = `{"kind":${JSON.stringify(kind.value.trim())},"value":${value.value}}`;
-      const path = `/v1/lanes/${lane.id}/messages/${lane.next}`;
-      await call("PUT", path, body).catch((error) => {
-        // A refusal covers one request, and says nothing of an earlier one that had no answer.
-        doubtful ||= inDoubt(error);
-        throw doubtful ? new Error(`${describe(error)} It may be saved. Press Send again: it cannot double.`) : error;
-      });
-      return el("div", "stack", el("p", "", `Saved as message ${lane.next}.`), replyTo(path));
-    },
-  };
-}
-
-function replyTo(path: string): HTMLElement {
-  const place = el("div", "", "Waiting for its reply…");
-  poll<Message | undefined>(`${path}/reply`).then(
-    (reply) => place.replaceChildren(reply ? messageView(reply) : "Handled, with no reply."),
-    (error) => place.replaceChildren(`No reply: ${describe(error)}`),
-  );
-  return place;
 }

@@ -65,9 +65,11 @@ export const agentPage: Page = (visit) => {
     fill(timers, timerTable(diagnosis));
     fill(skipped, skippedTable(visit, name, diagnosis));
     if (agent.stateBytes <= LIVE_STATE_BYTES) {
-      await readState();
+      await readState().catch((error) => fill(state, el("p", "problem", describe(error))));
     } else if (!state.querySelector("button")) {
-      const onclick = () => readState().then(() => state.prepend(read), complain);
+      const asOfNow = () =>
+        el("p", "muted", `As read at ${clock(new Date().toISOString())}. It is not kept up to date.`);
+      const onclick = () => readState().then(() => state.prepend(read, asOfNow()), complain);
       const read: HTMLElement = el("button", { type: "button", onclick }, "Read this large state now");
       fill(state, read);
     }

@@ -1,6 +1,6 @@
 import { actionButton, field } from "../actions";
 import { call, describe, poll } from "../api";
-import { badge, el, fill, table } from "../dom";
+import { badge, el, empty, fill, table } from "../dom";
 import { drainButton, drainProgress } from "../drain";
 import { repeat } from "../feed";
 import { bytes, count, counted } from "../format";
@@ -56,6 +56,8 @@ export const agentsPage: Page = (visit) => {
     showHost();
     clearTimeout(typing);
     after = "";
+    latest++;
+    fill(results, empty("Searching…"));
     typing = setTimeout(search, TYPING_MILLIS);
   };
   visit.feed.watch(showHost, visit.signal);
@@ -63,13 +65,16 @@ export const agentsPage: Page = (visit) => {
   return el("div", "stack", host, form, results);
 };
 
-function retrying({ prefix = "", type = "", host = "" }: Record<string, string>) {
+function retrying({ prefix = "", type = "", host = "", phase = "" }: Record<string, string>) {
   const error = el("input", { autocomplete: "off" });
   const among = [prefix && `whose name starts with ${prefix}`, type && `of the type ${type}`, host && `on ${host}`];
   return {
     question: `Retry every agent that a failure has paused${among.map((words) => words && `, ${words}`).join("")}?`,
     fields: [field("Only if the error contains", error)],
     perform: async () => {
+      if (phase && phase !== "paused") {
+        return el("p", "", `Nothing was retried: the list shows only ${phase} agents, and a failure pauses an agent.`);
+      }
       const retried: Retried[] = [];
       for (let after: string | null = ""; after !== null; ) {
         const page: { agents: Retried[]; next: string | null } = await call("POST", "/v1/retry", {
@@ -97,10 +102,11 @@ function hostHeading({ caller, feed }: Visit, name: string): HTMLElement[] {
   if (!host) {
     return [el("h1", "", "Agents")];
   }
+  const agents = host.state === "unknown" ? "agents unknown" : counted(host.agents, "agent");
   return [
     el("h1", "", `Agents on ${host.name}`),
     badge(host.draining && host.state === "up" ? "draining" : host.state),
-    el("span", "muted", `${host.region} · depot ${host.depot} · ${counted(host.agents, "agent")}`),
+    el("span", "muted", `${host.region} · depot ${host.depot} · ${agents}`),
     el("span", "", drainProgress([host], feed.trouble !== "")),
     el("div", "buttons", drainButton(caller, host.name, [host])),
   ];

@@ -3,14 +3,22 @@ import { drainProgress } from "../drain";
 import { count, counted } from "../format";
 import { agentLink, hostLink, href } from "../links";
 import { liveMap } from "../map/map";
-import type { Alert, Group, Host } from "../model";
+import type { Alert, Group, Host, Status } from "../model";
 import type { Page } from "../page";
 import { regionsOf } from "../regions";
 import { tiles } from "./tiles";
 
 const ALERTS_SHOWN = 50;
 const HOST_ALERTS = ["host-down", "clock-skew", "unseated", "parked"];
-const CLUSTER_ALERTS = ["group-stalled", "group-degraded", "server-down", "overloaded", "mail-held", "senders-held"];
+const CLUSTER_ALERTS = [
+  "group-stalled",
+  "group-degraded",
+  "server-down",
+  "overloaded",
+  "mail-held",
+  "senders-held",
+  "memory",
+];
 
 export const overviewPage: Page = (visit) => {
   const alerts = el("div", "alerts");
@@ -19,7 +27,7 @@ export const overviewPage: Page = (visit) => {
   const drainCard = card("Drains", drains);
   const mostToMove = new Map<string, number>();
   visit.feed.watch((status) => {
-    fill(alerts, ...alertList(status.alerts));
+    fill(alerts, ...alertList(status));
     fill(groups, ...groupRows(status.groups));
     fill(drains, ...drainBars(status.hosts, visit.feed.trouble !== "", mostToMove));
     drainCard.hidden = !drains.hasChildNodes();
@@ -28,18 +36,21 @@ export const overviewPage: Page = (visit) => {
   return el("div", "overview", tiles(visit), liveMap(visit), side);
 };
 
-function alertList(alerts: Alert[]): HTMLElement[] {
+function alertList({ alerts, hosts }: Status): HTMLElement[] {
   if (alerts.length === 0) {
     return [empty("Nothing needs an operator.")];
   }
   const shown = alerts
     .slice(0, ALERTS_SHOWN)
-    .map((alert) => el("div", "alert", badge(alert.kind), subjectLink(alert), el("p", "", alert.detail)));
+    .map((alert) => el("div", "alert", badge(alert.kind), subjectLink(alert, hosts), el("p", "", alert.detail)));
   return alerts.length > ALERTS_SHOWN ? [...shown, empty(`and ${count(alerts.length - ALERTS_SHOWN)} more`)] : shown;
 }
 
-function subjectLink({ kind, subject }: Alert): HTMLElement {
-  if (CLUSTER_ALERTS.includes(kind)) {
+function subjectLink({ kind, subject }: Alert, hosts: Host[]): HTMLElement {
+  if (kind === "certificate" && hosts.some((host) => host.name === subject)) {
+    return hostLink(subject);
+  }
+  if (kind === "certificate" || CLUSTER_ALERTS.includes(kind)) {
     return el("a", { href: href("cluster") }, subject);
   }
   return HOST_ALERTS.includes(kind) ? hostLink(subject) : agentLink(subject);
