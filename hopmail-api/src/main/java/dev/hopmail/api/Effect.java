@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param connector the name of a {@link Connector} that the hosts are configured with
  * @param deadline no attempt starts after it. If null, see {@link #PATIENCE}
- * @param host where a local connector performs it, or null for the host that the agent last chose: the one that it was
- *     created on, hopped to or was moved to by name. After a failed hop it has chosen none, and the effect is refused
+ * @param host where a local connector performs it, or null for the host that the agent last asked to hop to in an
+ *     earlier turn, or was since moved to by name, or else was created on. If that hop fails, the effect is refused
  */
 public record Effect(
         String connector,
