@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +27,11 @@ public final class NeverLost extends Checker {
     private final Map<Long, String> fates = new HashMap<>();
     private final Set<Pair> creations = new HashSet<>();
     /** What each recall covers that may yet take effect. */
-    private final List<Predicate<Letter>> recalls = new ArrayList<>();
+    private final List<Consumer<Letter>> recalls = new ArrayList<>();
 
     private final Set<Long> recalled = new HashSet<>();
+    private final Set<Long> discarded = new HashSet<>();
+    private final Set<Long> gone = new HashSet<>();
 
     NeverLost(World world, Map<Long, Letter> letters, Set<String> retiring, Purges purges) {
         super(world);
@@ -44,13 +46,12 @@ public final class NeverLost extends Checker {
             Letter letter = new Letter(id, agent, agent, receiver);
             letters.put(id, letter);
             underWay.put(id, letter);
-            if (recalls.stream().anyMatch(recall -> recall.test(letter))) {
-                recalled.add(id);
-            }
+            recalls.forEach(recall -> recall.accept(letter));
         } else if (deed instanceof Step.Created created) {
             creations.add(new Pair(agent, created.name()));
         } else if (deed instanceof Step.Applied(String sender, long id)) {
             end(id, sender, agent, "applied");
+            require(!gone.contains(id), () -> "letter " + id + " was applied after a recall and then a purge");
         } else if (deed instanceof Step.Returned(String receiver, long id)) {
             end(id, agent, receiver, "returned");
             require(
@@ -64,21 +65,20 @@ public final class NeverLost extends Checker {
         return retiring.contains(receiver) || recalled.contains(id) || creations.contains(new Pair(sender, receiver));
     }
 
-    /** From its receiver's mailbox, or from its sender's once it had come back. */
-    private boolean mayBePurged(Letter letter) {
-        return purges.cover(letter)
-                || (purges.cover(letter, letter.sender())
-                        && mayReturn(letter.sender(), letter.receiver(), letter.id()));
-    }
-
     /**
      * An operator is about to recall the sender's mail for that receiver, or for all. Run the result once the order is
      * answered: it covers no mail that is sent after that.
      */
-    public Runnable recalling(String sender, @Nullable String receiver) {
-        Predicate<Letter> recall = letter -> letter.sender().equals(sender)
-                && (receiver == null || letter.receiver().equals(receiver));
-        underWay.values().stream().filter(recall).forEach(letter -> recalled.add(letter.id()));
+    public Runnable recalling(String sender, @Nullable String receiver, boolean discard) {
+        Consumer<Letter> recall = letter -> {
+            if (letter.sender().equals(sender) && (receiver == null || letter.receiver().equals(receiver))) {
+                recalled.add(letter.id());
+                if (discard) {
+                    discarded.add(letter.id());
+                }
+            }
+        };
+        underWay.values().forEach(recall);
         recalls.add(recall);
         return () -> recalls.remove(recall);
     }
@@ -96,6 +96,11 @@ public final class NeverLost extends Checker {
     /** It was in a mailbox that has been purged, perhaps more than once. */
     void purged(Letter letter) {
         fates.putIfAbsent(letter.id(), "purged");
+    }
+
+    /** Its recall was answered, and then its receiver was purged. */
+    public void neverAppliedFromNow(Letter letter) {
+        gone.add(letter.id());
     }
 
     /** A client was told that the agent has retired. */
@@ -130,7 +135,7 @@ public final class NeverLost extends Checker {
     @Override
     Optional<String> owed() {
         return underWay.values().stream()
-                .filter(letter -> !mayBePurged(letter))
+                .filter(letter -> !purges.cover(letter) && !discarded.contains(letter.id()))
                 .findFirst()
                 .map(letter -> letter + " was neither applied nor returned");
     }

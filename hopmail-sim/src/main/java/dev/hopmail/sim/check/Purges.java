@@ -25,12 +25,9 @@ final class Purges {
         lastCovered.put(agent, lastId);
     }
 
+    /** Whether a purge of its receiver's mailbox came after the letter's sending. */
     boolean cover(Letter letter) {
-        return cover(letter, letter.receiver());
-    }
-
-    /** Whether a purge of that agent's mailbox came after the letter's sending. */
-    boolean cover(Letter letter, String agent) {
+        String agent = letter.receiver();
         return unanswered.contains(agent) || letter.id() <= lastCovered.getOrDefault(agent, 0L);
     }
 }

@@ -33,7 +33,6 @@ final class SenderOrder extends Checker {
             boolean first = withMail.add(agent);
             if (creations.contains(letter.id())) {
                 require(first, () -> letter + " created " + agent + ", and was not its first");
-                return;
             }
             Long before = latest.put(new Pair(letter.stream(), agent), letter.id());
             require(before == null || before <= letter.id(), () -> letter + " was applied after letter " + before);

@@ -51,6 +51,7 @@ public final class Load {
         world.repeat(4 * World.SECOND, stage::busy, operator::meddle);
         if (stage.extras.recall()) {
             world.repeat(300 * World.MILLI, stage::busy, operator::recall);
+            world.repeat(5 * World.SECOND, () -> true, operator::createMissing);
         }
         for (int left = stage.dice.between(1, 3); left > 0; left--) {
             runClient(cluster.addClientMachine());

@@ -41,24 +41,47 @@ final class Operator {
         }
     }
 
-    /** Races a letter that is on its way. It spares creations, since others already write to the names that they promise. */
+    /** Races a letter that is on its way, and at times purges its receiver as soon as the recall is answered. */
     void recall() {
-        boolean creations = stage.habits.create() > 0;
-        List<Letter> letters = stage.ledger.neverLost().underWay().stream()
-                .filter(letter -> !creations || !Worker.mayRetire(letter.receiver()))
-                .toList();
+        List<Letter> letters = stage.ledger.neverLost().underWay();
         if (letters.isEmpty()) {
             return;
         }
         Letter letter = stage.dice.pick(letters);
         String sender = letter.sender();
-        String receiver = creations || stage.dice.chance(0.5) ? letter.receiver() : null;
-        Runnable answered = stage.ledger.neverLost().recalling(sender, receiver);
-        stage.call(sender, () -> client.recall(sender, receiver, false), _ -> answered.run(), problem -> {
-            if (problem == Problem.CONFLICT) {
-                answered.run();
-            }
-        });
+        String receiver = stage.dice.chance(0.5) ? letter.receiver() : null;
+        boolean discard = stage.dice.chance(0.3);
+        Runnable answered = stage.ledger.neverLost().recalling(sender, receiver, discard);
+        stage.call(
+                sender,
+                () -> client.recall(sender, receiver, discard),
+                _ -> {
+                    answered.run();
+                    stage.world.reach(discard ? "mail discarded" : "recall finished");
+                    if (discard && stage.busy()) {
+                        pauseAndPurge(letter);
+                    }
+                },
+                problem -> {
+                    if (problem == Problem.CONFLICT) {
+                        answered.run();
+                    }
+                });
+    }
+
+    /** The recalled letter is by now in its receiver's mailbox, or never will be. */
+    private void pauseAndPurge(Letter recalled) {
+        String agent = recalled.receiver();
+        Runnable purged = () -> stage.ledger.neverLost().neverAppliedFromNow(recalled);
+        stage.call(agent, () -> client.pause(agent), _ -> purge(agent, purged), _ -> {});
+    }
+
+    /** Others write to a name as soon as its creation is sent, and a recall may have stopped that. */
+    void createMissing() {
+        stage.ledger.names().stream()
+                .filter(name -> stage.ledger.oneIncarnation().turns(name) == 0)
+                .toList()
+                .forEach(this::create);
     }
 
     private void retire(String agent) {
@@ -92,7 +115,7 @@ final class Operator {
         String name = agent.name();
         boolean paused = agent.phase() == AgentInfo.Phase.PAUSED;
         if (paused && stage.busy() && stage.dice.chance(stage.extras.purge())) {
-            purge(name);
+            purge(name, () -> {});
         } else if (paused) {
             stage.call(name, () -> client.resume(name), _ -> stage.world.reach("paused agent resumed"), _ -> {});
         }
@@ -101,7 +124,7 @@ final class Operator {
         }
     }
 
-    private void purge(String agent) {
+    private void purge(String agent, Runnable then) {
         List<Letter> saved = stage.ledger.purging(agent);
         stage.call(
                 agent,
@@ -109,6 +132,7 @@ final class Operator {
                 _ -> {
                     stage.world.reach("mailbox purged");
                     stage.ledger.purged(agent, saved);
+                    then.run();
                 },
                 problem -> {
                     if (problem == Problem.CONFLICT) {

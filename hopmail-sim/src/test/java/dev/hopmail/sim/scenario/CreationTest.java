@@ -77,7 +77,7 @@ class CreationTest {
     }
 
     @Test
-    void aCreationsMessageIsFirstThoughItsCreatorWroteToTheNameBefore() {
+    void aCreationThatWouldOvertakeItsCreatorsMailComesBack() {
         rig.create("parent", "host-1");
         rig.on("write", (turn, _) -> turn.send("child", "earlier"));
         rig.on("create", (turn, _) -> {
@@ -88,8 +88,34 @@ class CreationTest {
         rig.send("parent", "write");
         rig.runSeconds(2);
         rig.send("parent", "create");
-        rig.until(() -> rig.inspect("parent").outbox() == 0);
-        assertThat(rig.awaitDiary("child", 4)).containsExactly("first", "earlier", "same turn", "later");
+        assertThat(rig.awaitDiary("parent", 3)).containsExactly("write", "create", "returned first");
+        assertThat(rig.copies()).isOne();
+
+        rig.create("child", "host-3");
+        assertThat(rig.awaitDiary("child", 3)).containsExactly("earlier", "same turn", "later");
+    }
+
+    @Test
+    void aFailedCreationTakesOnlyItsOwnTurnsMailWithIt() {
+        rig.create("parent", "host-1");
+        rig.on("begin", (turn, _) -> {
+            turn.send("parent", "create");
+            turn.send("parent", "write");
+        });
+        rig.on("create", (turn, _) -> {
+            turn.create("child", Rig.TYPE, "no-such-host", "first");
+            turn.send("child", "same turn");
+        });
+        rig.on("write", (turn, _) -> turn.send("child", "next turn"));
+        Runnable mend = rig.drop(frame -> Rig.carries(frame, Body.Response.class));
+        rig.send("parent", "begin");
+        rig.awaitDiary("parent", 3);
+        rig.move("parent", "host-5");
+        mend.run();
+
+        assertThat(rig.awaitDiary("parent", 5)).endsWith("write", "returned first", "returned same turn");
+        rig.create("child", "host-3");
+        assertThat(rig.awaitDiary("child", 1)).containsExactly("next turn");
     }
 
     @Test
@@ -100,7 +126,8 @@ class CreationTest {
         rig.send("parent", "write");
         rig.runSeconds(1);
         Runnable mend = rig.drop(frame -> Rig.carries(frame, Body.Barred.class));
-        rig.await(rig.client.recall("parent", "child", false));
+        var _ = rig.client.recall("parent", "child", false);
+        rig.runSeconds(1);
         rig.send("parent", "create");
         rig.runSeconds(10);
         mend.run();

@@ -1,5 +1,9 @@
 package dev.hopmail.sim.scenario;
 
+import java.util.stream.Stream;
+import dev.hopmail.core.log.LogFrame;
+import dev.hopmail.sim.world.Network;
+import dev.hopmail.sim.cluster.SimServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -43,15 +47,19 @@ class RecallTest {
     }
 
     private void deliverTheDelayedCopies(int group) {
+        deliverTheDelayedCopies(rig.leaderOf(group), group);
+    }
+
+    private void deliverTheDelayedCopies(SimServer server, int group) {
         assertThat(delayed).isNotEmpty();
         int source = rig.depotOf("host-1");
         SimNode thread = rig.leaderOf(source).members().get(source).thread();
         ClusterMap.Server target =
-                rig.cluster.founding().server(rig.leaderOf(group).machine().name());
+                rig.cluster.founding().server(server.machine().name());
         thread.execute(() -> {
             Link link = thread.connect(target.name(), target.address(), group);
             delayed.forEach(link::send);
-            thread.schedule(50 * World.MILLI, link::close);
+            thread.schedule(World.SECOND, link::close);
         });
         rig.runSeconds(2);
     }
@@ -111,7 +119,7 @@ class RecallTest {
         Runnable resume = delayMail();
         send("one");
         Runnable answer = rig.drop(frame -> Rig.carries(frame, Body.Barred.class));
-        rig.await(rig.client.recall("s", "r", false));
+        var _ = rig.client.recall("s", "r", false);
         rig.runSeconds(1);
         resume.run();
         deliverTheDelayedCopies(rig.depotOf("host-3"));
@@ -158,7 +166,8 @@ class RecallTest {
     void theOrderOutlastsAHopAndAChangeOfLeaderAndLetsARetiringAgentEnd() {
         send("one");
         Runnable ask = rig.drop(frame -> Rig.carries(frame, Body.Bar.class));
-        rig.await(rig.client.recall("s", "r", true));
+        var _ = rig.client.recall("s", "r", true);
+        rig.runSeconds(1);
         rig.move("s", "host-5");
         rig.await(rig.client.retire("s"));
         rig.leaderOf(rig.depotOf("host-5")).machine().kill();
@@ -187,5 +196,95 @@ class RecallTest {
 
         assertThat(rig.awaitDiary("s", 1)).containsExactly("kept");
         assertThatThrownBy(() -> rig.await(rig.client.awaitReply(lane, 1))).hasMessageContaining("took no effect");
+    }
+
+    @Test
+    void aPurgeAfterARecallDropsWhatWasSavedJustBeforeTheBar() {
+        rig.create("r", "host-3");
+        rig.await(rig.client.pause("r"));
+        Runnable resume = delayMail();
+        send("one");
+        Runnable ask = rig.drop(frame -> Rig.carries(frame, Body.Bar.class));
+        var purged = rig.client.recall("s", null, true).thenCompose(_ -> rig.client.purge("r"));
+        rig.runSeconds(1);
+        resume.run();
+        deliverTheDelayedCopies(rig.depotOf("host-3"));
+        ask.run();
+        rig.await(purged);
+        rig.await(rig.client.resume("r"));
+        send("two");
+
+        assertThat(rig.awaitDiary("r", 1)).containsExactly("two");
+    }
+
+    @Test
+    void aPurgeSparesMailThatHasComeBack() {
+        send("one");
+        rig.await(rig.client.pause("s"));
+        recall(false);
+        rig.await(rig.client.purge("s"));
+        rig.await(rig.client.resume("s"));
+
+        assertThat(returned()).containsExactly("returned one");
+    }
+
+    @Test
+    void aDiscardedCreationDoesNotComeBackWhenItsHomeRefusesIt() {
+        rig.on("create", (turn, _) -> turn.create("r", Rig.TYPE, "host-3", "one"));
+        Runnable resume = delayMail();
+        rig.await(rig.sender.ask("s", "create"));
+        Runnable answer = rig.drop(frame -> Rig.carries(frame, Body.Barred.class));
+        var recalled = rig.client.recall("s", null, true);
+        rig.runSeconds(1);
+        resume.run();
+        deliverTheDelayedCopies(rig.home());
+        answer.run();
+        rig.await(recalled);
+
+        assertThat(returned()).isEmpty();
+        assertThat(rig.inspect("s").outbox()).isZero();
+    }
+
+    @Test
+    void aDeposedHomeDoesNotCallSavedMailUnsaved() {
+        SimServer deposed = rig.leaderOf(rig.home());
+        String elsewhere = Stream.of("host-1", "host-3", "host-5")
+                .filter(host -> !rig.leaderOf(rig.depotOf(host)).equals(deposed))
+                .findFirst()
+                .orElseThrow();
+        rig.move("s", elsewhere);
+        rig.on("stray", (turn, _) -> turn.send("nobody", "stray"));
+        send("one");
+        rig.await(rig.sender.ask("s", "stray"));
+        // This raises the home's floor, so that the next recall has nothing to commit there.
+        rig.await(rig.client.recall("s", "nobody", true));
+        rig.runSeconds(1);
+
+        long wakes = rig.world.now() + 20 * World.SECOND;
+        deposed.machine().process().pause(20 * World.SECOND);
+        Network.Tap cut = (from, to, frame, _) ->
+                !(frame instanceof LogFrame && (from.equals(deposed.machine()) || to.equals(deposed.machine())));
+        rig.network.tap(cut);
+        Runnable acknowledge = rig.drop(frame -> Rig.carries(frame, Body.Response.class)
+                && !(frame instanceof Envelope envelope
+                        && envelope.body() instanceof Body.Response response
+                        && response.verdict() != Body.Verdict.SAVED));
+        rig.create("r", elsewhere.equals("host-3") ? "host-5" : "host-3");
+        rig.awaitDiary("r", 1);
+        Runnable ask = rig.drop(frame -> Rig.carries(frame, Body.Bar.class) && delayed.add((Envelope) frame));
+        var recalled = rig.client.recall("s", "r", false);
+        rig.world.runFor(wakes - rig.world.now() - 100 * World.MILLI);
+        ask.run();
+        Network.Tap onlyToTheDeposed =
+                (_, to, frame, _) -> to.equals(deposed.machine()) || !Rig.carries(frame, Body.Bar.class);
+        rig.network.tap(onlyToTheDeposed);
+        deliverTheDelayedCopies(deposed, rig.home());
+        rig.network.untap(onlyToTheDeposed);
+        rig.network.untap(cut);
+        acknowledge.run();
+        rig.await(recalled);
+
+        assertThat(rig.diary("r")).containsExactly("one");
+        assertThat(returned()).isEmpty();
     }
 }
