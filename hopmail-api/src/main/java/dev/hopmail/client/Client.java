@@ -92,15 +92,16 @@ public interface Client extends AutoCloseable {
     CompletableFuture<Void> closeLanes(String agent, String sender);
 
     /**
-     * Takes back the mail that now waits in an agent's outbox, and completes once the order is saved. Each message then either
-     * turns out to be saved by its receiver, or never takes effect and is returned as undeliverable.
+     * Takes back the mail that now waits in an agent's outbox, and completes once each message has either turned out to be
+     * saved by its receiver, or can never take effect and has been returned as undeliverable. An order that was saved goes
+     * on after a timeout.
      *
      * @param receiver or null for all
      * @param discard drops the mail instead of returning it
      */
     CompletableFuture<Void> recall(String agent, @Nullable String receiver, boolean discard);
 
-    /** Drops every message in a paused agent's mailbox, for good. The audit trail records it. */
+    /** Drops every message in a paused agent's mailbox, for good, except its own that came back. The audit trail records it. */
     CompletableFuture<Void> purge(String agent);
 
     /** As {@code Turn.retire}. */

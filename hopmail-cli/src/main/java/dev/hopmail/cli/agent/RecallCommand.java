@@ -19,7 +19,6 @@ public final class RecallCommand extends AgentCommand {
         client.recall(agent, receiver, discard).join();
         done(
                 "recalling",
-                "Mail that its receivers have not saved is being " + (discard ? "dropped" : "returned")
-                        + ". Watch the outbox empty with: hopmail inspect " + Words.quoted(agent));
+                "Mail that its receivers had not saved has been " + (discard ? "dropped" : "returned") + ".");
     }
 }

@@ -384,6 +384,13 @@ public final class Outbox {
         return agent.recalls != null;
     }
 
+    /** Whether mail for that receiver, or for any if it is empty, is recalled and still here. */
+    public boolean awaitsRecall(String receiver) {
+        return hasRecalls()
+                && (receiver.isEmpty() ? queues().stream() : Stream.ofNullable(queueFor(receiver)))
+                        .anyMatch(queue -> recallOf(queue, queue.seq(0)) != null);
+    }
+
     /** The latest order that covers that message, if any. */
     public @Nullable Recall recallOf(ReceiverQueue queue, long seq) {
         Map<String, Recall> recalls = agent.recalls;

@@ -143,6 +143,13 @@ public final class ReceiverQueue {
         return spawns == null ? null : spawns.get(seq(index));
     }
 
+    /** Tells the creations with numbers above {@code after} where the letters of their turn end. */
+    public void endTurn(long after, long last) {
+        if (spawns != null) {
+            spawns.replaceAll((seq, spawn) -> seq > after ? spawn.endingTurnAt(last) : spawn);
+        }
+    }
+
     public int size() {
         return end - head;
     }

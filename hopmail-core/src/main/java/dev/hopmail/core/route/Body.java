@@ -71,7 +71,9 @@ public sealed interface Body {
         NAME_TAKEN,
         BAD_SPAWN,
         /** A forwarder could not pass it on. The place is the best that it knows. */
-        MOVED
+        MOVED,
+        /** A creation's message could be first only by overtaking its creator's earlier mail. */
+        OVERTAKES
     }
 
     /** The answer to mail, on its way to the sender. */

@@ -79,11 +79,6 @@ public final class Ledger implements Observer {
         }
     }
 
-    /** An agent was told that the type or the host of its creation is unknown. */
-    public void toldUncreatable(String name) {
-        neverLost.require(!named.contains(name), () -> "the type and host of " + name + " were called unknown");
-    }
-
     /** Every agent that exists, has existed or is sure to. */
     public List<String> names() {
         return Collections.unmodifiableList(names);

@@ -31,6 +31,7 @@ public final class NeverLost extends Checker {
 
     private final Set<Long> recalled = new HashSet<>();
     private final Set<Long> discarded = new HashSet<>();
+    private final Set<String> creatable = new HashSet<>();
     private final Set<Long> gone = new HashSet<>();
 
     NeverLost(World world, Map<Long, Letter> letters, Set<String> retiring, Purges purges) {
@@ -49,6 +50,9 @@ public final class NeverLost extends Checker {
             recalls.forEach(recall -> recall.accept(letter));
         } else if (deed instanceof Step.Created created) {
             creations.add(new Pair(agent, created.name()));
+            if (created.knownType()) {
+                creatable.add(created.name());
+            }
         } else if (deed instanceof Step.Applied(String sender, long id)) {
             end(id, sender, agent, "applied");
             require(!gone.contains(id), () -> "letter " + id + " was applied after a recall and then a purge");
@@ -101,6 +105,11 @@ public final class NeverLost extends Checker {
     /** Its recall was answered, and then its receiver was purged. */
     public void neverAppliedFromNow(Letter letter) {
         gone.add(letter.id());
+    }
+
+    /** An agent was told that the type or the host of its creation is unknown. */
+    public void toldUncreatable(String name) {
+        require(!creatable.contains(name), () -> "the type or host of " + name + " was called unknown");
     }
 
     /** A client was told that the agent has retired. */

@@ -114,7 +114,7 @@ public final class Worker implements Agent {
     public void onUndeliverable(Turn turn, Undeliverable returned) {
         stage.world.reach(returned.reason().contains("recalled") ? "mail recalled" : "mail returned");
         if (returned.reason().contains("unknown")) {
-            stage.ledger.toldUncreatable(returned.receiver());
+            stage.ledger.neverLost().toldUncreatable(returned.receiver());
         }
         act(turn, () -> deeds.add(new Step.Returned(returned.receiver(), Letter.idOf(returned.payload()))));
     }

@@ -123,7 +123,7 @@ class LedgerTest {
     @Test
     void mailThatComesBackThoughItWasSentAfterTheRecall() {
         commit("s", new Step.Sent("a", 1));
-        ledger.neverLost().recalling("s", "a").run();
+        ledger.neverLost().recalling("s", "a", false).run();
         commit("s", new Step.Sent("a", 2), new Step.Returned("a", 1));
         world.runFor(1);
         commit("s", new Step.Returned("a", 2));
@@ -133,7 +133,7 @@ class LedgerTest {
     @Test
     void recalledMailThatIsLostOrHasBothFates() {
         commit("s", new Step.Sent("a", 1));
-        ledger.neverLost().recalling("s", null).run();
+        ledger.neverLost().recalling("s", null, false).run();
         assertThat(ledger.owed().orElseThrow()).contains("neither applied nor returned");
         commit("s", new Step.Returned("a", 1));
         commit("a", new Step.Applied("s", 1));

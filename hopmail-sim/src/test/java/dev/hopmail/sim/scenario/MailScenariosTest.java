@@ -362,7 +362,7 @@ class MailScenariosTest {
     }
 
     @Test
-    void mailThatWaitsForANameDoesNotHoldBackItsCreation() {
+    void mailThatWaitsForANameDoesNotHoldBackTheAnswerToItsCreation() {
         rig.create("s", "host-1");
         List<String> mail = Rig.numbered("m", 600);
         rig.on("write", (turn, _) -> mail.forEach(text -> turn.send("late", text)));
@@ -371,8 +371,9 @@ class MailScenariosTest {
         rig.until(() -> rig.alerts().contains("unknown-receiver s"));
         rig.send("s", "create");
 
-        rig.until(() -> rig.copies() == 2);
-        assertThat(rig.awaitDiary("late", 601)).startsWith("born").endsWith(mail.toArray(String[]::new));
+        assertThat(rig.awaitDiary("s", 3)).endsWith("returned born");
+        rig.create("late", "host-3");
+        assertThat(rig.awaitDiary("late", 600)).isEqualTo(mail);
     }
 
     /** The refusal may be on its way to the sender, who will take it to mean that the message never arrives. */

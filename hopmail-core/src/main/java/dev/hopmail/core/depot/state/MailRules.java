@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.mail.Spawn;
+import dev.hopmail.core.mail.Recall;
 import dev.hopmail.api.Undeliverable;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
@@ -103,6 +105,13 @@ final class MailRules {
             case SAVED -> sender.outbox().settle(queue, response.seq());
             case RETIRED -> giveBack(sender, queue, response.seq(), Long.MAX_VALUE, "it has retired");
             case NAME_TAKEN -> failCreation(sender, queue, response.seq(), response.seq(), "that name has been used");
+            case OVERTAKES ->
+                failCreation(
+                        sender,
+                        queue,
+                        response.seq(),
+                        response.seq(),
+                        "its creator's earlier mail waits for that name, so this message cannot be its first");
             case BAD_SPAWN ->
                 failCreation(
                         sender,
@@ -136,20 +145,32 @@ final class MailRules {
         if (last < 0) {
             return seq;
         }
+        Spawn creation = queue.spawn(last);
+        long turnEnd = creation == null ? 0 : creation.turnEnd();
+        // Format 3 went by the clock, which is the same for all the turns of one log entry.
         long micros = queue.entry(last).sentMicros();
         while (last + 1 < queue.size()
                 && queue.spawn(last + 1) == null
-                && queue.entry(last + 1).sentMicros() == micros) {
+                && (turnEnd == 0 ? queue.entry(last + 1).sentMicros() == micros : queue.seq(last + 1) <= turnEnd)) {
             last++;
         }
         return queue.seq(last);
     }
 
     private void giveBack(Resident sender, ReceiverQueue queue, long seq, long through, String reason) {
+        // Read first, since an outbox that empties forgets its orders.
+        Recall order = rules.format >= 4 ? sender.outbox().recallOf(queue, seq) : null;
         for (Outbox.Outgoing outgoing : sender.outbox().recall(queue, seq, through)) {
-            Undeliverable undeliverable =
-                    new Undeliverable(queue.receiver(), outgoing.letter().payload(), reason);
-            rules.save(sender, new Entry.Returned(sender.mailbox().nextNumber(), undeliverable));
+            Entry.Letter letter = outgoing.letter();
+            if (order != null && letter.seq() <= order.through()) {
+                RecallRules.takeBack(rules, sender, queue.receiver(), letter, order);
+            } else {
+                giveBack(rules, sender, new Undeliverable(queue.receiver(), letter.payload(), reason));
+            }
         }
+    }
+
+    static void giveBack(Rules rules, Resident sender, Undeliverable mail) {
+        rules.save(sender, new Entry.Returned(sender.mailbox().nextNumber(), mail));
     }
 }

@@ -18,13 +18,18 @@ final class RecallRules {
         }
         for (int i = 0; !order.discard() && i < queue.size() && queue.seq(i) <= barred.through(); i++) {
             if (queue.seq(i) > barred.saved()) {
-                Undeliverable returned = new Undeliverable(
-                        queue.receiver(), queue.get(i).letter().payload(), "an operator recalled it");
-                rules.save(sender, new Entry.Returned(sender.mailbox().nextNumber(), returned));
+                takeBack(rules, sender, queue.receiver(), queue.get(i).letter(), order);
             }
         }
         sender.outbox().settle(queue, barred.through());
         rules.events.outboxChanged(sender, queue);
         rules.endIfDrained(sender);
+    }
+
+    /** Ends a recalled letter that will never be saved, whoever found that out. */
+    static void takeBack(Rules rules, Resident sender, String receiver, Entry.Letter letter, Recall order) {
+        if (!order.discard()) {
+            MailRules.giveBack(rules, sender, new Undeliverable(receiver, letter.payload(), "an operator recalled it"));
+        }
     }
 }

@@ -416,7 +416,7 @@ public final class OutboxSender {
                     goBack(transmission, response);
                 }
             }
-            case DOUBT, RETIRED, NAME_TAKEN, BAD_SPAWN -> dispute(transmission, envelope, response.seq());
+            case DOUBT, RETIRED, NAME_TAKEN, BAD_SPAWN, OVERTAKES -> dispute(transmission, envelope, response.seq());
         }
         if (channel != null) {
             serve(channel);
@@ -587,9 +587,9 @@ public final class OutboxSender {
         public void transmitCreation(Transmission transmission) {
             int index = transmission.creation();
             ReceiverQueue queue = transmission.queue;
-            // Letters that are being recalled must not ride along.
+            // Letters that are being recalled would have it refused, though they will soon be gone.
             if (index >= 0 && transmission.sender.outbox().recallOf(queue, queue.seq(0)) == null) {
-                Body.Mail mail = transmission.creationMail(index, router.placeOf(transmission.sender));
+                Body.Mail mail = transmission.mail(index, router.placeOf(transmission.sender));
                 router.sendHome(Envelope.of(transmission.queue.receiver(), 0, mail));
             }
         }

@@ -196,16 +196,6 @@ public final class Transmission implements ReceiverQueue.Tracker {
         return payloadBytes + (long) LETTER_OVERHEAD;
     }
 
-    /** That creation with the letters before it, which the new agent is to get after its first message. */
-    Body.Mail creationMail(int index, Place origin) {
-        List<Entry.Letter> waiting =
-                IntStream.range(0, index).mapToObj(i -> queue.get(i).letter()).toList();
-        Spawn spawn = Objects.requireNonNull(queue.spawn(index));
-        // Only an older release can have left more before a creation than one frame should hold.
-        boolean fits = waiting.stream().mapToLong(Entry.Letter::bytes).sum() < ReceiverQueue.BACKLOG_BYTES;
-        return mail(index, origin, fits ? new Spawn(spawn.type(), spawn.host(), waiting) : spawn);
-    }
-
     long prev(int index) {
         return index == 0 ? Lanes.NONE : queue.seq(index - 1);
     }
@@ -215,12 +205,8 @@ public final class Transmission implements ReceiverQueue.Tracker {
     }
 
     Body.Mail mail(int index, Place origin) {
-        return mail(index, origin, queue.spawn(index));
-    }
-
-    private Body.Mail mail(int index, Place origin, @Nullable Spawn spawn) {
         Outbox.Outgoing outgoing = queue.get(index);
-        return new Body.Mail(outgoing.letter(), prev(index), vouched(index), round, origin, spawn);
+        return new Body.Mail(outgoing.letter(), prev(index), vouched(index), round, origin, outgoing.spawn());
     }
 
     /** The position of the first unacknowledged letter that creates the receiver, or -1. */
