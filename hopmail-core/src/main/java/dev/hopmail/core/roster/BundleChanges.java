@@ -35,6 +35,9 @@ final class BundleChanges {
     }
 
     void deploy(RosterRequest.Deploy deploy) {
+        if (!deploy.dropTypes()) {
+            decision.state.bundles().requireActiveTypes(deploy.agentTypes(), deploy.name());
+        }
         Optional<Bundle> known = shelf.withDigest(deploy.sha256());
         if (known.isPresent()) {
             activate(known.get().version());

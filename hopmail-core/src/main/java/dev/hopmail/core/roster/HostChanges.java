@@ -157,6 +157,9 @@ final class HostChanges {
             decision.records.add(new RosterRecord.Stopping(stopping, false));
         }
         setDraining(changed, draining, false);
+        if (draining && !stopping.isEmpty()) {
+            decision.audit("drain", Names.summary(stopping), "it now outlasts a restart");
+        }
     }
 
     /** A host's own drain as it is shut down, which ends when it starts again. */

@@ -47,6 +47,7 @@ public final class Roster implements Service<RosterRecord> {
     private final ShutdownLimit shutdowns = new ShutdownLimit();
     private RosterState state = new RosterState();
     private Watchers watchers;
+    private HostReports reports = new HostReports(0);
     private boolean deciding;
     private long reviewedNanos;
 
@@ -91,6 +92,7 @@ public final class Roster implements Service<RosterRecord> {
     @Override
     public void lead() {
         watchers = new Watchers(context.env());
+        reports = new HostReports(context.env().random().nextLong() | 1);
         if (!state.founded()) {
             ClusterMap first = context.topology().map();
             decideAlone(decision -> decision.records.add(new RosterRecord.Founded(first)));
@@ -113,8 +115,9 @@ public final class Roster implements Service<RosterRecord> {
                         ? constant(ServerAnswer.Refused.revoked(caller))
                         : decide(decision, request),
                 reply);
-        if (request instanceof RosterRequest.RemoveServer || request instanceof RosterRequest.AddHosts) {
-            String heir = request instanceof RosterRequest.RemoveServer remove ? remove.heir() : "";
+        Request change = request instanceof RosterRequest.Order order ? order.change() : request;
+        if (change instanceof RosterRequest.RemoveServer || change instanceof RosterRequest.AddHosts) {
+            String heir = change instanceof RosterRequest.RemoveServer remove ? remove.heir() : "";
             enqueueOnceHeard(task, heir, context.term(), context.env().nanos());
         } else {
             enqueue(task);
@@ -141,8 +144,38 @@ public final class Roster implements Service<RosterRecord> {
         return heir.isEmpty() ? watchers.complete() || unheard.findAny().isEmpty() : unheard.noneMatch(heir::equals);
     }
 
-    private Supplier<Answer> decide(Decision decision, Request request) {
-        switch (request) {
+    private Supplier<Answer> decideOrder(Decision decision, RosterRequest.Order order) {
+        RosterRecord.Ordered decided = state.orders.earlier(order);
+        if (decided == null) {
+            Answer objection = state.orders.objection(order);
+            if (objection != null) {
+                return constant(objection);
+            }
+            // A refusal is recorded too, or a late copy could be obeyed once its cause has gone.
+            decided = obey(decision, order);
+            decision.records.add(decided);
+        }
+        if (!decided.problem().isEmpty()) {
+            return constant(new ServerAnswer.Refused(Problem.valueOf(decided.problem()), decided.detail()));
+        }
+        return order.change() instanceof RosterRequest.Deploy || order.change() instanceof RosterRequest.Activate
+                ? state::bundles
+                : constant(DONE);
+    }
+
+    private RosterRecord.Ordered obey(Decision decision, RosterRequest.Order order) {
+        try {
+            change(decision, order.change());
+            return new RosterRecord.Ordered(order.after() + 1, order.token(), "", "");
+        } catch (HopmailException | IllegalArgumentException thrown) {
+            ServerAnswer.Refused refusal = refuse(decision, thrown);
+            return new RosterRecord.Ordered(
+                    order.after() + 1, order.token(), refusal.problem().name(), refusal.detail());
+        }
+    }
+
+    private void change(Decision decision, RosterRequest.Change change) {
+        switch (change) {
             case RosterRequest.AddServer add -> new ServerChanges(decision).add(add.server());
             case RosterRequest.GiveShare share -> new Shares(decision).promise(share.server());
             case RosterRequest.RemoveServer remove ->
@@ -156,10 +189,17 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.RemoveHosts remove -> new HostChanges(decision, watchers.up()).remove(remove.hosts());
             case RosterRequest.Drain drain ->
                 new HostChanges(decision, watchers.up()).drain(drain.hosts(), drain.draining());
-            case RosterRequest.Revoke revoke -> new AccessChanges(decision).revoke(revoke.entry());
             case RosterRequest.PutToken token -> new AccessChanges(decision).put(token);
-            case RosterRequest.PutPiece piece -> new BundleChanges(decision).put(piece);
             case RosterRequest.Note note -> decision.audit(note.action(), note.subject(), note.detail());
+            case RosterRequest.Deploy deploy -> new BundleChanges(decision).deploy(deploy);
+            case RosterRequest.Activate activate -> new BundleChanges(decision).activate(activate.version());
+        }
+    }
+
+    private Supplier<Answer> decide(Decision decision, Request request) {
+        switch (request) {
+            case RosterRequest.Revoke revoke -> new AccessChanges(decision).revoke(revoke.entry());
+            case RosterRequest.PutPiece piece -> new BundleChanges(decision).put(piece);
             case SupervisorRequest.Stopping stopping -> {
                 new HostChanges(decision, watchers.up()).stopping(decision.caller, stopping.stopping());
                 if (stopping.stopping() && !decision.records.isEmpty()) {
@@ -175,14 +215,8 @@ public final class Roster implements Service<RosterRecord> {
 
     private Supplier<Answer> decideWithAnswer(Decision decision, Request request) {
         return switch (request) {
-            case RosterRequest.Deploy deploy -> {
-                new BundleChanges(decision).deploy(deploy);
-                yield state::bundles;
-            }
-            case RosterRequest.Activate activate -> {
-                new BundleChanges(decision).activate(activate.version());
-                yield state::bundles;
-            }
+            case RosterRequest.Order order -> decideOrder(decision, order);
+            case RosterRequest.CountOrders _ -> constant(new RosterAnswer.Count(state.orders.count()));
             case RosterRequest.ListBundles _ -> state::bundles;
             case RosterRequest.ReadMap _ -> () -> new ServerAnswer.CurrentMap(state.map());
             case ServerRequest.GetAudit _ -> () -> new ServerAnswer.Audit(state.audit.entries());
@@ -242,11 +276,15 @@ public final class Roster implements Service<RosterRecord> {
     private static Supplier<Answer> decideOrRefuse(Task task, Decision decision) {
         try {
             return task.decide().apply(decision);
-        } catch (HopmailException | IllegalArgumentException refusal) {
-            decision.records.clear();
-            Problem problem = refusal instanceof HopmailException known ? known.problem() : Problem.INVALID;
-            return constant(new ServerAnswer.Refused(problem, String.valueOf(refusal.getMessage())));
+        } catch (HopmailException | IllegalArgumentException thrown) {
+            return constant(refuse(decision, thrown));
         }
+    }
+
+    private static ServerAnswer.Refused refuse(Decision decision, RuntimeException thrown) {
+        decision.records.clear();
+        Problem problem = thrown instanceof HopmailException known ? known.problem() : Problem.INVALID;
+        return new ServerAnswer.Refused(problem, String.valueOf(thrown.getMessage()));
     }
 
     @Override
@@ -266,8 +304,18 @@ public final class Roster implements Service<RosterRecord> {
 
     /** The directory's requests depend on no decision, and a whole fleet's must not queue ahead of an operator's. */
     private void relayed(String caller, SupervisorRequest request, Consumer<Answer> reply) {
+        if (request instanceof SupervisorRequest.Report report && !reports.admit(caller, report)) {
+            reply.accept(new RosterAnswer.Count(reports.count(caller, report)));
+            return;
+        }
         switch (request) {
-            case SupervisorRequest.Describe(HostProfile profile) -> describe(caller, profile, reply);
+            case SupervisorRequest.Describe describe -> describe(caller, describe.profile(), reply);
+            // Every host says so as it starts.
+            case SupervisorRequest.Stopping _
+            when !reports.maybeStopping(caller) && !state.stopping.contains(caller) ->
+                context.confirm(() -> reply.accept(DONE));
+            case SupervisorRequest.ReadVersion _ ->
+                context.confirm(() -> reply.accept(new RosterAnswer.Version(state.version())));
             case SupervisorRequest.FindHosts(List<HostFilter> filters)
             when state.founded() ->
                 context.confirm(() -> reply.accept(new RosterAnswer.Hosts(state.directory.find(

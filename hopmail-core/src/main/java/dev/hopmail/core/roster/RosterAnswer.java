@@ -1,5 +1,7 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.codec.Tag;
 import java.util.List;
@@ -12,7 +14,22 @@ public sealed interface RosterAnswer extends Answer {
      * @param previous the version that was active before this one, or 0
      */
     @Tag(50)
-    record Bundles(List<Bundle> bundles, long active, long previous) implements RosterAnswer {}
+    record Bundles(List<Bundle> bundles, long active, long previous) implements RosterAnswer {
+        /** A cluster has one bundle, so a second team's jar would otherwise stop the first team's agents. */
+        public void requireActiveTypes(List<String> types, String jar) {
+            List<String> missing = bundles.stream()
+                    .filter(bundle -> bundle.version() == active)
+                    .flatMap(bundle -> bundle.agentTypes().stream())
+                    .filter(type -> !types.contains(type))
+                    .toList();
+            if (!missing.isEmpty()) {
+                throw new HopmailException(
+                        Problem.CONFLICT,
+                        jar + " lacks " + String.join(", ", missing) + ", which version " + active
+                                + " has, so such agents would pause; add the classes, or allow it with --drop-types");
+            }
+        }
+    }
 
     @Tag(51)
     record Piece(Bundle bundle, int index, byte[] bytes) implements RosterAnswer {}
@@ -28,4 +45,12 @@ public sealed interface RosterAnswer extends Answer {
     /** The hosts that match each filter in turn. A long answer covers only the first filters. */
     @Tag(54)
     record Hosts(List<List<String>> lists) implements RosterAnswer {}
+
+    /** What the next order, or a host's next report of one kind, must give as {@code after}. */
+    @Tag(55)
+    record Count(long count) implements RosterAnswer {}
+
+    /** The version of the roster's map at some time after the request came. */
+    @Tag(56)
+    record Version(long version) implements RosterAnswer {}
 }

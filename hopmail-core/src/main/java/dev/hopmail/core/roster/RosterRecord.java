@@ -79,4 +79,13 @@ public sealed interface RosterRecord {
 
     @Tag(12)
     record Described(String host, HostProfile profile) implements RosterRecord {}
+
+    /**
+     * An operator's order has been decided.
+     *
+     * @param count of the orders so far, with this one
+     * @param problem the name of the {@code Problem} that it was refused with, or empty if it was obeyed
+     */
+    @Tag(13)
+    record Ordered(long count, long token, String problem, String detail) implements RosterRecord {}
 }

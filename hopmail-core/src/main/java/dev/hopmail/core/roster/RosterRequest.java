@@ -13,9 +13,25 @@ public sealed interface RosterRequest extends Request {
         return Identity.Role.ADMIN;
     }
 
+    /** What a late copy could undo or repeat. The roster takes it only in an {@link Order}. */
+    sealed interface Change extends RosterRequest {}
+
+    /**
+     * Answered as its change is, or with {@link RosterAnswer.Count} if it was not obeyed and is to be repeated with that.
+     *
+     * @param token drawn at random, so that a copy gets the first answer
+     * @param after the count of orders that it follows
+     */
+    @Tag(64)
+    record Order(Change change, long token, long after) implements RosterRequest {}
+
+    /** Answered with {@link RosterAnswer.Count}. */
+    @Tag(65)
+    record CountOrders() implements RosterRequest {}
+
     /** Adds a spare. */
     @Tag(50)
-    record AddServer(ClusterMap.Server server) implements RosterRequest {}
+    record AddServer(ClusterMap.Server server) implements Change {}
 
     /**
      * Starts moving a server's groups away. It leaves the map, and its identity is revoked, once they have moved.
@@ -23,7 +39,7 @@ public sealed interface RosterRequest extends Request {
      * @param heir the server that takes them all, or empty to spread them
      */
     @Tag(51)
-    record RemoveServer(String name, String heir) implements RosterRequest {}
+    record RemoveServer(String name, String heir) implements Change {}
 
     /**
      * Adds hosts. One whose depot is 0 goes to its region's next district in turn, or to a new one if none has room.
@@ -31,15 +47,15 @@ public sealed interface RosterRequest extends Request {
      * @param newDistrict puts them all in a new district instead
      */
     @Tag(52)
-    record AddHosts(List<ClusterMap.Host> hosts, boolean newDistrict) implements RosterRequest {}
+    record AddHosts(List<ClusterMap.Host> hosts, boolean newDistrict) implements Change {}
 
     /** Removes hosts that are draining, and revokes their identities. */
     @Tag(53)
-    record RemoveHosts(List<String> hosts) implements RosterRequest {}
+    record RemoveHosts(List<String> hosts) implements Change {}
 
     /** Starts or ends the draining of hosts. */
     @Tag(54)
-    record Drain(List<String> hosts, boolean draining) implements RosterRequest {}
+    record Drain(List<String> hosts, boolean draining) implements Change {}
 
     /** Adds an entry to {@link ClusterMap#revoked}. */
     @Tag(55)
@@ -52,7 +68,7 @@ public sealed interface RosterRequest extends Request {
      * @param sealed the credentials, encrypted with a key that only the token holds
      */
     @Tag(56)
-    record PutToken(String ticket, String subject, byte[] sealed, int validSeconds) implements RosterRequest {}
+    record PutToken(String ticket, String subject, byte[] sealed, int validSeconds) implements Change {}
 
     /** Stores one piece of a jar. Every piece but the last has {@link Bundle#PIECE_BYTES}. */
     @Tag(57)
@@ -61,13 +77,15 @@ public sealed interface RosterRequest extends Request {
     /**
      * Makes an uploaded jar the active bundle. Answered with {@link RosterAnswer.Bundles}. A jar that is stored already
      * keeps its version.
+     *
+     * @param dropTypes allows it to lack types of the active bundle
      */
     @Tag(58)
-    record Deploy(String sha256, int bytes, String name, List<String> agentTypes) implements RosterRequest {}
+    record Deploy(String sha256, int bytes, String name, List<String> agentTypes, boolean dropTypes) implements Change {}
 
     /** Makes a stored version active, or none for 0. Answered with {@link RosterAnswer.Bundles}. */
     @Tag(59)
-    record Activate(long version) implements RosterRequest {}
+    record Activate(long version) implements Change {}
 
     /** Answered with {@link RosterAnswer.Bundles}. */
     @Tag(60)
@@ -89,9 +107,9 @@ public sealed interface RosterRequest extends Request {
 
     /** Adds to the audit trail something that an operator did elsewhere. */
     @Tag(62)
-    record Note(String action, String subject, String detail) implements RosterRequest {}
+    record Note(String action, String subject, String detail) implements Change {}
 
     /** Has members move to a server, one at a time and whenever it is up, until it has its share. */
     @Tag(63)
-    record GiveShare(String server) implements RosterRequest {}
+    record GiveShare(String server) implements Change {}
 }

@@ -26,6 +26,7 @@ final class RosterState {
     final Set<String> owed = new TreeSet<>();
     final HostDirectory directory = new HostDirectory();
     final AuditTrail audit = new AuditTrail();
+    final Orders orders = new Orders();
     private @Nullable ClusterMap map;
     private List<String> builtInTypes = List.of();
     private long previousBundle;
@@ -75,6 +76,7 @@ final class RosterState {
             case RosterRecord.Activated activated -> activate(activated.version());
             case RosterRecord.Audited audited -> audit.add(audited.entry(), false);
             case RosterRecord.HostAudited audited -> audit.add(audited.entry(), true);
+            case RosterRecord.Ordered decided -> orders.add(decided);
             case RosterRecord.Restored last -> {
                 map = last.map();
                 builtInTypes = last.builtInTypes();
@@ -152,6 +154,7 @@ final class RosterState {
         owed.forEach(server -> records.add(new RosterRecord.Owed(server, true)));
         directory.asRecords().forEach(records::add);
         audit.asRecords().forEach(records::add);
+        records.addAll(orders.asRecords());
         if (map != null) {
             records.add(new RosterRecord.Restored(map, builtInTypes, previousBundle));
         }

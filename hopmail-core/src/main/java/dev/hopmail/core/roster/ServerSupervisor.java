@@ -179,16 +179,9 @@ public final class ServerSupervisor implements Node {
             case ServerRequest.FindDistrict _ when isHost -> reply.accept(districtOf(caller.name()));
             case SupervisorRequest.FetchPiece fetch
             when host != null || caller.may(Identity.Role.ADMIN) -> relays.fetch(caller, fetch, reply);
-            case SupervisorRequest.Stopping stopping
-            when host != null -> {
-                // Every host says so as it starts, and the roster need hear only of those that were draining.
-                if (stopping.stopping() || host.draining() || !roster.confirms(topology)) {
-                    relays.pass(caller, stopping, reply);
-                } else {
-                    reply.accept(new ServerAnswer.Done());
-                }
-            }
-            case SupervisorRequest.Describe describe when host != null -> relays.pass(caller, describe, reply);
+            case SupervisorRequest.Report report when host != null -> relays.pass(caller, report, reply);
+            case SupervisorRequest.ReadVersion read
+            when caller.role() == Identity.Role.SERVER -> relays.pass(caller, read, reply);
             case SupervisorRequest.FindHosts find when host != null -> relays.pass(caller, find, reply);
             case SupervisorRequest.Redeem redeem when isHost -> relays.pass(caller, redeem, reply);
             case SupervisorRequest.GetBoot _ when !isHost -> reply.accept(new RosterAnswer.Boot(boot));

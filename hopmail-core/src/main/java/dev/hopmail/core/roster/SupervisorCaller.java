@@ -58,15 +58,19 @@ public final class SupervisorCaller implements Node {
             if (calls.isEmpty()) {
                 heardNanos = env.nanos();
             }
-            calls.put(++lastId, new Call(request, env.nanos() + timeout.toNanos(), result));
-            if (link != null) {
-                link.send(new CallFrame.Call(lastId, request, null));
-            }
+            add(new Call(request, env.nanos() + timeout.toNanos(), result));
             if (!watching) {
                 watch();
             }
         });
         return result;
+    }
+
+    private void add(Call call) {
+        calls.put(++lastId, call);
+        if (link != null) {
+            link.send(new CallFrame.Call(lastId, call.request(), null));
+        }
     }
 
     private void watch() {
@@ -112,6 +116,9 @@ public final class SupervisorCaller implements Node {
             }
             if (answer.answer() instanceof ServerAnswer.Refused refused) {
                 call.result().completeExceptionally(new HopmailException(refused.problem(), refused.detail()));
+            } else if (answer.answer() instanceof RosterAnswer.Count(long count)
+                    && call.request() instanceof SupervisorRequest.Report report) {
+                add(new Call(report.following(count), call.deadlineNanos(), call.result()));
             } else {
                 call.result().complete(answer.answer());
             }

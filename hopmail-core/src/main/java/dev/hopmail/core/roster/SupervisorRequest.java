@@ -14,13 +14,29 @@ public sealed interface SupervisorRequest extends Request {
         return Identity.Role.ADMIN;
     }
 
+    /** What a host says of itself. Answered with {@link RosterAnswer.Count} if it is to be repeated with that. */
+    sealed interface Report extends SupervisorRequest {
+        long after();
+
+        Report following(long count);
+    }
+
     /** Answered with {@link RosterAnswer.Piece}. */
     @Tag(70)
     record FetchPiece(long version, int index) implements SupervisorRequest {}
 
     /** The calling host is being shut down and wants draining, or has started again and no longer does. */
     @Tag(71)
-    record Stopping(boolean stopping) implements SupervisorRequest {}
+    record Stopping(boolean stopping, long after) implements Report {
+        public Stopping(boolean stopping) {
+            this(stopping, 0);
+        }
+
+        @Override
+        public Report following(long count) {
+            return new Stopping(stopping, count);
+        }
+    }
 
     /**
      * Uses up the caller's join token. Answered with {@link RosterAnswer.Joined}.
@@ -40,9 +56,22 @@ public sealed interface SupervisorRequest extends Request {
 
     /** The calling host's labels and devices, which replace those that it had. */
     @Tag(75)
-    record Describe(HostProfile profile) implements SupervisorRequest {}
+    record Describe(HostProfile profile, long after) implements Report {
+        public Describe(HostProfile profile) {
+            this(profile, 0);
+        }
+
+        @Override
+        public Report following(long count) {
+            return new Describe(profile, count);
+        }
+    }
 
     /** Answered with {@link RosterAnswer.Hosts}. */
     @Tag(76)
     record FindHosts(List<HostFilter> filters) implements SupervisorRequest {}
+
+    /** Answered with {@link RosterAnswer.Version}. */
+    @Tag(77)
+    record ReadVersion() implements SupervisorRequest {}
 }

@@ -118,7 +118,16 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
         return ((ServerAnswer.CurrentMap) ask(new RosterRequest.ReadMap())).map();
     }
 
+    /** As a client would send it now. */
+    RosterRequest.Order order(RosterRequest.Change change) {
+        long count = ((RosterAnswer.Count) ask(new RosterRequest.CountOrders())).count();
+        return new RosterRequest.Order(change, count, count);
+    }
+
     Answer ask(Request request) {
+        if (request instanceof RosterRequest.Change change) {
+            return ask(order(change));
+        }
         Wire wire = new Wire(new Identity(Identity.Role.ADMIN, "admin"), new ArrayList<>());
         roster.call(wire, 1, wire.peer(), request);
         return answerOn(wire);
@@ -127,7 +136,10 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
     Answer relay(String host, SupervisorRequest request) {
         Wire wire = new Wire(new Identity(Identity.Role.SERVER, "server-0"), new ArrayList<>());
         roster.receive(wire, new RosterFrame.Relay(1, new Identity(Identity.Role.HOST, host), request));
-        return answerOn(wire);
+        Answer answer = answerOn(wire);
+        return answer instanceof RosterAnswer.Count(long count)
+                ? relay(host, ((SupervisorRequest.Report) request).following(count))
+                : answer;
     }
 
     private Answer answerOn(Wire wire) {

@@ -120,7 +120,7 @@ class RosterTest {
         leader.down("spare");
         LoneLeader.Wire wire = new LoneLeader.Wire(new Identity(Identity.Role.ADMIN, "admin"), new ArrayList<>());
 
-        leader.roster.call(wire, 1, wire.peer(), new RosterRequest.RemoveServer("server-0", "spare"));
+        leader.roster.call(wire, 1, wire.peer(), leader.order(new RosterRequest.RemoveServer("server-0", "spare")));
         leader.pass(5);
         leader.up("spare");
         leader.pass(1);
@@ -329,7 +329,7 @@ class RosterTest {
             leader.ask(new RosterRequest.PutPiece(
                     sha256, i, Arrays.copyOfRange(jar, from, Math.min(jar.length, from + Bundle.PIECE_BYTES))));
         }
-        return leader.ask(new RosterRequest.Deploy(sha256, jar.length, "app.jar", List.of("Type" + number)));
+        return leader.ask(new RosterRequest.Deploy(sha256, jar.length, "app.jar", List.of("Type" + number), true));
     }
 
     private static byte[] jar(int number) {

@@ -40,7 +40,8 @@ public final class Bundles {
     public RosterAnswer.Bundles deploy(Path jar, String name, boolean dropTypes) throws IOException {
         List<String> types = Jars.typesIn(jar, name);
         if (!dropTypes) {
-            requireActiveTypes(types, name);
+            // The roster decides. This only spares the upload.
+            list().requireActiveTypes(types, name);
         }
         String sha256 = Jars.sha256(jar);
         int bytes = (int) Files.size(jar);
@@ -49,7 +50,7 @@ public final class Bundles {
                 operator.ask(new RosterRequest.PutPiece(sha256, index, in.readNBytes(Bundle.PIECE_BYTES)));
             }
         }
-        return change(new RosterRequest.Deploy(sha256, bytes, name, types));
+        return change(new RosterRequest.Deploy(sha256, bytes, name, types, dropTypes));
     }
 
     public RosterAnswer.Bundles activate(long version) {
@@ -67,22 +68,6 @@ public final class Bundles {
 
     public RosterAnswer.Bundles list() {
         return (RosterAnswer.Bundles) operator.ask(new RosterRequest.ListBundles());
-    }
-
-    // A cluster has one bundle, so a second team's jar would otherwise stop the first team's agents.
-    private void requireActiveTypes(List<String> types, String name) {
-        RosterAnswer.Bundles stored = list();
-        List<String> missing = stored.bundles().stream()
-                .filter(bundle -> bundle.version() == stored.active())
-                .flatMap(bundle -> bundle.agentTypes().stream())
-                .filter(type -> !types.contains(type))
-                .toList();
-        if (!missing.isEmpty()) {
-            throw new HopmailException(
-                    Problem.CONFLICT,
-                    name + " lacks " + String.join(", ", missing) + ", which version " + stored.active()
-                            + " has, so such agents would pause; add the classes, or allow it with --drop-types");
-        }
     }
 
     /** Also gives the servers a moment to hear of it, or a creation right after a deploy would find no such type. */

@@ -15,13 +15,9 @@ import org.junit.jupiter.api.Test;
 
 class DeployOrderTest {
     @Test
-    void aHostHearsOfADeployBeforeItGetsAnAgentWithoutWaitingForItsNextBeat() throws NoSuchAlgorithmException {
+    void aHostHearsOfADeployBeforeItGetsAnAgentWithoutWaitingForItsNextBeat() {
         Rig rig = new Rig();
         rig.create("earlier", "host-1");
-        byte[] jar = {1};
-        String digest =
-                HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
-        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.PutPiece(digest, 0, jar)));
         rig.runSeconds(1);
         List<String> seen = new ArrayList<>();
         rig.drop(frame -> {
@@ -34,7 +30,7 @@ class DeployOrderTest {
             return frame instanceof HostFrame.Beat;
         });
 
-        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Deploy(digest, 1, "app.jar", List.of("New"))));
+        new RosterDesk(rig).deploy(1, "New");
         rig.runSeconds(0.3);
         rig.create("later", "host-1");
         rig.until(() -> seen.contains("agent"));

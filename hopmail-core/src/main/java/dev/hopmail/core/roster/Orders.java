@@ -1,0 +1,53 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.ServerAnswer;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operators' orders that the roster has decided. Each names the count of those before it, so deciding one voids every
+ * older copy of any order, also of one whose caller has given up. Replicated, so that an election leaves none in doubt.
+ */
+final class Orders {
+    private static final int REMEMBERED = 256;
+
+    private final ArrayDeque<RosterRecord.Ordered> latest = new ArrayDeque<>();
+
+    long count() {
+        return latest.isEmpty() ? 0 : latest.getLast().count();
+    }
+
+    void add(RosterRecord.Ordered decided) {
+        latest.add(decided);
+        if (latest.size() > REMEMBERED) {
+            latest.remove();
+        }
+    }
+
+    Collection<RosterRecord.Ordered> asRecords() {
+        return latest;
+    }
+
+    /** How an earlier copy was decided, if that is remembered. */
+    RosterRecord.@Nullable Ordered earlier(RosterRequest.Order order) {
+        return latest.stream()
+                .filter(decided -> decided.token() == order.token())
+                .findAny()
+                .orElse(null);
+    }
+
+    /** For an order that is not remembered: why it cannot be decided as it is, or null. */
+    @Nullable
+    Answer objection(RosterRequest.Order order) {
+        if (order.after() == count()) {
+            return null;
+        }
+        return count() - order.after() <= REMEMBERED
+                ? new RosterAnswer.Count(count())
+                : new ServerAnswer.Refused(
+                        Problem.TIMEOUT, "many orders came after this one, which may or may not have taken effect");
+    }
+}

@@ -1,0 +1,36 @@
+package dev.hopmail.sim.scenario;
+
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.roster.RosterRequest;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+
+/** An operator's calls to a rig's roster. */
+record RosterDesk(Rig rig) {
+    Answer ask(Request request) {
+        return rig.await(rig.client.call(ClusterMap.ROSTER, request));
+    }
+
+    Topology current() {
+        return new Topology(((ServerAnswer.CurrentMap) ask(new RosterRequest.ReadMap())).map());
+    }
+
+    /** Deploys a jar of that one byte, which claims to have those types. */
+    void deploy(int content, String... types) {
+        byte[] jar = {(byte) content};
+        try {
+            String digest = HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
+            ask(new RosterRequest.PutPiece(digest, 0, jar));
+            ask(new RosterRequest.Deploy(digest, 1, "app.jar", List.of(types), false));
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError(e);
+        }
+    }
+}
