@@ -25,8 +25,13 @@ public record DepotStatus(
         byte[] latency,
         Map<String, Long> flows,
         List<Alert> alerts) {
-    /** One host of the district. Its {@code agents} leave out those that are parked. */
-    public record HostStatus(String name, boolean up, int agents, int parked, long clockOffsetMicros) {}
+    /**
+     * One host of the district.
+     *
+     * @param draining the leader knows of its drain, and all that it decided before has been applied
+     * @param agents without those that are parked
+     */
+    public record HostStatus(String name, boolean up, boolean draining, int agents, int parked, long clockOffsetMicros) {}
 
     /**
      * Something that needs an operator.

@@ -59,6 +59,11 @@ public final class Topology {
         return !revoked.isEmpty() && revoked.contains(ClusterMap.revocationOf(identity));
     }
 
+    /** A host that this map merely lacks may be newer than the map. */
+    public boolean removedHost(String name) {
+        return revokes(new Identity(Identity.Role.HOST, name));
+    }
+
     /** The servers of a group, preferred leader first; empty for a group that this map does not know. */
     public List<String> members(int group) {
         ClusterMap.Group found = groups.get(group);

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot;
 
+import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.codec.In;
@@ -38,11 +39,13 @@ public final class Depot implements Service<DepotRecord> {
     private final Uplinks uplinks;
     private final Distributions distributions = new Distributions();
     private final Hints hints;
+    private final MapCheck mapCheck;
     private DepotMachine machine;
     private @Nullable DepotLeader leader;
 
     public Depot(GroupContext<DepotRecord> context) {
         this.context = context;
+        this.mapCheck = new MapCheck(context);
         this.uplinks = new Uplinks(context);
         // Hints last a quarter as long as pointers, at most. One that is several hops old is slower than the home.
         this.hints = new Hints(
@@ -93,7 +96,7 @@ public final class Depot implements Service<DepotRecord> {
 
     @Override
     public void lead() {
-        leader = new DepotLeader(context, machine.rules.state, machine.lookahead, uplinks, hints, distributions);
+        leader = new DepotLeader(context, machine.rules.state, machine.lookahead, uplinks, hints, distributions, mapCheck);
         machine.rules.events = leader;
         leader.start();
     }
@@ -102,6 +105,7 @@ public final class Depot implements Service<DepotRecord> {
     public void follow() {
         Objects.requireNonNull(leader).stop();
         leader = null;
+        mapCheck.forget();
 
         machine.rules.events = DepotEvents.NONE;
     }
@@ -129,7 +133,7 @@ public final class Depot implements Service<DepotRecord> {
                     intake.addTurn(uplink, bytes);
                 }
             }
-        } else if (fromServer && leader != null) {
+        } else if (fromServer && !mapCheck.takes(link, frame) && leader != null) {
             // Acknowledgments come with most bursts, and have no order to keep.
             if (!(frame instanceof RouteFrame.Saved)) {
                 drain();
@@ -170,6 +174,7 @@ public final class Depot implements Service<DepotRecord> {
     public void closed(Link link) {
         drain();
         uplinks.closed(link);
+        mapCheck.closed(link);
         if (leader != null) {
             leader.closed(link);
         }
@@ -187,6 +192,7 @@ public final class Depot implements Service<DepotRecord> {
         hints.tick(context.env().nanos());
         if (leader != null) {
             leader.tick();
+            mapCheck.tick();
         }
     }
 

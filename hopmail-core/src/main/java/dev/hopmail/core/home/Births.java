@@ -1,5 +1,6 @@
 package dev.hopmail.core.home;
 
+import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Problem;
@@ -23,12 +24,15 @@ final class Births {
     private final Map<String, HomeItem.Name> names;
     private final Set<HomeItem.Denied> denied;
     private final Shipper shipper;
+    private final MapCheck mapCheck;
 
     Births(
             GroupContext<HomeRecord> context,
             Map<String, HomeItem.Name> names,
             Set<HomeItem.Denied> denied,
-            Shipper shipper) {
+            Shipper shipper,
+            MapCheck mapCheck) {
+        this.mapCheck = mapCheck;
         this.context = context;
         this.names = names;
         this.denied = denied;
@@ -37,6 +41,15 @@ final class Births {
 
     /** Calls {@code created} once the name is committed to this creator and token, now or by an earlier attempt. */
     void create(Newborn wish, long token, Consumer<HomeItem.Name> created, Consumer<ServerAnswer.Refused> refused) {
+        create(wish, token, created, refused, false);
+    }
+
+    private void create(
+            Newborn wish,
+            long token,
+            Consumer<HomeItem.Name> created,
+            Consumer<ServerAnswer.Refused> refused,
+            boolean mapIsCurrent) {
         HomeItem.Name name = names.get(wish.name());
         if (name != null) {
             if (name.creator().equals(wish.creator()) && name.token() == token) {
@@ -56,6 +69,18 @@ final class Births {
                     refusal != null
                             ? refusal
                             : new ServerAnswer.Refused(Problem.CONFLICT, "this creation was refused; try again"));
+            return;
+        }
+        if (refusal != null && refusal.problem() != Problem.INVALID && !mapIsCurrent) {
+            mapCheck.ask(current -> {
+                if (current) {
+                    create(wish, token, created, refused, true);
+                } else {
+                    refused.accept(new ServerAnswer.Refused(
+                            Problem.OVERLOADED,
+                            refusal.detail() + ", as far as its home knows, but the roster is out of reach"));
+                }
+            });
             return;
         }
         String shortage = refusal == null && host != null ? shortage(wish, host) : null;

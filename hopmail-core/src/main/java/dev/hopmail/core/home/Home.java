@@ -1,5 +1,6 @@
 package dev.hopmail.core.home;
 
+import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.Request;
@@ -31,6 +32,7 @@ public final class Home implements Service<HomeRecord> {
     private final GroupContext<HomeRecord> context;
     private final Map<String, HomeItem.Name> names = new HashMap<>();
     private final Set<HomeItem.Denied> denied = new HashSet<>();
+    private final MapCheck mapCheck;
     private Outbound outbound = new Outbound();
     /** At least the number of all mail that was recalled from names that did not exist. */
     private long floor;
@@ -39,6 +41,7 @@ public final class Home implements Service<HomeRecord> {
 
     public Home(GroupContext<HomeRecord> context) {
         this.context = context;
+        this.mapCheck = new MapCheck(context);
     }
 
     @Override
@@ -122,12 +125,13 @@ public final class Home implements Service<HomeRecord> {
 
     @Override
     public void lead() {
-        leader = new HomeLeader(context, names, denied, outbound, () -> floor);
+        leader = new HomeLeader(context, names, denied, outbound, () -> floor, mapCheck);
     }
 
     @Override
     public void follow() {
         leader = null;
+        mapCheck.forget();
     }
 
     @Override
@@ -137,6 +141,9 @@ public final class Home implements Service<HomeRecord> {
 
     @Override
     public void receive(Link link, Frame frame) {
+        if (mapCheck.takes(link, frame)) {
+            return;
+        }
         if (leader != null && link.peer().role() == Identity.Role.SERVER) {
             leader.receive(link.peerGroup(), frame);
         }
@@ -144,6 +151,7 @@ public final class Home implements Service<HomeRecord> {
 
     @Override
     public void closed(Link link) {
+        mapCheck.closed(link);
         if (leader != null) {
             leader.closed(link);
         }
@@ -153,6 +161,7 @@ public final class Home implements Service<HomeRecord> {
     public void tick() {
         if (leader != null) {
             leader.tick();
+            mapCheck.tick();
         }
     }
 

@@ -49,6 +49,7 @@ final class DepotLinks {
     private @Nullable Link seed;
     private int seedBeats;
     private int lonelyBeats;
+    private long codeRequests;
     private boolean codePending;
     private boolean hasCode;
     private String complaint = "";
@@ -119,13 +120,15 @@ final class DepotLinks {
         onDistrict.accept(newer);
         if (older == null || older.bundle() != newer.bundle()) {
             codePending = true;
-            code.require(newer.bundle(), () -> env.execute(() -> codeReady(newer.bundle())));
+            long request = ++codeRequests;
+            code.require(newer.bundle(), () -> env.execute(() -> codeReady(request)));
         }
         matchLines();
     }
 
-    private void codeReady(long bundle) {
-        if (district != null && district.bundle() == bundle) {
+    /** An earlier request is released when any later one is, even if its own bundle never came. */
+    private void codeReady(long request) {
+        if (request == codeRequests) {
             codePending = false;
             hasCode = true;
             matchLines();

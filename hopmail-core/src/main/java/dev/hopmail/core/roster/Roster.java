@@ -217,6 +217,7 @@ public final class Roster implements Service<RosterRecord> {
         return switch (request) {
             case RosterRequest.Order order -> decideOrder(decision, order);
             case RosterRequest.CountOrders _ -> constant(new RosterAnswer.Count(state.orders.count()));
+            case SupervisorRequest.ReadVersion _ -> () -> new RosterAnswer.Version(state.version());
             case RosterRequest.ListBundles _ -> state::bundles;
             case RosterRequest.ReadMap _ -> () -> new ServerAnswer.CurrentMap(state.map());
             case ServerRequest.GetAudit _ -> () -> new ServerAnswer.Audit(state.audit.entries());

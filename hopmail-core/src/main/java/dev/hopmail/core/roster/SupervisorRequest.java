@@ -73,5 +73,10 @@ public sealed interface SupervisorRequest extends Request {
 
     /** Answered with {@link RosterAnswer.Version}. */
     @Tag(77)
-    record ReadVersion() implements SupervisorRequest {}
+    record ReadVersion() implements SupervisorRequest {
+        @Override
+        public Identity.Role needs() {
+            return Identity.Role.READ;
+        }
+    }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.operate;
 
+import java.util.TreeMap;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -66,9 +67,9 @@ public record ClusterStatus(
             return leader.isEmpty() || !waitingFor.isEmpty();
         }
 
-        /** Whether all that it lacks is a leader. */
+        /** Whether all that it lacks may be a leader that each member has heard of. */
         public boolean electing() {
-            return leader.isEmpty() && members.values().stream().allMatch(State.OK::equals);
+            return !healthy() && members.values().stream().allMatch(state -> state == State.OK || state == State.BEHIND);
         }
 
         /** What is wrong with it, in a line. */
@@ -88,6 +89,7 @@ public record ClusterStatus(
         DOWN,
         /** It has restarted, and its group has not yet vouched for its disk. */
         UNVERIFIED,
+        /** It lags far behind its leader, or takes no part in its group just now. */
         BEHIND,
         JOINING,
         LEAVING
@@ -97,6 +99,7 @@ public record ClusterStatus(
      * One host.
      *
      * @param known false while its depot has no leader, when neither {@code up} nor {@code agents} says anything
+     * @param drainKnown its depot knows that it is draining, by a leader that a majority of the members has just confirmed
      * @param parked agents that wait for it to be back in service, which {@code agents} leaves out
      */
     public record Host(
@@ -106,6 +109,7 @@ public record ClusterStatus(
             boolean known,
             boolean up,
             boolean draining,
+            boolean drainKnown,
             int agents,
             int parked) {}
 
@@ -119,6 +123,8 @@ public record ClusterStatus(
                 accounts.stream().collect(Collectors.groupingBy(MemberStatus::group));
         List<Group> groups = new ArrayList<>();
         Map<String, DepotStatus.HostStatus> seen = new HashMap<>();
+        Set<Integer> confirmed = new HashSet<>();
+        Map<String, DepotStatus.Alert> membersOut = new TreeMap<>();
         List<DepotStatus.Alert> alerts = new ArrayList<>();
         for (ClusterMap.Group group : map.groups()) {
             List<MemberStatus> members = byGroup.getOrDefault(group.id(), List.of());
@@ -127,14 +133,26 @@ public record ClusterStatus(
                     .max(Comparator.comparingLong(member -> member.log().term()))
                     .orElse(null);
             groups.add(group(group, members, leader));
+            for (MemberStatus member : members) {
+                String why = whyOut(member, leader);
+                if (!why.isEmpty() && state(member, leader) == State.BEHIND) {
+                    membersOut.putIfAbsent(
+                            member.server(),
+                            new DepotStatus.Alert("member-out", member.server(), "in " + group.label() + ", " + why));
+                }
+            }
+            if (leader != null && hasMajority(leader, members)) {
+                confirmed.add(group.id());
+            }
             DepotStatus depot = leader == null ? null : leader.depot();
             if (depot != null) {
                 depot.hosts().forEach(host -> seen.put(host.name(), host));
                 alerts.addAll(depot.alerts());
             }
         }
+        alerts.addAll(membersOut.values());
         List<Host> hosts = map.hosts().stream()
-                .map(host -> host(host, seen.get(host.name())))
+                .map(host -> host(host, seen.get(host.name()), confirmed.contains(host.depot())))
                 .toList();
         Set<String> up = new HashSet<>(idleServersUp);
         accounts.forEach(account -> up.add(account.server()));
@@ -171,7 +189,7 @@ public record ClusterStatus(
                 && hosts.stream().allMatch(host -> host.up() || host.draining());
     }
 
-    private static Host host(ClusterMap.Host host, DepotStatus.@Nullable HostStatus seen) {
+    private static Host host(ClusterMap.Host host, DepotStatus.@Nullable HostStatus seen, boolean confirmed) {
         return new Host(
                 host.name(),
                 host.region(),
@@ -179,6 +197,7 @@ public record ClusterStatus(
                 seen != null,
                 seen != null && seen.up(),
                 host.draining(),
+                confirmed && seen != null && seen.draining(),
                 seen == null ? 0 : seen.agents(),
                 seen == null ? 0 : seen.parked());
     }
@@ -214,9 +233,30 @@ public record ClusterStatus(
         if (!member.log().verified()) {
             return State.UNVERIFIED;
         }
-        return leader != null && leader.log().appliedIndex() - member.log().appliedIndex() > LAG_ENTRIES
-                ? State.BEHIND
-                : State.OK;
+        boolean lags = leader != null && leader.log().appliedIndex() - member.log().appliedIndex() > LAG_ENTRIES;
+        return lags || !whyOut(member, leader).isEmpty() ? State.BEHIND : State.OK;
+    }
+
+    /** Why a member that answers could not help its leader to commit, or empty. */
+    private static String whyOut(MemberStatus member, @Nullable MemberStatus leader) {
+        if (leader == null || member.server().equals(leader.server())) {
+            return "";
+        } else if (!member.log().waitingFor().isEmpty()) {
+            return member.log().waitingFor();
+        } else if (!member.log().leader().equals(leader.server())) {
+            return "it does not follow " + leader.server();
+        }
+        return leader.log().unheard().contains(member.server()) ? leader.server() + " does not hear it" : "";
+    }
+
+    /** If so, no other member had been elected when they were asked. */
+    private static boolean hasMajority(MemberStatus leader, List<MemberStatus> members) {
+        List<String> voters = leader.log().voters();
+        long inItsTerm = members.stream()
+                .filter(member -> voters.contains(member.server())
+                        && member.log().term() == leader.log().term())
+                .count();
+        return 2 * inItsTerm > voters.size();
     }
 
     /** The groups that lack a leader or a member. */
@@ -230,9 +270,9 @@ public record ClusterStatus(
         List<Host> drained =
                 hosts.stream().filter(host -> wanted.contains(host.name())).toList();
         return new DrainProgress(
-                drained.size(),
+                wanted.size(),
                 (int) drained.stream()
-                        .filter(host -> host.known() && host.draining() && host.agents() == 0)
+                        .filter(host -> host.draining() && host.drainKnown() && host.agents() == 0)
                         .count(),
                 drained.stream().mapToLong(Host::agents).sum(),
                 drained.stream().mapToLong(Host::parked).sum());

@@ -104,10 +104,18 @@ public final class Rescue {
         List<HostSession> draining = new ArrayList<>();
         List<HostSession> missing = new ArrayList<>();
         for (HostSession session : List.copyOf(hosts.sessions())) {
+            ClusterMap.Host host = context.topology().host(session.host);
+            if (host == null && !context.topology().removedHost(session.host)) {
+                // It is newer than this map, and cannot connect until the map has caught up.
+                session.unknownAt = ticks;
+            }
+            noteDrain(session);
+            if (uplinks.of(session.host) == null && ticks - session.unknownAt < UNHEARD_TICKS) {
+                continue;
+            }
             if (!session.down && hasFailed(uplinks.of(session.host), mostSilent)) {
                 declareDown(session);
             }
-            ClusterMap.Host host = context.topology().host(session.host);
             session.missing = uplinks.of(session.host) == null && uplinks.ticks() > MISSING_TICKS;
             if (session.shunned() && host != null) {
                 down.add(session.host);
@@ -122,6 +130,19 @@ public final class Rescue {
         diversions.tick(missing);
         drains.tick(draining);
         returns.tick();
+    }
+
+    private void noteDrain(HostSession session) {
+        if (!isDraining(session)) {
+            session.drainKnown = false;
+        } else if (!session.drainKnown) {
+            context.afterCommit(() -> session.drainKnown = isDraining(session));
+        }
+    }
+
+    private boolean isDraining(HostSession session) {
+        ClusterMap.Host host = context.topology().host(session.host);
+        return host != null && host.draining();
     }
 
     private boolean hasFailed(Uplinks.@Nullable Uplink uplink, boolean mostSilent) {

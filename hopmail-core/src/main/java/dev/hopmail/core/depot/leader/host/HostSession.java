@@ -27,6 +27,12 @@ public final class HostSession {
     /** Not heard since this member started. It may only be booting, so its agents wait, but no more are sent. */
     public boolean missing;
 
+    /** Its drain is known, and no hop to it that was decided before is still on its way through the log. */
+    public boolean drainKnown;
+
+    /** The leader's tick at which its map last lacked this host, which had not been removed. */
+    public long unknownAt = Integer.MIN_VALUE;
+
     public final Deliveries deliveries;
 
     private final GroupContext<?> context;

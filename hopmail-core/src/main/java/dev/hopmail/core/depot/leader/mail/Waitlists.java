@@ -22,6 +22,11 @@ final class Waitlists {
     // As long as a depot or a home keeps a request for an agent that is not there yet.
     private static final long MOST_REPEAT_NANOS = Holding.HOLD_NANOS;
     private static final int REPEATS_PER_TICK = 16;
+    /** However many wait, each is repeated within that many ticks. */
+    private static final int ROUND_TICKS = 3_000;
+    // Most names that are ever created are created soon after they are first written to.
+    private static final long YOUNG_NANOS = 10_000_000_000L;
+    private static final int AGED_PER_TICK = 4_096;
 
     /** {@code sender} is empty for the list that a receiver's ordinary senders share. */
     private record Key(String receiver, String sender) {}
@@ -29,14 +34,16 @@ final class Waitlists {
     /** The senders that wait for one receiver. */
     static final class Waitlist {
         private final Key key;
+        private final long sinceNanos;
         private final TransmissionList senders = new TransmissionList(true, this::reason);
         private boolean unknownName;
         private int requests;
         /** Senders that were given room, and whose mail has yet to be answered. */
         private int released;
 
-        private Waitlist(Key key) {
+        private Waitlist(Key key, long sinceNanos) {
             this.key = key;
+            this.sinceNanos = sinceNanos;
         }
 
         private String reason() {
@@ -69,6 +76,7 @@ final class Waitlists {
     private final Map<Key, Waitlist> lists = new HashMap<>();
     // Apart, or mail to a million unknown names would use up the repeats that full mailboxes need.
     private final PriorityQueue<Repeat> forRoom = new PriorityQueue<>(Waitlists::byTime);
+    private final PriorityQueue<Repeat> forNewNames = new PriorityQueue<>(Waitlists::byTime);
     private final PriorityQueue<Repeat> forNames = new PriorityQueue<>(Waitlists::byTime);
 
     Waitlists(Env env, Sender sender) {
@@ -107,7 +115,7 @@ final class Waitlists {
 
     /** Adds one that is on no list. */
     void park(Transmission transmission, boolean unknownName) {
-        Waitlist list = lists.computeIfAbsent(key(transmission), Waitlist::new);
+        Waitlist list = lists.computeIfAbsent(key(transmission), key -> new Waitlist(key, env.nanos()));
         list.senders.addLast(transmission);
         list.unknownName |= unknownName;
         transmission.waitlist = list;
@@ -123,7 +131,8 @@ final class Waitlists {
             return;
         }
         long wait = Math.min(FIRST_REPEAT_NANOS << Math.min(list.requests++, 8), MOST_REPEAT_NANOS);
-        (list.unknownName ? forNames : forRoom).add(new Repeat(list, list.requests, env.nanos() + wait));
+        PriorityQueue<Repeat> byAge = isYoung(list, env.nanos()) ? forNewNames : forNames;
+        (list.unknownName ? byAge : forRoom).add(new Repeat(list, list.requests, env.nanos() + wait));
         if (first.creates) {
             sender.transmitCreation(first);
         } else if (!list.key.sender().isEmpty()) {
@@ -180,11 +189,21 @@ final class Waitlists {
     /** Repeats the requests that may have been lost. */
     void tick(long now) {
         repeat(forRoom, now);
+        for (int left = AGED_PER_TICK;
+                left > 0 && !forNewNames.isEmpty() && !isYoung(forNewNames.element().list(), now);
+                left--) {
+            forNames.add(forNewNames.remove());
+        }
+        repeat(forNewNames, now);
         repeat(forNames, now);
     }
 
+    private static boolean isYoung(Waitlist list, long now) {
+        return now - list.sinceNanos < YOUNG_NANOS;
+    }
+
     private void repeat(PriorityQueue<Repeat> repeats, long now) {
-        int budget = REPEATS_PER_TICK;
+        int budget = Math.max(REPEATS_PER_TICK, repeats.size() / ROUND_TICKS);
         while (budget > 0 && !repeats.isEmpty() && now - repeats.element().at() >= 0) {
             Repeat due = repeats.remove();
             Waitlist list = due.list();

@@ -217,7 +217,7 @@ public final class Census {
             long offset = session.uplink == null ? 0 : session.uplink.clockOffsetMicros;
             int parked = session.shunned() || host.draining() ? parkedAt(session) : 0;
             int others = session.agents.size() - parked;
-            described.add(new DepotStatus.HostStatus(host.name(), session.inSession(), others, parked, offset));
+            described.add(new DepotStatus.HostStatus(host.name(), session.inSession(), session.drainKnown, others, parked, offset));
             if (parked > 0 && !host.draining()) {
                 alerts.add(new DepotStatus.Alert(
                         "parked",
@@ -229,6 +229,16 @@ public final class Census {
             } else if (session.inSession() && Math.abs(offset) > SKEW_MICROS) {
                 alerts.add(new DepotStatus.Alert(
                         "clock-skew", host.name(), "its clock is " + offset / 1_000_000 + " s from its depot's"));
+            }
+        }
+        for (HostSession session : hosts.sessions()) {
+            if (!session.agents.isEmpty() && context.topology().removedHost(session.host)) {
+                alerts.add(new DepotStatus.Alert(
+                        parkedAt(session) > 0 ? "parked" : "unseated",
+                        session.host,
+                        "it has left the cluster for good, and " + session.agents.size() + " agents are still on it;"
+                                + " list those that stay with: hopmail agents --phase parked,"
+                                + " and give each another host with: hopmail move"));
             }
         }
         alerts.addAll(ExpiryAlerts.of(context, hosts));
