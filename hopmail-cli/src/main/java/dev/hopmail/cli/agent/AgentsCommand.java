@@ -1,5 +1,6 @@
 package dev.hopmail.cli.agent;
 
+import dev.hopmail.runtime.operate.Operator;
 import dev.hopmail.cli.Table;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.HopmailException;
@@ -51,8 +52,8 @@ public final class AgentsCommand extends ClientCommand {
 
     @Override
     protected void run(ClientNode client) {
-        if (!host.isEmpty() && client.topology().join().host(host) == null) {
-            throw new HopmailException(Problem.UNKNOWN_HOST, "no host is named " + host);
+        if (!host.isEmpty()) {
+            new Operator(client).requireHost(host);
         }
         Page page = fetch(client);
         output.print(page, () -> show(page));

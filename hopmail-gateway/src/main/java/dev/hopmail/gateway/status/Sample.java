@@ -14,6 +14,11 @@ import org.HdrHistogram.Histogram;
 /** What the cluster's members said at one moment. */
 public record Sample(long nanos, Topology topology, List<MemberStatus> members, ClusterStatus summary) {
     public static Sample take(ClientNode client) {
+        Sample sample = takeByKnownMap(client);
+        return new Operator(client).findsNewerMap(sample.summary()) ? takeByKnownMap(client) : sample;
+    }
+
+    private static Sample takeByKnownMap(ClientNode client) {
         Topology topology = client.topology().join();
         long nanos = System.nanoTime();
         var members = client.status(topology.map());

@@ -35,8 +35,8 @@ public final class Retries {
 
     /** Blocks until each retry of the page has ended. */
     public static Page run(ClientNode client, Filter filter, String after) {
-        if (!filter.host().isEmpty() && Operator.await(client.topology()).host(filter.host()) == null) {
-            throw new HopmailException(Problem.UNKNOWN_HOST, "no host is named " + filter.host());
+        if (!filter.host().isEmpty()) {
+            new Operator(client).requireHost(filter.host());
         }
         List<AgentInfo> paused = Operator.await(client.agents(new ServerRequest.ListAgents(
                 after, PAGE, filter.prefix(), filter.type(), filter.host(), AgentInfo.Phase.PAUSED)));

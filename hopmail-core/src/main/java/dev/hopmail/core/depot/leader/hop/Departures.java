@@ -1,5 +1,8 @@
 package dev.hopmail.core.depot.leader.hop;
 
+import dev.hopmail.core.roster.MapCheck;
+import java.util.HashSet;
+import java.util.Set;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.client.AgentInfo;
@@ -29,9 +32,14 @@ public final class Departures {
     private final HostSessions hosts;
     private final Reports reports;
     private final Shipper shipper;
+    private final MapCheck mapCheck;
+    /** Those whose hops would fail by this member's map, while that is being checked. */
+    private final Set<Resident> doubted = new HashSet<>();
+
     private final WaitingHops<Resident> waiting = new WaitingHops<>();
 
-    public Departures(GroupContext<DepotRecord> context, HostSessions hosts, Reports reports, Shipper shipper) {
+    public Departures(GroupContext<DepotRecord> context, HostSessions hosts, Reports reports, Shipper shipper, MapCheck mapCheck) {
+        this.mapCheck = mapCheck;
         this.context = context;
         this.hosts = hosts;
         this.reports = reports;
@@ -56,7 +64,9 @@ public final class Departures {
     private @Nullable Reason returnToStay(Resident agent) {
         ClusterMap.Host host = context.topology().host(Binding.chosenHost(agent));
         if (host == null) {
-            return null;
+            return context.topology().removedHost(Binding.chosenHost(agent))
+                    ? null
+                    : new Reason(Kind.MAP, context.group());
         } else if (!Binding.callsBackTo(agent, host.name())) {
             return new Reason(Kind.OWN_WORK, context.group());
         } else if (!context.reachable(host.depot()) || !hasCredit(agent, host)) {
@@ -90,12 +100,13 @@ public final class Departures {
     /** Proposes the departure or the failure, or else says what the hop has to wait for. */
     private @Nullable Reason decide(Resident agent, String hostName) {
         ClusterMap.Host host = context.topology().host(hostName);
-        String obstacle = host == null ? "no host has that name" : obstacle(host);
+        if (mapMayMislead(hostName)) {
+            failUnlessMapIsOld(agent, hostName);
+            return new Reason(Kind.OWN_WORK, context.group());
+        }
+        String obstacle = obstacle(hostName);
         if (host == null || obstacle != null) {
-            context.count(Counter.HOPS_FAILED);
-            AgentSession.of(agent).leaving = true;
-            HopFailure failure = new HopFailure(hostName, Objects.requireNonNull(obstacle));
-            context.propose(new DepotRecord.FailHop(agent.name, agent.incarnation, failure));
+            fail(agent, hostName, Objects.requireNonNull(obstacle));
             return null;
         }
         HopDelay delay = AgentSession.of(agent).hopDelay;
@@ -119,6 +130,40 @@ public final class Departures {
         return null;
     }
 
+    /** Whether the map speaks against that host in a way that a newer one might not. */
+    public boolean mapMayMislead(String hostName) {
+        ClusterMap.Host host = context.topology().host(hostName);
+        return host == null ? !context.topology().removedHost(hostName) : host.draining();
+    }
+
+    private void failUnlessMapIsOld(Resident agent, String hostName) {
+        AgentSession stay = AgentSession.of(agent);
+        if (!doubted.add(agent)) {
+            return;
+        }
+        mapCheck.ask(current -> {
+            doubted.remove(agent);
+            if (agent.session != stay) {
+                return;
+            }
+            if (!stay.leaving && agent.wantedHost.equals(hostName) && mapMayMislead(hostName)) {
+                fail(agent, hostName, current ? Objects.requireNonNull(obstacle(hostName)) : unconfirmed(hostName));
+            }
+            reconsider(agent);
+        });
+    }
+
+    /** What can truly be said of such a host while the map cannot be checked. */
+    public String unconfirmed(String hostName) {
+        return obstacle(hostName) + ", by a map that may be old, since the roster is out of reach";
+    }
+
+    private void fail(Resident agent, String hostName, String obstacle) {
+        context.count(Counter.HOPS_FAILED);
+        AgentSession.of(agent).leaving = true;
+        context.propose(new DepotRecord.FailHop(agent.name, agent.incarnation, new HopFailure(hostName, obstacle)));
+    }
+
     private void wakeIn(long nanos, Resident agent) {
         AgentSession stay = AgentSession.of(agent);
         context.env().schedule(nanos, () -> {
@@ -131,7 +176,7 @@ public final class Departures {
     /** As {@link Releases.WayBack#goBack}. */
     public @Nullable String goBack(Resident agent, String hostName) {
         ClusterMap.Host host = context.topology().host(hostName);
-        String obstacle = host == null ? "no host has that name" : obstacle(host);
+        String obstacle = host == null ? "its depot knows of no such host" : obstacle(host);
         if (host != null
                 && obstacle == null
                 && !AgentSession.of(agent).leaving
@@ -140,6 +185,11 @@ public final class Departures {
             depart(agent, host, Arrival.Cause.HOPPED);
         }
         return obstacle;
+    }
+
+    private @Nullable String obstacle(String hostName) {
+        ClusterMap.Host host = context.topology().host(hostName);
+        return host == null ? "no host has that name" : obstacle(host);
     }
 
     /** Why no agent should go to that host now, or null. */

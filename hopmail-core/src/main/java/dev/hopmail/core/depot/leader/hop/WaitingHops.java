@@ -21,7 +21,9 @@ final class WaitingHops<A> {
         /** Apart, or one large agent would hold up the small ones. */
         BULKY_CREDIT,
         MEMORY,
-        HOME
+        HOME,
+        /** A newer map, which has its host. */
+        MAP
     }
 
     /** What a hop waits for, and from which group. */
