@@ -1,5 +1,6 @@
 package dev.hopmail.core.client;
 
+import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
@@ -154,6 +155,9 @@ public final class ClientNode implements Node, Client {
 
     /** Calls a group's leader. */
     public CompletableFuture<Answer> call(int group, Request request) {
+        if (request instanceof RosterRequest.Change change) {
+            return submit(() -> new RosterOrder(calls, change, env.random().nextLong()).give());
+        }
         return submit(() -> calls.start(calls.to(new Attempt.Leader(group), request)));
     }
 
@@ -179,7 +183,9 @@ public final class ClientNode implements Node, Client {
 
     /** Operators' latest actions, oldest first. */
     public CompletableFuture<List<AuditEntry>> audit() {
-        return topology()
+        // By the roster's map, since a supervisor's may lack a depot.
+        return call(ClusterMap.ROSTER, new RosterRequest.ReadMap())
+                .thenApply(answer -> new Topology(((ServerAnswer.CurrentMap) answer).map()))
                 .thenCompose(topology -> gather(Stream.concat(Stream.of(ClusterMap.ROSTER), topology.depots().stream())
                         .map(group -> call(group, new ServerRequest.GetAudit())
                                 .thenApply(answer -> ((ServerAnswer.Audit) answer).entries()))))

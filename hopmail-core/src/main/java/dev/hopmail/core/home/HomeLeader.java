@@ -1,5 +1,6 @@
 package dev.hopmail.core.home;
 
+import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
@@ -61,7 +62,8 @@ final class HomeLeader {
             Map<String, HomeItem.Name> names,
             Set<HomeItem.Denied> denied,
             Outbound outbound,
-            LongSupplier floor) {
+            LongSupplier floor,
+            MapCheck mapCheck) {
         this.context = context;
         this.names = names;
         this.denied = denied;
@@ -70,7 +72,7 @@ final class HomeLeader {
         this.desk = new Desk(context);
         this.forwarding = new Forwarding(context, _ -> {});
         this.shipper = new Shipper(context, outbound, id -> context.proposeLazily(new HomeRecord.Landed(id)));
-        this.births = new Births(context, names, denied, shipper);
+        this.births = new Births(context, names, denied, shipper, mapCheck);
     }
 
     void call(Link link, long id, Identity caller, Request request) {
@@ -139,24 +141,30 @@ final class HomeLeader {
         } else if (envelope.body() instanceof Body.Bar bar) {
             barUnborn(envelope, bar);
         } else if (envelope.body() instanceof Body.Query query) {
-            context.confirm(() -> {
-                if (names.containsKey(envelope.to())) {
-                    route(envelope);
-                } else {
-                    desk.refuse(query.ticket(), Problem.UNKNOWN_AGENT, "no agent is named " + envelope.to());
-                }
-            });
+            ifStillUnborn(
+                    envelope,
+                    () -> desk.refuse(query.ticket(), Problem.UNKNOWN_AGENT, "no agent is named " + envelope.to()));
         }
     }
 
-    /** Answers from committed state alone, which even a deposed leader may: whoever takes the name later gets this floor. */
+    private void ifStillUnborn(Envelope envelope, Runnable answer) {
+        context.confirm(() -> {
+            if (names.containsKey(envelope.to())) {
+                route(envelope);
+            } else {
+                answer.run();
+            }
+        });
+    }
+
+    /** Whoever takes the name later gets this floor. A deposed leader may not know that it is taken, and the mail saved. */
     private void barUnborn(Envelope envelope, Body.Bar bar) {
         List<HomeItem.Denied> creations = bar.creations().stream()
                 .map(seq -> new HomeItem.Denied(envelope.to(), bar.sender(), seq))
                 .filter(creation -> !denied.contains(creation))
                 .toList();
         if (creations.isEmpty() && floor.getAsLong() >= bar.through()) {
-            barredWhole(envelope, bar);
+            ifStillUnborn(envelope, () -> barredWhole(envelope, bar));
         } else {
             creations.forEach(creation -> context.propose(new HomeRecord.Deny(creation)));
             context.propose(new HomeRecord.RaiseFloor(bar.through()));
@@ -169,8 +177,14 @@ final class HomeLeader {
     }
 
     private void spawn(Envelope envelope, Body.Mail mail, Spawn spawn) {
+        if (mail.prev() != Lanes.NONE && !names.containsKey(envelope.to())) {
+            // No copy can fare better: the letters before it leave their outbox only once the name is taken, or with it.
+            respond(envelope, mail, Body.Verdict.OVERTAKES);
+            return;
+        }
+        // In the parcel, the creation's message is ahead of anyone else's.
         Newborn wish =
-                new Newborn(envelope.to(), spawn.type(), spawn.host(), mail.sender(), null, firstLetters(mail, spawn));
+                new Newborn(envelope.to(), spawn.type(), spawn.host(), mail.sender(), null, List.of(mail.letter()));
         births.create(
                 wish,
                 mail.letter().seq(),
@@ -183,24 +197,6 @@ final class HomeLeader {
                             case NAME_TAKEN -> Body.Verdict.NAME_TAKEN;
                             default -> Body.Verdict.BAD_SPAWN;
                         }));
-    }
-
-    /**
-     * In the parcel, the creation's message is ahead of anyone else's. The lane will count all of its sender's older
-     * letters as saved, so it goes there only with them. Their numbers stay in order, and their contents move up.
-     */
-    private static List<Entry.Letter> firstLetters(Body.Mail mail, Spawn spawn) {
-        if (mail.prev() != Lanes.NONE && spawn.waiting().isEmpty()) {
-            return List.of();
-        }
-        List<Entry.Letter> letters = new ArrayList<>();
-        Entry.Letter next = mail.letter();
-        for (Entry.Letter older : spawn.waiting()) {
-            letters.add(new Entry.Letter(older.sender(), older.seq(), next.sentMicros(), next.content()));
-            next = older;
-        }
-        letters.add(new Entry.Letter(next.sender(), mail.letter().seq(), next.sentMicros(), next.content()));
-        return letters;
     }
 
     private void forward(Envelope envelope, HomeItem.Name name) {

@@ -387,6 +387,13 @@ final class Leader implements Role {
     }
 
     @Override
+    public List<String> unheard() {
+        return log.roll().voters().stream()
+                .filter(voter -> heard(voter, replica.tuning.silenceMillis()) == Word.NONE)
+                .toList();
+    }
+
+    @Override
     public void end() {
         peers.values().forEach(Peer::end);
         confirmations.clear();

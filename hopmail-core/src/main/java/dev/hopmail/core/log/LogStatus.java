@@ -10,6 +10,7 @@ import java.util.List;
  * @param appendedBytes since the member started
  * @param waitingFor why the group cannot commit, naming the members, or empty
  * @param knownLoss why this unverified member is known to lack what it may have promised, or empty
+ * @param unheard the voters that a leader has not heard lately
  */
 public record LogStatus(
         long term,
@@ -22,4 +23,5 @@ public record LogStatus(
         long appliedIndex,
         long appendedBytes,
         String waitingFor,
-        String knownLoss) {}
+        String knownLoss,
+        List<String> unheard) {}

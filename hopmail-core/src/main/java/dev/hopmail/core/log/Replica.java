@@ -207,6 +207,7 @@ final class Replica {
                 applier.applied(),
                 log.appendedBytes(),
                 fault.isEmpty() ? role.waitingFor() : self + " has stopped until its disk works again: " + fault,
-                knownLoss());
+                knownLoss(),
+                role.unheard());
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.log;
 
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,11 @@ sealed interface Role permits Follower, Candidate, Leader {
 
     /** As {@link LogStatus#waitingFor}. */
     String waitingFor();
+
+    /** As {@link LogStatus#unheard}. */
+    default List<String> unheard() {
+        return List.of();
+    }
 
     default void flush() {}
 

@@ -166,11 +166,11 @@ public final class Mailbox {
         count(agent, address, -1);
     }
 
-    /** Drops its messages and returned mail. Word of hops and effects stays, since no agent could go on without it. */
-    public void purge() {
+    /** Drops its messages, and if asked its returned mail. Word of hops and effects stays, since no agent could go on without it. */
+    public void purge(boolean returnedToo) {
         int before = NONE;
         for (StoredEntry entry : entries().toList()) {
-            if (entry.isLetter() || entry.toEntry() instanceof Entry.Returned) {
+            if (entry.isLetter() || (returnedToo && entry.toEntry() instanceof Entry.Returned)) {
                 unlink(agent, before, entry.address);
                 release(entry);
                 agent.taken++;

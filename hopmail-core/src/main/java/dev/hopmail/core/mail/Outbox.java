@@ -138,6 +138,14 @@ public final class Outbox {
         }
     }
 
+    /** Tells that receiver's creations, if they were issued after that number, where the letters of their turn end. */
+    public void endTurn(String receiver, long issuedBefore) {
+        ReceiverQueue queue = queueFor(receiver);
+        if (queue != null) {
+            queue.endTurn(issuedBefore, agent.issued);
+        }
+    }
+
     /** The letter for which {@link #add} has just said yes. */
     public StoredEntry newestListed() {
         return newestListed(agent);

@@ -144,7 +144,7 @@ public final class ReceiverQueue {
     }
 
     /** Tells the creations with numbers above {@code after} where the letters of their turn end. */
-    public void endTurn(long after, long last) {
+    void endTurn(long after, long last) {
         if (spawns != null) {
             spawns.replaceAll((seq, spawn) -> seq > after ? spawn.endingTurnAt(last) : spawn);
         }

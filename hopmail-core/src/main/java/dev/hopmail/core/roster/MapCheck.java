@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MapCheck {
     private static final Duration PATIENCE = Duration.ofSeconds(2);
+    /** A supervisor drops a call while it is looking for the roster's leader. */
+    private static final long REPEAT_NANOS = 250_000_000;
+
     private static final int MOST_WAITING = 10_000;
 
     private static final class Question {
@@ -36,7 +39,9 @@ public final class MapCheck {
     private final ArrayDeque<Question> waiting = new ArrayDeque<>();
     private @Nullable SupervisorCaller caller;
     private final List<String> servers = new ArrayList<>();
+    private long calls;
     private boolean calling;
+    private long calledNanos;
 
     public MapCheck(GroupContext<?> context) {
         this.context = context;
@@ -62,7 +67,8 @@ public final class MapCheck {
             }
             waiting.remove().then.accept(current);
         }
-        if (!calling && !waiting.isEmpty() && waiting.getLast().version == Long.MAX_VALUE) {
+        boolean mayCall = !calling || now - calledNanos > REPEAT_NANOS;
+        if (mayCall && !waiting.isEmpty() && waiting.getLast().version == Long.MAX_VALUE) {
             call(List.copyOf(waiting));
         }
     }
@@ -79,8 +85,10 @@ public final class MapCheck {
         servers.clear();
         servers.add(own.address());
         calling = true;
+        calledNanos = context.env().nanos();
+        long call = ++calls;
         var _ = caller.call(new SupervisorRequest.ReadVersion(), PATIENCE).whenComplete((answer, _) -> {
-            calling = false;
+            calling &= call != calls;
             if (answer instanceof RosterAnswer.Version(long version)) {
                 served.forEach(question -> question.version = Math.min(question.version, version));
             }

@@ -88,7 +88,7 @@ final class ClusterRoutes {
                 .filter(ClusterMap.Host::draining)
                 .map(ClusterMap.Host::name)
                 .toList();
-        DrainProgress progress = operator(call).status().drainProgress(hosts);
+        DrainProgress progress = operator(call).drainProgress(hosts);
         boolean safe = !hosts.isEmpty() && progress.empty() == hosts.size();
         call.answer(new Draining(hosts.size(), progress.empty(), progress.agents(), progress.parked(), safe));
     }

@@ -57,7 +57,7 @@ public final class SyntheticFleet {
         List<MemberStatus> members = new ArrayList<>();
         for (ClusterMap.Group group : topology.map().groups()) {
             String leader = group.members().getFirst();
-            LogStatus log = new LogStatus(1, leader, true, group.members(), List.of(), 1, 9, 9, 0, "", "");
+            LogStatus log = new LogStatus(1, leader, true, group.members(), List.of(), 1, 9, 9, 0, "", "", List.of());
             for (String server : group.members()) {
                 boolean busy = server.equals(leader) && group.kind() == ClusterMap.Kind.DEPOT;
                 Map<String, Long> counters = busy
@@ -75,7 +75,7 @@ public final class SyntheticFleet {
         Random random = new Random(id + Math.round(seconds) * DEPOTS);
         List<DepotStatus.HostStatus> hosts = topology.district(id).stream()
                 .map(host -> new DepotStatus.HostStatus(
-                        host.name(), !host.name().matches(".*[05]77|host-77"), 15 + random.nextInt(51), 0, 0))
+                        host.name(), !host.name().matches(".*[05]77|host-77"), host.draining(), 15 + random.nextInt(51), 0, 0))
                 .toList();
         Histogram micros = new Histogram(2);
         micros.recordValueWithCount(10_000, (long) (10_000 * seconds));

@@ -55,8 +55,41 @@ public final class Operator {
 
     /** Works while the roster or any other group is stalled. */
     public ClusterStatus status() {
-        ClusterMap map = await(client.topology()).map();
+        ClusterStatus status = status(await(client.topology()).map());
+        return findsNewerMap(status) ? status(await(client.topology()).map()) : status;
+    }
+
+    private ClusterStatus status(ClusterMap map) {
         return status(map, client.status(map));
+    }
+
+    /**
+     * Whether the roster has a newer map than that status was made by, which the client then has too. A roster that is
+     * stalled is not asked, and the status shows it.
+     */
+    public boolean findsNewerMap(ClusterStatus status) {
+        if (status.groups().stream().anyMatch(group -> group.id() == ClusterMap.ROSTER && group.stalled())) {
+            return false;
+        }
+        return await(client.call(ClusterMap.ROSTER, new SupervisorRequest.ReadVersion())
+                .thenCompose(answer -> ((RosterAnswer.Version) answer).version() > status.version()
+                        ? client.call(ClusterMap.ROSTER, new RosterRequest.ReadMap()).thenApply(_ -> true)
+                        : CompletableFuture.completedFuture(false))
+                .exceptionally(_ -> false));
+    }
+
+    /** Only the roster can say that a host does not exist. */
+    public void requireHost(String name) {
+        if (await(client.topology()).host(name) == null && new Topology(map()).host(name) == null) {
+            throw new HopmailException(Problem.UNKNOWN_HOST, "no host is named " + name);
+        }
+    }
+
+    /** By the roster's map. Hosts that have been removed are left out. */
+    public DrainProgress drainProgress(List<String> hosts) {
+        Topology current = new Topology(map());
+        return status(current.map())
+                .drainProgress(hosts.stream().filter(host -> !current.removedHost(host)).toList());
     }
 
     /** As {@link #status}, but it gives an election a few seconds to end, so that a change of leader is not taken for a stall. */
@@ -120,12 +153,11 @@ public final class Operator {
     }
 
     public DrainProgress awaitDrained(List<String> hosts, Duration timeout, Consumer<DrainProgress> progress) {
-        // A depot may hear of the drain a moment after the supervisor that answered, so one empty reading is not
-        // enough.
+        // An agent may be on its way from a depot that heard of the drain later, so one empty reading is not enough.
         AtomicInteger emptyReadings = new AtomicInteger();
         return poll(
                 timeout,
-                () -> status().drainProgress(hosts),
+                () -> drainProgress(hosts),
                 now -> {
                     progress.accept(now);
                     return emptyReadings.updateAndGet(count -> now.done() ? count + 1 : 0) >= 2;
@@ -177,7 +209,16 @@ public final class Operator {
 
     /** Removes hosts that have been drained. */
     public void removeHosts(List<String> hosts) {
-        DrainProgress progress = status().drainProgress(hosts);
+        hosts.stream()
+                .filter(Predicate.not(new Topology(map())::removedHost))
+                .forEach(this::requireHost);
+        DrainProgress progress = drainProgress(hosts);
+        // A depot hears of a drain a moment after the roster has answered it.
+        long deadline = System.nanoTime() + ELECTION.toNanos();
+        while (!progress.done() && progress.agents() == 0 && System.nanoTime() - deadline < 0) {
+            LockSupport.parkNanos(POLL.toNanos());
+            progress = drainProgress(hosts);
+        }
         if (!progress.done()) {
             throw new HopmailException(
                     Problem.CONFLICT,

@@ -27,7 +27,12 @@ class OldMapTest {
 
     /** No server hears of a change to the map, until the returned action is run. */
     private Runnable freezeMaps() {
-        return rig.drop(frame -> frame instanceof RosterFrame.Pulse pulse && pulse.map() != null);
+        Runnable mend = rig.drop(frame -> frame instanceof RosterFrame.Pulse pulse && pulse.map() != null);
+        return () -> {
+            mend.run();
+            // Any change has the map sent again at once.
+            roster.ask(new RosterRequest.Revoke("client:nobody"));
+        };
     }
 
     private Runnable freezeMapOf(SimMachine server) {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader;
 
+import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
@@ -124,7 +125,8 @@ public final class DepotLeader implements DepotEvents {
             Lookahead lookahead,
             Uplinks uplinks,
             Hints hints,
-            Distributions distributions) {
+            Distributions distributions,
+            MapCheck mapCheck) {
         this.context = context;
         this.state = state;
         this.uplinks = uplinks;
@@ -144,13 +146,13 @@ public final class DepotLeader implements DepotEvents {
         windDown = new WindDown(context, hosts, admission);
         shipper = new Shipper(context, state.outbound, id -> context.proposeLazily(new DepotRecord.Landed(id)));
         reports = new Reports(context, state);
-        departures = new Departures(context, hosts, reports, shipper);
+        departures = new Departures(context, hosts, reports, shipper, mapCheck);
         rescue = new Rescue(context, uplinks, hosts, departures, shipper);
         releases = new Releases(context, departures::goBack);
-        inquiries = new Inquiries(context, router, desk, departures, memory, copies);
+        inquiries = new Inquiries(context, router, desk, departures, memory, copies, mapCheck);
         sweeper = new Sweeper(context, state, mailroom, reports::retired);
         alertEvents = new AlertEvents(context);
-        recalls = new Recalls(context, router);
+        recalls = new Recalls(context, router, inquiries::review);
         rounds = new AgentScan(context.env(), state);
         revokedLanes = new RevokedLanes(context, rounds);
     }

@@ -32,7 +32,7 @@ public final class ClientRules {
         this.effects = effects;
     }
 
-    /** The answer, or null for a move or a retry that has yet to happen. */
+    /** The answer, or null for a move, a retry or a recall that has yet to happen. */
     @Nullable
     Answer apply(Resident agent, Body.Query query) {
         return switch (query.op()) {
@@ -143,7 +143,10 @@ public final class ClientRules {
             rules.state.audit(new AuditEntry(rules.micros, operator, action, agent.name, detail));
             rules.endIfDrained(agent);
         }
-        return command.verb() == AgentRequest.Verb.MOVE || command.verb() == AgentRequest.Verb.RETRY ? null : DONE;
+        return switch (command.verb()) {
+            case MOVE, RETRY, RECALL, DISCARD -> null;
+            default -> DONE;
+        };
     }
 
     /** Whether another order, such as a script's retry or a second tab's, has done this very thing. */
@@ -264,7 +267,7 @@ public final class ClientRules {
                 if (!agent.health.isPaused()) {
                     return agent.name + " is running; pause it first, and look at what would be dropped";
                 }
-                agent.mailbox().purge();
+                agent.mailbox().purge(rules.format < 4);
                 agent.outside.values().forEach(OutsideLane::skipAllWaiting);
             }
             case RETIRE -> {

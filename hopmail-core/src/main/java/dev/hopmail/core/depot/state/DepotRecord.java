@@ -47,7 +47,11 @@ public sealed interface DepotRecord {
             Arrival.Cause cause,
             int chain,
             @Since(3) boolean evensOut)
-            implements DepotRecord {}
+            implements DepotRecord {
+        Depart diverted() {
+            return new Depart(agent, incarnation, depot, host, Arrival.Cause.DIVERTED, chain, evensOut);
+        }
+    }
 
     @Tag(7)
     record FailHop(String agent, long incarnation, HopFailure failure) implements DepotRecord {}

@@ -23,11 +23,12 @@ final class HopRules {
         this.depot = depot;
     }
 
-    void depart(DepotRecord.Depart depart) {
-        Resident agent = state.edit(depart.agent(), depart.incarnation());
+    void depart(DepotRecord.Depart proposed) {
+        Resident agent = state.edit(proposed.agent(), proposed.incarnation());
         if (agent == null || agent.ended) {
             return;
         }
+        DepotRecord.Depart depart = diverts(agent, proposed) ? proposed.diverted() : proposed;
         boolean outdated = depart.evensOut() && !Binding.freeToReturn(agent, depart.host());
         if (outdated
                 || !(depart.cause() == Arrival.Cause.HOPPED
@@ -54,6 +55,16 @@ final class HopRules {
         state.pointers.put(
                 agent.name, new DepotItem.Pointer(agent.name, next, rules.micros, state.outbound.departures()));
         rules.events.departed(agent, from, depart, parcel);
+    }
+
+    /** Only now is it known whether the agent ran on the host that it hopped to. Before format 4 the leader guessed. */
+    private boolean diverts(Resident agent, DepotRecord.Depart depart) {
+        return rules.format >= 4
+                && depart.cause() != Arrival.Cause.HOPPED
+                && !depart.evensOut()
+                && !agent.staying
+                && agent.arrival != null
+                && agent.arrival.cause() == Arrival.Cause.HOPPED;
     }
 
     /** Turns that were in flight when the hop was decided may have recorded effects that it would strand. */

@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.state;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.Undeliverable;
@@ -110,6 +112,8 @@ final class TurnRules {
         byte[] bytes = window.bytes;
         StoredMemory memory = agent.memory();
         Payload reply = null;
+        long issuedBefore = agent.outbox().issued();
+        Set<String> created = Set.of();
         for (int i = 0; i < turn.actionCount; i++) {
             ParsedAction action = turn.action(i);
             switch (action.kind()) {
@@ -123,11 +127,18 @@ final class TurnRules {
                 case OTHER -> {
                     Action decoded = window.decode(action);
                     reply = perform(agent, decoded, reply);
+                    if (rules.format >= 4 && decoded instanceof Action.Send send && send.spawn() != null) {
+                        created = created.isEmpty() ? new HashSet<>() : created;
+                        created.add(send.receiver());
+                    }
                     if (decoded instanceof Action.Hop && i == turn.actionCount - 1) {
                         HopRequestRules.asked(rules, agent, turn.inputKind());
                     }
                 }
             }
+        }
+        for (String name : created) {
+            agent.outbox().endTurn(name, issuedBefore);
         }
         return reply;
     }
@@ -178,7 +189,7 @@ final class TurnRules {
         return reply;
     }
 
-    /** A creation carries the letters that wait before it, or its message would not be its agent's first. */
+    /** The home refuses a creation behind any waiting mail. Behind a backlog, it need not be asked. */
     private static boolean cannotBeFirst(Resident agent, Action.Send send) {
         ReceiverQueue queue = send.spawn() == null ? null : agent.outbox().queueFor(send.receiver());
         return queue != null && queue.backlogged();

@@ -174,7 +174,7 @@ public final class Rescue {
             return parkOrSendOn(agent, session);
         }
         ClusterMap.Host host = destinations.choose(agent, session.down);
-        return host == null ? null : destinations.send(agent, host, cause(agent, session));
+        return host == null ? null : destinations.send(agent, host, cause(session));
     }
 
     /** False of an agent that stays where it is, and need not be parked or has been. */
@@ -190,7 +190,7 @@ public final class Rescue {
     private Destinations.@Nullable Move parkOrSendOn(Resident agent, HostSession session) {
         ClusterMap.Host next = context.topology().host(Binding.destination(agent));
         if (next != null && departures.obstacle(next) == null && departures.hasCredit(agent, next)) {
-            return destinations.send(agent, next, session.down ? Arrival.Cause.RECOVERED : Arrival.Cause.DRAINED);
+            return destinations.send(agent, next, cause(session));
         }
         return hosts.parking().park(agent, session) ? () -> agent.attachment == 0 : null;
     }
@@ -199,10 +199,8 @@ public final class Rescue {
         return agent.arrival != null && agent.arrival.cause() == Arrival.Cause.HOPPED;
     }
 
-    private static Arrival.Cause cause(Resident agent, HostSession session) {
-        if (justHopped(agent)) {
-            return Arrival.Cause.DIVERTED;
-        }
+    /** It becomes a diversion, as it is applied, for an agent that has yet to run where it hopped to. */
+    private static Arrival.Cause cause(HostSession session) {
         return session.down ? Arrival.Cause.RECOVERED : Arrival.Cause.DRAINED;
     }
 }

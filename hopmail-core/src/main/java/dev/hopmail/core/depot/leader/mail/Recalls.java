@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.mail;
 
+import java.util.function.Consumer;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
@@ -26,9 +27,12 @@ public final class Recalls {
 
     private final GroupContext<DepotRecord> context;
     private final Router router;
+    private final Consumer<Resident> answerWaiters;
     private final Map<Resident, Round> rounds = new LinkedHashMap<>();
 
-    public Recalls(GroupContext<DepotRecord> context, Router router) {
+    /** {@code answerWaiters} is given each sender with recalled mail on every tick, until after the last has gone. */
+    public Recalls(GroupContext<DepotRecord> context, Router router, Consumer<Resident> answerWaiters) {
+        this.answerWaiters = answerWaiters;
         this.context = context;
         this.router = router;
     }
@@ -46,6 +50,7 @@ public final class Recalls {
             return;
         }
         long now = context.env().nanos();
+        rounds.keySet().stream().filter(sender -> sender.session != null).toList().forEach(answerWaiters);
         rounds.entrySet().removeIf(each -> !refill(each.getKey(), each.getValue(), now));
         int budget = REQUESTS_PER_TICK;
         for (Map.Entry<Resident, Round> each : List.copyOf(rounds.entrySet())) {

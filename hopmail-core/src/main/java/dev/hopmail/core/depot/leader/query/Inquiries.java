@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.query;
 
+import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.client.Location;
 import dev.hopmail.client.OpenLane;
 import dev.hopmail.client.Problem;
@@ -42,6 +43,7 @@ public final class Inquiries {
     private final MemoryGuard memory;
     private final StateCopies copies;
     private final Departures departures;
+    private final MapCheck mapCheck;
 
     public Inquiries(
             GroupContext<DepotRecord> context,
@@ -49,7 +51,9 @@ public final class Inquiries {
             Desk desk,
             Departures departures,
             MemoryGuard memory,
-            StateCopies copies) {
+            StateCopies copies,
+            MapCheck mapCheck) {
+        this.mapCheck = mapCheck;
         this.copies = copies;
         this.memory = memory;
         this.context = context;
@@ -59,6 +63,29 @@ public final class Inquiries {
     }
 
     public void take(Resident agent, Envelope envelope, Body.Query query) {
+        if (!(query.op() instanceof AgentRequest.Command move && mapMayMislead(agent, move))) {
+            judge(agent, envelope, query);
+            return;
+        }
+        mapCheck.ask(current -> {
+            if (agent.session == null) {
+                router.route(envelope);
+            } else if (current || !mapMayMislead(agent, move)) {
+                judge(agent, envelope, query);
+            } else {
+                String why = "cannot move to " + move.argument() + ": " + departures.unconfirmed(move.argument());
+                answer(agent, envelope, new ServerAnswer.Refused(Problem.CONFLICT, why));
+            }
+        });
+    }
+
+    private boolean mapMayMislead(Resident agent, AgentRequest.Command order) {
+        return order.verb() == AgentRequest.Verb.MOVE
+                && !agent.orders.contains(order.token())
+                && departures.mapMayMislead(order.argument());
+    }
+
+    private void judge(Resident agent, Envelope envelope, Body.Query query) {
         Answer refusal = refusal(agent, query.op());
         if (refusal != null) {
             answer(agent, envelope, refusal);
@@ -197,7 +224,11 @@ public final class Inquiries {
             case AgentRequest.AwaitReply await -> reply(agent, await);
             case AgentRequest.ReadFailure read -> Diagnoses.failure(agent, read.id());
             case AgentRequest.Command order ->
-                order.verb() == AgentRequest.Verb.RETRY ? retried(agent) : moved(agent, order.argument());
+                switch (order.verb()) {
+                    case RETRY -> retried(agent);
+                    case RECALL, DISCARD -> agent.outbox().awaitsRecall(order.argument()) ? null : new ServerAnswer.Done();
+                    default -> moved(agent, order.argument());
+                };
             case AgentRequest.Open _, AgentRequest.Numbered _, AgentRequest.Close _ ->
                 throw new IllegalStateException("these never wait: " + waiter.query());
         };

@@ -1,0 +1,101 @@
+package dev.hopmail.runtime.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.ServerAnswer.MemberStatus;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.LogStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ClusterStatusTest {
+    private static final List<String> SERVERS = List.of("a", "b", "c");
+    private static final ClusterMap MAP = new ClusterMap(
+            "grid",
+            2,
+            SERVERS.stream()
+                    .map(name -> new ClusterMap.Server(name, name + ":7400", "north", name))
+                    .toList(),
+            List.of(new ClusterMap.Group(1, ClusterMap.Kind.DEPOT, SERVERS)),
+            List.of(new ClusterMap.Host("host", "north", "edge", 1, true)),
+            List.of(),
+            0);
+
+    private static MemberStatus leader(boolean knowsOfDrain, String... unheard) {
+        List<DepotStatus.HostStatus> hosts = List.of(new DepotStatus.HostStatus("host", true, knowsOfDrain, 0, 0, 0));
+        DepotStatus depot = new DepotStatus(hosts, 0, 0, 0, 0, 0, 0, 0, List.of(), new byte[0], Map.of(), List.of());
+        return new MemberStatus(1, "a", true, log(1, "a", "", unheard), Map.of(), 0, depot);
+    }
+
+    private static MemberStatus follower(String name, long term, String leader, String waitingFor) {
+        return new MemberStatus(1, name, false, log(term, leader, waitingFor), Map.of(), 0, null);
+    }
+
+    private static MemberStatus follower(String name) {
+        return follower(name, 1, "a", "");
+    }
+
+    private static LogStatus log(long term, String leader, String waitingFor, String... unheard) {
+        return new LogStatus(term, leader, true, SERVERS, List.of(), 1, 9, 9, 0, waitingFor, "", List.of(unheard));
+    }
+
+    private static ClusterStatus status(MemberStatus... accounts) {
+        return ClusterStatus.of(MAP, List.of(accounts), Set.of());
+    }
+
+    private static boolean safe(MemberStatus... accounts) {
+        return status(accounts).drainProgress(List.of("host")).done();
+    }
+
+    private static void assertOut(ClusterStatus status, String why) {
+        assertThat(status.healthy()).isFalse();
+        assertThat(status.unwell()).hasSize(1);
+        assertThat(status.alerts()).singleElement().satisfies(alert -> {
+            assertThat(alert.subject()).isEqualTo("c");
+            assertThat(alert.detail()).contains(why);
+        });
+    }
+
+    @Test
+    void membersThatFollowTheirLeaderAreHealthy() {
+        assertThat(status(leader(true), follower("b"), follower("c")).healthy()).isTrue();
+    }
+
+    @Test
+    void aMemberWhoseDiskFailsIsOutAndSaysWhy() {
+        assertOut(status(leader(true), follower("b"), follower("c", 1, "a", "its disk fails")), "its disk fails");
+    }
+
+    @Test
+    void aMemberThatHearsNoLeaderIsOut() {
+        assertOut(status(leader(true), follower("b"), follower("c", 1, "", "")), "does not follow a");
+    }
+
+    @Test
+    void aMemberThatItsLeaderDoesNotHearIsOut() {
+        assertOut(status(leader(true, "c"), follower("b"), follower("c")), "a does not hear it");
+    }
+
+    @Test
+    void aHostIsSafeToSwitchOffOnlyOnceItsDepotKnowsOfTheDrain() {
+        assertThat(safe(leader(false), follower("b"), follower("c"))).isFalse();
+        assertThat(safe(leader(true), follower("b"))).isTrue();
+    }
+
+    @Test
+    void aLeaderThatMayBeDeposedCallsNoHostSafe() {
+        assertThat(safe(leader(true))).isFalse();
+        assertThat(safe(leader(true), follower("c", 2, "b", ""))).isFalse();
+    }
+
+    @Test
+    void aHostThatTheMapLacksIsNotSafe() {
+        assertThat(status(leader(true), follower("b"))
+                        .drainProgress(List.of("newer"))
+                        .done())
+                .isFalse();
+    }
+}
