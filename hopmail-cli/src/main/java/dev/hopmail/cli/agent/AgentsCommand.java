@@ -1,12 +1,10 @@
 package dev.hopmail.cli.agent;
 
-import dev.hopmail.runtime.operate.Operator;
 import dev.hopmail.cli.Table;
 import dev.hopmail.client.AgentInfo;
-import dev.hopmail.client.HopmailException;
-import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.runtime.operate.Operator;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

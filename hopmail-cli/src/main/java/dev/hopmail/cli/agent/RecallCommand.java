@@ -17,8 +17,6 @@ public final class RecallCommand extends AgentCommand {
     @Override
     protected void run(ClientNode client) {
         client.recall(agent, receiver, discard).join();
-        done(
-                "recalling",
-                "Mail that its receivers had not saved has been " + (discard ? "dropped" : "returned") + ".");
+        done("recalling", "Mail that its receivers had not saved has been " + (discard ? "dropped" : "returned") + ".");
     }
 }

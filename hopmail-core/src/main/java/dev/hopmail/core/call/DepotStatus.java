@@ -31,7 +31,8 @@ public record DepotStatus(
      * @param draining the leader knows of its drain, and all that it decided before has been applied
      * @param agents without those that are parked
      */
-    public record HostStatus(String name, boolean up, boolean draining, int agents, int parked, long clockOffsetMicros) {}
+    public record HostStatus(
+            String name, boolean up, boolean draining, int agents, int parked, long clockOffsetMicros) {}
 
     /**
      * Something that needs an operator.

@@ -1,6 +1,5 @@
 package dev.hopmail.core.client;
 
-import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
@@ -30,6 +29,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
+import dev.hopmail.core.roster.RosterRequest;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot;
 
-import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.codec.In;
@@ -22,6 +21,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.route.RouteFrame;
@@ -96,7 +96,8 @@ public final class Depot implements Service<DepotRecord> {
 
     @Override
     public void lead() {
-        leader = new DepotLeader(context, machine.rules.state, machine.lookahead, uplinks, hints, distributions, mapCheck);
+        leader = new DepotLeader(
+                context, machine.rules.state, machine.lookahead, uplinks, hints, distributions, mapCheck);
         machine.rules.events = leader;
         leader.start();
     }

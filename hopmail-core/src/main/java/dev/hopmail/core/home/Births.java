@@ -1,6 +1,5 @@
 package dev.hopmail.core.home;
 
-import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Problem;
@@ -9,6 +8,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Shipper;
+import dev.hopmail.core.roster.MapCheck;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,6 +1,5 @@
 package dev.hopmail.core.home;
 
-import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.Request;
@@ -14,6 +13,7 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.hopmail.core.home;
 
-import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
@@ -11,7 +10,6 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.node.Frame;
@@ -22,6 +20,7 @@ import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.parcel.Shipper;
+import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.Envelope;
@@ -30,7 +29,6 @@ import dev.hopmail.core.route.Holding;
 import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.route.Ticket;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -178,7 +176,8 @@ final class HomeLeader {
 
     private void spawn(Envelope envelope, Body.Mail mail, Spawn spawn) {
         if (mail.prev() != Lanes.NONE && !names.containsKey(envelope.to())) {
-            // No copy can fare better: the letters before it leave their outbox only once the name is taken, or with it.
+            // No copy can fare better: the letters before it leave their outbox only once the name is taken, or with
+            // it.
             respond(envelope, mail, Body.Verdict.OVERTAKES);
             return;
         }

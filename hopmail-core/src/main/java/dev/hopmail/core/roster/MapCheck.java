@@ -2,13 +2,13 @@ package dev.hopmail.core.roster;
 
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.cluster.ClusterMap;
-import java.util.ArrayList;
-import java.util.List;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.hopmail.core.roster;
 
-import dev.hopmail.client.Problem;
 import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.codec.Tag;
 import java.util.List;

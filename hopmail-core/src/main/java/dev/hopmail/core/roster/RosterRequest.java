@@ -81,7 +81,8 @@ public sealed interface RosterRequest extends Request {
      * @param dropTypes allows it to lack types of the active bundle
      */
     @Tag(58)
-    record Deploy(String sha256, int bytes, String name, List<String> agentTypes, boolean dropTypes) implements Change {}
+    record Deploy(String sha256, int bytes, String name, List<String> agentTypes, boolean dropTypes)
+            implements Change {}
 
     /** Makes a stored version active, or none for 0. Answered with {@link RosterAnswer.Bundles}. */
     @Tag(59)

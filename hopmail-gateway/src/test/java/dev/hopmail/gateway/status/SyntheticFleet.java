@@ -75,7 +75,12 @@ public final class SyntheticFleet {
         Random random = new Random(id + Math.round(seconds) * DEPOTS);
         List<DepotStatus.HostStatus> hosts = topology.district(id).stream()
                 .map(host -> new DepotStatus.HostStatus(
-                        host.name(), !host.name().matches(".*[05]77|host-77"), host.draining(), 15 + random.nextInt(51), 0, 0))
+                        host.name(),
+                        !host.name().matches(".*[05]77|host-77"),
+                        host.draining(),
+                        15 + random.nextInt(51),
+                        0,
+                        0))
                 .toList();
         Histogram micros = new Histogram(2);
         micros.recordValueWithCount(10_000, (long) (10_000 * seconds));

@@ -1,6 +1,5 @@
 package dev.hopmail.runtime.operate;
 
-import java.util.TreeMap;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,8 @@ public record ClusterStatus(
 
         /** Whether all that it lacks may be a leader that each member has heard of. */
         public boolean electing() {
-            return !healthy() && members.values().stream().allMatch(state -> state == State.OK || state == State.BEHIND);
+            return !healthy()
+                    && members.values().stream().allMatch(state -> state == State.OK || state == State.BEHIND);
         }
 
         /** What is wrong with it, in a line. */
@@ -233,7 +234,8 @@ public record ClusterStatus(
         if (!member.log().verified()) {
             return State.UNVERIFIED;
         }
-        boolean lags = leader != null && leader.log().appliedIndex() - member.log().appliedIndex() > LAG_ENTRIES;
+        boolean lags =
+                leader != null && leader.log().appliedIndex() - member.log().appliedIndex() > LAG_ENTRIES;
         return lags || !whyOut(member, leader).isEmpty() ? State.BEHIND : State.OK;
     }
 

@@ -73,7 +73,8 @@ public final class Operator {
         }
         return await(client.call(ClusterMap.ROSTER, new SupervisorRequest.ReadVersion())
                 .thenCompose(answer -> ((RosterAnswer.Version) answer).version() > status.version()
-                        ? client.call(ClusterMap.ROSTER, new RosterRequest.ReadMap()).thenApply(_ -> true)
+                        ? client.call(ClusterMap.ROSTER, new RosterRequest.ReadMap())
+                                .thenApply(_ -> true)
                         : CompletableFuture.completedFuture(false))
                 .exceptionally(_ -> false));
     }
@@ -89,7 +90,9 @@ public final class Operator {
     public DrainProgress drainProgress(List<String> hosts) {
         Topology current = new Topology(map());
         return status(current.map())
-                .drainProgress(hosts.stream().filter(host -> !current.removedHost(host)).toList());
+                .drainProgress(hosts.stream()
+                        .filter(host -> !current.removedHost(host))
+                        .toList());
     }
 
     /** As {@link #status}, but it gives an election a few seconds to end, so that a change of leader is not taken for a stall. */
@@ -209,9 +212,7 @@ public final class Operator {
 
     /** Removes hosts that have been drained. */
     public void removeHosts(List<String> hosts) {
-        hosts.stream()
-                .filter(Predicate.not(new Topology(map())::removedHost))
-                .forEach(this::requireHost);
+        hosts.stream().filter(Predicate.not(new Topology(map())::removedHost)).forEach(this::requireHost);
         DrainProgress progress = drainProgress(hosts);
         // A depot hears of a drain a moment after the roster has answered it.
         long deadline = System.nanoTime() + ELECTION.toNanos();

@@ -2,7 +2,6 @@ package dev.hopmail.runtime.operate;
 
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.HopmailException;
-import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.depot.state.Health;

@@ -75,7 +75,8 @@ public final class NeverLost extends Checker {
      */
     public Runnable recalling(String sender, @Nullable String receiver, boolean discard) {
         Consumer<Letter> recall = letter -> {
-            if (letter.sender().equals(sender) && (receiver == null || letter.receiver().equals(receiver))) {
+            if (letter.sender().equals(sender)
+                    && (receiver == null || letter.receiver().equals(receiver))) {
                 recalled.add(letter.id());
                 if (discard) {
                     discarded.add(letter.id());

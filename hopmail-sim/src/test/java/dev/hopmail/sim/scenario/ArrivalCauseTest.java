@@ -1,11 +1,11 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.sim.world.World;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.log.LogFrame;
+import dev.hopmail.sim.world.World;
 import org.junit.jupiter.api.Test;
 
 class ArrivalCauseTest {

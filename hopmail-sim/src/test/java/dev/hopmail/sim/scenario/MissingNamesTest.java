@@ -12,8 +12,10 @@ class MissingNamesTest {
     void mailForManyMissingNamesDoesNotHoldUpMailForOneThatIsCreated() {
         rig.create("careless", "host-1");
         rig.create("patient", "host-1");
-        rig.on("scatter", (turn, _) -> Rig.numbered(turn.get(Rig.COUNT, 0) + "-nobody-", 500)
-                .forEach(name -> turn.send(name, "astray")));
+        rig.on(
+                "scatter",
+                (turn, _) -> Rig.numbered(turn.get(Rig.COUNT, 0) + "-nobody-", 500)
+                        .forEach(name -> turn.send(name, "astray")));
         rig.on("write", (turn, _) -> turn.send("late", "hello"));
         for (int i = 0; i < 60; i++) {
             rig.await(rig.sender.ask("careless", "scatter"));

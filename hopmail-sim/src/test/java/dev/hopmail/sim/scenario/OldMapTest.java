@@ -1,8 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.sim.world.Network;
-import dev.hopmail.sim.world.SimMachine;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,7 +7,10 @@ import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.roster.RosterFrame;
 import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.sim.world.Network;
+import dev.hopmail.sim.world.SimMachine;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -125,7 +125,8 @@ class OldMapTest {
                 .filter(each -> !rig.leaderOf(rig.depotOf(each)).machine().equals(stale))
                 .findFirst()
                 .orElseThrow();
-        roster.ask(new RosterRequest.Drain(hosts.stream().filter(each -> !each.equals(here)).toList(), true));
+        roster.ask(new RosterRequest.Drain(
+                hosts.stream().filter(each -> !each.equals(here)).toList(), true));
         rig.runSeconds(2);
         Runnable thaw = freezeMapOf(stale);
         addHost("host-7", there);

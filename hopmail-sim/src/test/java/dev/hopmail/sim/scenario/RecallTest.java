@@ -1,21 +1,21 @@
 package dev.hopmail.sim.scenario;
 
-import java.util.stream.Stream;
-import dev.hopmail.core.log.LogFrame;
-import dev.hopmail.sim.world.Network;
-import dev.hopmail.sim.cluster.SimServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.Network;
 import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

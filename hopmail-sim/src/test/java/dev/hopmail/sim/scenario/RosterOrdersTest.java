@@ -8,10 +8,8 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Request;
-import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
-import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.RosterAnswer;
@@ -41,9 +39,9 @@ class RosterOrdersTest {
     }
 
     private void keepingCopies(Runnable orders) {
-        Runnable stop = rig.drop(frame ->
-                (frame instanceof RosterFrame.Relay || (frame instanceof CallFrame.Call call && call.request() instanceof RosterRequest))
-                        && !copies.add(frame));
+        Runnable stop = rig.drop(frame -> (frame instanceof RosterFrame.Relay
+                        || (frame instanceof CallFrame.Call call && call.request() instanceof RosterRequest))
+                && !copies.add(frame));
         orders.run();
         stop.run();
     }
@@ -51,7 +49,8 @@ class RosterOrdersTest {
     private void deliverTheCopies() {
         assertThat(copies).isNotEmpty();
         SimServer leader = rig.leaderOf(ClusterMap.ROSTER);
-        ClusterMap.Server target = rig.cluster.founding().server(leader.machine().name());
+        ClusterMap.Server target =
+                rig.cluster.founding().server(leader.machine().name());
         SimNode thread = rig.leaderOf(rig.home()).members().get(rig.home()).thread();
         thread.execute(() -> {
             Link link = thread.connect(target.name(), target.address(), ClusterMap.ROSTER);
@@ -146,7 +145,8 @@ class RosterOrdersTest {
         asHost(new SupervisorRequest.Describe(new HostProfile(List.of(), List.of("new"))));
         deliverTheCopies();
 
-        assertThat(asHost(new SupervisorRequest.FindHosts(List.of(HostFilter.all().withDevice("new")))))
+        assertThat(asHost(
+                        new SupervisorRequest.FindHosts(List.of(HostFilter.all().withDevice("new")))))
                 .isEqualTo(new RosterAnswer.Hosts(List.of(List.of("host-1"))));
     }
 

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader;
 
-import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
@@ -58,6 +57,7 @@ import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.parcel.Shipper;
+import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.Envelope;

@@ -1,11 +1,11 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.mail.Spawn;
-import dev.hopmail.core.mail.Recall;
 import dev.hopmail.api.Undeliverable;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
+import dev.hopmail.core.mail.Recall;
 import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.store.Name;

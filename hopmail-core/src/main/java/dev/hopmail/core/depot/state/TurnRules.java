@@ -1,7 +1,5 @@
 package dev.hopmail.core.depot.state;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.Undeliverable;
@@ -22,8 +20,10 @@ import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.ParsedAction;
 import dev.hopmail.core.uplink.TurnLimits;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Commits turns, whole or not at all, and counts the ones that fail. */

@@ -1,8 +1,5 @@
 package dev.hopmail.core.depot.leader.hop;
 
-import dev.hopmail.core.roster.MapCheck;
-import java.util.HashSet;
-import java.util.Set;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.client.AgentInfo;
@@ -20,10 +17,13 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.parcel.Shipper;
+import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.TurnBytes;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides each hop that was asked for: go now, wait for unfinished work, credit or the home, or fail. */
@@ -38,7 +38,12 @@ public final class Departures {
 
     private final WaitingHops<Resident> waiting = new WaitingHops<>();
 
-    public Departures(GroupContext<DepotRecord> context, HostSessions hosts, Reports reports, Shipper shipper, MapCheck mapCheck) {
+    public Departures(
+            GroupContext<DepotRecord> context,
+            HostSessions hosts,
+            Reports reports,
+            Shipper shipper,
+            MapCheck mapCheck) {
         this.mapCheck = mapCheck;
         this.context = context;
         this.hosts = hosts;

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import java.util.function.Consumer;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Asks receivers to bar the mail that an operator has recalled, until each has answered. */
 public final class Recalls {
@@ -50,7 +50,10 @@ public final class Recalls {
             return;
         }
         long now = context.env().nanos();
-        rounds.keySet().stream().filter(sender -> sender.session != null).toList().forEach(answerWaiters);
+        rounds.keySet().stream()
+                .filter(sender -> sender.session != null)
+                .toList()
+                .forEach(answerWaiters);
         rounds.entrySet().removeIf(each -> !refill(each.getKey(), each.getValue(), now));
         int budget = REQUESTS_PER_TICK;
         for (Map.Entry<Resident, Round> each : List.copyOf(rounds.entrySet())) {

@@ -1,16 +1,11 @@
 package dev.hopmail.core.depot.leader.mail;
 
 import dev.hopmail.core.depot.state.Resident;
-import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.ReceiverQueue;
-import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Place;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -190,7 +190,9 @@ final class Waitlists {
     void tick(long now) {
         repeat(forRoom, now);
         for (int left = AGED_PER_TICK;
-                left > 0 && !forNewNames.isEmpty() && !isYoung(forNewNames.element().list(), now);
+                left > 0
+                        && !forNewNames.isEmpty()
+                        && !isYoung(forNewNames.element().list(), now);
                 left--) {
             forNames.add(forNewNames.remove());
         }

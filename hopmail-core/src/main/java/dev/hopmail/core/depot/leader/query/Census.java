@@ -217,7 +217,8 @@ public final class Census {
             long offset = session.uplink == null ? 0 : session.uplink.clockOffsetMicros;
             int parked = session.shunned() || host.draining() ? parkedAt(session) : 0;
             int others = session.agents.size() - parked;
-            described.add(new DepotStatus.HostStatus(host.name(), session.inSession(), session.drainKnown, others, parked, offset));
+            described.add(new DepotStatus.HostStatus(
+                    host.name(), session.inSession(), session.drainKnown, others, parked, offset));
             if (parked > 0 && !host.draining()) {
                 alerts.add(new DepotStatus.Alert(
                         "parked",

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.query;
 
-import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.client.Location;
 import dev.hopmail.client.OpenLane;
 import dev.hopmail.client.Problem;
@@ -19,6 +18,7 @@ import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.OutsideLane;
+import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.Envelope;
@@ -226,7 +226,8 @@ public final class Inquiries {
             case AgentRequest.Command order ->
                 switch (order.verb()) {
                     case RETRY -> retried(agent);
-                    case RECALL, DISCARD -> agent.outbox().awaitsRecall(order.argument()) ? null : new ServerAnswer.Done();
+                    case RECALL, DISCARD ->
+                        agent.outbox().awaitsRecall(order.argument()) ? null : new ServerAnswer.Done();
                     default -> moved(agent, order.argument());
                 };
             case AgentRequest.Open _, AgentRequest.Numbered _, AgentRequest.Close _ ->
