@@ -3,17 +3,20 @@ package dev.hopmail.core.group;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.log.Overflowing;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Packs a snapshot's items into chunks, and unpacks them.
  *
  * <pre>chunk = format version (1 byte), items</pre>
  */
-public final class Chunks<T> implements Iterator<byte[]> {
+public final class Chunks<T> implements Iterator<byte[]>, Overflowing {
     // A burst of chunks outlives young collections. At this size the collector leaves them in place and does not copy
     // them.
     private static final int CHUNK_BYTES = 1_800 << 10;
@@ -23,13 +26,27 @@ public final class Chunks<T> implements Iterator<byte[]> {
     private final Iterator<? extends T> items;
     // Roomy, since an array that it outgrew would keep its chunks from the young collections.
     private final ArrayDeque<byte[]> ready = new ArrayDeque<>(1024);
-    private final Out open = new Out(4096);
+    private Out open = new Out(4096);
+    private long readyBytes;
+    private LongSupplier room = () -> Long.MAX_VALUE;
+    private @Nullable Consumer<byte[]> overflow;
 
     /** Items are pulled only as chunks are, about {@code pulledBytes} of them for each. */
     public Chunks(Class<T> type, int pulledBytes, Iterator<? extends T> items) {
         this.pulledBytes = pulledBytes;
         this.codec = Codec.of(type);
         this.items = items;
+    }
+
+    /** Sets how many bytes of chunks may wait to be pulled. */
+    public Chunks<T> keepingAtMost(LongSupplier bytes) {
+        room = bytes;
+        return this;
+    }
+
+    @Override
+    public void overflowTo(Consumer<byte[]> sink) {
+        overflow = sink;
     }
 
     /** Encodes an item now, ahead of its turn, because it is about to change. */
@@ -45,7 +62,17 @@ public final class Chunks<T> implements Iterator<byte[]> {
 
     private void close() {
         ready.add(open.toBytes());
+        readyBytes += open.size();
+        open = open.size() > 2 * CHUNK_BYTES ? new Out(4096) : open;
         open.clear();
+        while (overflow != null && ready.size() > 1 && readyBytes > room.getAsLong()) {
+            overflow.accept(take());
+        }
+    }
+
+    private byte[] take() {
+        readyBytes -= ready.element().length;
+        return ready.remove();
     }
 
     @Override
@@ -64,7 +91,7 @@ public final class Chunks<T> implements Iterator<byte[]> {
         if (!hasNext()) {
             throw new NoSuchElementException();
         }
-        return ready.remove();
+        return take();
     }
 
     public static <T> void unpack(Class<T> type, byte[] chunk, Consumer<T> consumer) {

@@ -471,7 +471,9 @@ public final class Member<R> implements Node, GroupContext<R> {
 
         @Override
         public Iterator<byte[]> snapshot(int stepBytes) {
-            return service.snapshot(stepBytes);
+            Iterator<byte[]> source = service.snapshot(stepBytes);
+            // A server writes one snapshot of its own at a time.
+            return source instanceof Chunks<?> chunks ? chunks.keepingAtMost(() -> 2 * headroom.transit()) : source;
         }
 
         @Override

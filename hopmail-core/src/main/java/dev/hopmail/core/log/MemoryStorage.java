@@ -274,6 +274,13 @@ public final class MemoryStorage implements Storage {
         }
 
         @Override
+        public void writeNow(byte[] chunk) {
+            if (!over) {
+                written.add(chunk);
+            }
+        }
+
+        @Override
         public void finish(Runnable durable) {
             step(syncNanos(), () -> {
                 over = true;

@@ -70,7 +70,12 @@ final class Snapshots {
     void takeIfWanted() {
         if (draft == null && applier.aheadOfSnapshot() && storage.wantsSnapshot()) {
             long index = applier.applied();
-            pull(begin(new Snapshot(index, log.termAt(index), log.rollAt(index)), OWN), machine.snapshot(stepBytes));
+            Draft own = begin(new Snapshot(index, log.termAt(index), log.rollAt(index)), OWN);
+            Iterator<byte[]> source = machine.snapshot(stepBytes);
+            if (source instanceof Overflowing ahead) {
+                ahead.overflowTo(own.writer::writeNow);
+            }
+            pull(own, source);
         }
     }
 

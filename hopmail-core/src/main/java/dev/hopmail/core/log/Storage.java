@@ -35,6 +35,9 @@ public interface Storage {
         /** Adds chunks. The callback paces the caller. */
         void write(List<byte[]> chunks, Runnable written);
 
+        /** Adds a chunk without any pacing, and returns only once it no longer needs it. Does nothing after a failure. */
+        void writeNow(byte[] chunk);
+
         /** Makes this the member's snapshot, after which the entries that it covers may vanish at any time. */
         void finish(Runnable durable);
 

@@ -5,6 +5,7 @@ import dev.hopmail.core.log.Storage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class SnapshotJob implements Storage.SnapshotWriter {
     private final long startAllowance;
     private volatile boolean abandoned;
     private volatile boolean finishing;
+    private volatile boolean hurried;
 
     // For the snapshot thread. Null once it has ended, in whatever way.
     private @Nullable SnapshotDraft draft;
@@ -65,8 +67,15 @@ final class SnapshotJob implements Storage.SnapshotWriter {
             for (byte[] chunk : chunks) {
                 open.add(chunk);
             }
-            tell(urgent ? 0 : nanosAhead(open.bytes()), written);
+            tell(urgent || hurried ? 0 : nanosAhead(open.bytes()), written);
         });
+    }
+
+    @Override
+    public void writeNow(byte[] chunk) {
+        hurried = true;
+        whileOpen(() -> Objects.requireNonNull(draft).add(chunk));
+        CompletableFuture.runAsync(() -> {}, files.snapshotThread).join();
     }
 
     /** It keeps step with the log, so that a server's snapshots are a steady trickle rather than bursts. */

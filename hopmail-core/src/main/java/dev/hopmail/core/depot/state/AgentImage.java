@@ -94,6 +94,9 @@ public record AgentImage(
     @Override
     public long footprint() {
         long bytes = weight;
+        for (Entry entry : mailbox.entries()) {
+            bytes += entry instanceof Entry.Returned ? entry.footprint() : 0;
+        }
         for (List<Outbox.Outgoing> queue : outbox.queues().values()) {
             for (Outbox.Outgoing outgoing : queue) {
                 bytes += outgoing.letter().footprint();

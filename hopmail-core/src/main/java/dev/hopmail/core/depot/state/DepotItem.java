@@ -4,8 +4,11 @@ import dev.hopmail.client.Location;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.parcel.Inbound;
 import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.core.uplink.Memory;
 import java.util.List;
 import java.util.Map;
 
@@ -22,6 +25,11 @@ public sealed interface DepotItem {
 
     @Tag(2)
     record Seated(AgentImage image, long attachment) implements DepotItem {}
+
+    /** More of a large agent, whose {@link Seated} came before it. */
+    @Tag(9)
+    record Part(String agent, Memory.Parts memory, List<Entry> mailbox, Map<String, List<Outbox.Outgoing>> outbox)
+            implements DepotItem {}
 
     /** Left by a departing host: where the agent went. It outlives the host. {@code departure} counts its depot's parcels. */
     @Tag(3)

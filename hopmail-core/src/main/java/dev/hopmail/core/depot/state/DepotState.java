@@ -17,6 +17,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -189,7 +190,7 @@ public final class DepotState {
 
     private DepotItem capture(Resident agent) {
         agent.snapshot = snapshots;
-        return new DepotItem.Seated(agent.view(), agent.attachment);
+        return AgentParts.of(agent, Objects.requireNonNull(snapshot)::add);
     }
 
     /** Copies only references now. Each agent is encoded when its turn comes, or just before it first changes. */
@@ -244,6 +245,11 @@ public final class DepotState {
                 if (attachment != 0) {
                     attached.add(attachment, agent);
                 }
+            }
+            case DepotItem.Part part -> {
+                Resident agent = Objects.requireNonNull(agent(part.agent()));
+                AgentParts.restore(agent, part);
+                recount(agent);
             }
             case DepotItem.Pointer pointer -> pointers.put(pointer.agent(), pointer);
             case DepotItem.Shipping shipping -> outbound.restore(refrozen(shipping.parcel()));

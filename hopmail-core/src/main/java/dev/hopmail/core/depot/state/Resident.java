@@ -6,12 +6,15 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.MailStore;
+import dev.hopmail.core.mail.Mailbox;
+import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Input;
+import dev.hopmail.core.uplink.Memory;
 import dev.hopmail.core.uplink.WorkingCopy;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -112,15 +115,19 @@ public final class Resident extends AgentHeader {
 
     /** For a parcel. It shares the large values, so this resident must never change again. */
     AgentImage frozenImage() {
-        return image(true);
+        return image(true, memory().frozenImage(), mailbox().image(true), outbox().image(true));
     }
 
     /** For a snapshot, which must encode it at once. */
     AgentImage view() {
-        return image(false);
+        return view(memory(), mailbox().image(false), outbox().image(false));
     }
 
-    private AgentImage image(boolean frozen) {
+    AgentImage view(Memory.Image memory, Mailbox.Image mailbox, Outbox.Image outbox) {
+        return image(false, memory, mailbox, outbox);
+    }
+
+    private AgentImage image(boolean frozen, Memory.Image memory, Mailbox.Image mailbox, Outbox.Image outbox) {
         Map<String, OutsideLane.Image> outsideImages = outside.isEmpty() ? Map.of() : new LinkedHashMap<>();
         outside.forEach((sender, lane) -> outsideImages.put(sender, lane.image()));
         return new AgentImage(
@@ -129,10 +136,10 @@ public final class Resident extends AgentHeader {
                 incarnation,
                 host,
                 turns,
-                frozen ? memory().frozenImage() : memory(),
-                mailbox().image(frozen),
+                memory,
+                mailbox,
                 lanes().image(frozen),
-                outbox().image(frozen),
+                outbox,
                 outsideImages,
                 epochs,
                 effects.image(),
@@ -153,7 +160,8 @@ public final class Resident extends AgentHeader {
                 effectsBeforeHop);
     }
 
-    public long weight() {
+    /** Roughly its encoded size, without its outbox. It is among a parcel's bytes, so its formula is part of the format. */
+    private long weight() {
         return memory().bytes()
                 + mailbox().bytes()
                 + Skips.bytes(skipped)

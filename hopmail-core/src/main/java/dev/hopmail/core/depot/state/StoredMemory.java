@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,15 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
                     agent.tables().data(agent.values, item));
         }
         return new Memory.Parts(values, timers());
+    }
+
+    /** In any order. The values are borrowed. */
+    void forEachValue(BiConsumer<String, Slice> action) {
+        NameTables tables = agent.tables();
+        Name key = new Name();
+        for (int item = tables.first(agent.values); item != ABSENT; item = tables.next(agent.values, item)) {
+            action.accept(tables.name(agent.values, item, key).toString(), tables.data(agent.values, item));
+        }
     }
 
     /** Outlives its agent's blocks, if the agent never changes again. Every member encodes it to the same bytes. */
