@@ -11,6 +11,7 @@ went the same way.
 **Fix.** Each run gets its own copy of its input's bytes (`Copies`). Making `Payload.bytes()` copy would also have done, but servers call it several
 times for each message.
 
-**Test.** `OwnBytesTest.anAbandonedRunLeavesNoTraceInItsInput`, for all four kinds of input.
+**Test.** `OwnBytesTest.anAbandonedRunLeavesNoTraceInItsInput`, for all four kinds of input. The timer's case passed
+before the fix, because an abandoned timer reloads its agent.
 
 **Cost.** One copy of each input's bytes for each turn. Not measured.

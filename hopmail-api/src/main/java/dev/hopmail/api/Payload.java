@@ -55,7 +55,7 @@ public record Payload(String kind, byte[] bytes) {
         return type == byte[].class ? kind.isEmpty() : Kinds.classNamed(kind, type) != null;
     }
 
-    /** Decodes the value. Throws if it does not fit the type, or if its kind is another class declared beside that. */
+    /** Decodes the value. Throws if it does not fit the type, or if its kind is another class. */
     @SuppressWarnings("unchecked")
     public <T> T as(Class<T> type) {
         return (T) decode(type);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -13,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.annotation.JsonDeserialize;
 
 class MissingFieldTest {
     sealed interface Order {}
@@ -87,9 +90,72 @@ class MissingFieldTest {
     }
 
     @Test
-    void stateThatOlderCodeStoredReadsANewFieldAsItsDefault() {
-        assertThat(StateKey.of("last", Operate.class).decode(bytes("{'breaker':'b7'}")))
-                .isEqualTo(new Operate("b7", false));
-        assertThat(StateKey.of("tap", Tap.class).decode(bytes("{}")).position).isZero();
+    void stateThatOlderCodeStoredTakesOnlyADefaultThatTheClassDeclares() {
+        assertThatThrownBy(() -> StateKey.of("last", Operate.class).decode(bytes("{'breaker':'b7'}")))
+                .hasMessageContainingAll("Missing", "closed");
+        assertThatThrownBy(() -> StateKey.of("tap", Tap.class).decode(bytes("{}")))
+                .hasMessageContainingAll("Missing", "position");
+        assertThat(StateKey.of("loose", Loose.class).decode(bytes("{}")))
+                .isEqualTo(new Loose(null, Optional.empty(), 0));
+        assertThat(StateKey.of("tap", Tap.class).decode(bytes("{'position':3}")).steps)
+                .isEqualTo(16);
+    }
+
+    @JsonDeserialize(builder = Switch.Builder.class)
+    static final class Switch {
+        final boolean close;
+        final int tries;
+
+        Switch(boolean close, int tries) {
+            this.close = close;
+            this.tries = tries;
+        }
+
+        static final class Builder {
+            private boolean shut;
+            private int attempts = 3;
+
+            public Builder withClose(boolean value) {
+                shut = value;
+                return this;
+            }
+
+            public Builder withTries(int value) {
+                attempts = value;
+                return this;
+            }
+
+            public Switch build() {
+                return new Switch(shut, attempts);
+            }
+        }
+    }
+
+    @Test
+    void aBuilderInventsNothingEither() {
+        assertRefused("{}", Switch.class, "close");
+        assertThat(read("{'close':false}", Switch.class)).matches(built -> !built.close && built.tries == 3);
+        assertThat(Payload.of(new Switch(false, 0)).as(Switch.class).tries).isZero();
+    }
+
+    record Reading(int amps, @JsonIgnore int scratch) {}
+
+    @JsonIgnoreProperties("scratch")
+    record Listed(int amps, int scratch) {}
+
+    static final class Unwritten {
+        final int amps;
+
+        @JsonCreator
+        Unwritten(@JsonProperty("amps") int amps, @JsonProperty("offset") int offset) {
+            this.amps = amps + offset;
+        }
+    }
+
+    @Test
+    void whatPassesItsSendersCheckCanBeRead() {
+        assertThat(Payload.of(new Reading(5, 1)).as(Reading.class)).isEqualTo(new Reading(5, 0));
+        assertThat(Payload.of(new Listed(5, 0)).as(Listed.class)).isEqualTo(new Listed(5, 0));
+        assertThatThrownBy(() -> Payload.of(new Unwritten(5, 0))).hasMessageContaining("offset");
     }
 }

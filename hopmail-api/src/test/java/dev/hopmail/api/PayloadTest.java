@@ -5,14 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigDecimal;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +68,18 @@ class PayloadTest {
             List<String> names,
             String[] labels,
             Map<String, String> tags,
+            OptionalInt step,
+            OptionalLong total,
+            OptionalDouble ratio,
+            AtomicInteger count,
+            AtomicLong sum,
+            AtomicBoolean flag,
+            Map<Byte, String> units,
+            Map<Float, String> levels,
+            Map<Side, String> sides,
+            ZoneOffset offset,
+            Date date,
+            URI link,
             Object any) {}
 
     @ParameterizedTest
@@ -74,7 +95,7 @@ class PayloadTest {
             phase  | 65 ; "" ; "ab"
             name   | 12 ; true ; 1.5
             side   | 1 ; "1" ; ""
-            at     | 1799222400000 ; "1799222400000" ; 1.5 ; "" ; "2027-01-06T08:00:00"
+            at     | 1799222400000 ; "1799222400000" ; "-3600" ; "+1700000000" ; 1.5 ; "" ; "2027-01-06T08:00:00"
             day    | 20270106 ; "2027-01-06T23:30:00-05:00" ; "2027-01-06T23:30:00Z" ; "2027-02-30" ; ""
             local  | "2027-01-06T23:30:00Z" ; "2027-01-06T23:30:00+01:00"
             lasting | 5000 ; "5000"
@@ -87,6 +108,18 @@ class PayloadTest {
             names  | [1] ; [true]
             labels | [1]
             tags   | {"a":1} ; ""
+            step   | 2.9 ; "" ; true ; 3e9
+            total  | 2.9 ; 1e19 ; "null"
+            ratio  | 1e999 ; "" ; false
+            count  | 2.9 ; "" ; 3e9
+            sum    | 2.9 ; 1e19
+            flag   | 2 ; ""
+            units  | {"200":"a"} ; {"1":"a","01":"b"}
+            levels | {"1e39":"a"}
+            sides  | {"1":"a"}
+            offset | 1 ; ""
+            date   | 20270106 ; "1799222400"
+            link   | 12 ; true
             """)
     void refusesJsonThatWouldBecomeAnotherValue(String field, String values) {
         for (String value : values.split(" ; ", -1)) {
@@ -101,6 +134,12 @@ class PayloadTest {
         assertThat(job("joules", "9007199254740993.0").joules()).isEqualTo(9007199254740993L);
         assertThat(job("joules", "\"9007199254740993\"").joules()).isEqualTo(9007199254740993L);
         assertThat(job("taps", "[1.0,2]").taps()).containsExactly(1, 2);
+        assertThat(job("step", "2.0").step()).hasValue(2);
+        assertThat(job("step", "null").step()).isEmpty();
+        assertThat(job("total", "9007199254740993.0").total()).hasValue(9007199254740993L);
+        assertThat(job("sum", "9007199254740993.0").sum()).hasValue(9007199254740993L);
+        assertThat(job("units", "{\"-128\":\"a\"}").units()).containsOnlyKeys((byte) -128);
+        assertThat(job("offset", "\"-0500\"").offset()).isEqualTo(ZoneOffset.ofHours(-5));
         assertThat(job("watts", "0").watts()).isZero();
         assertThat(job("armed", "null").armed()).isNull();
         assertThat(job("at", "\"2027-01-06T09:00:00+01:00\"").at()).isEqualTo("2027-01-06T08:00:00Z");

@@ -16,8 +16,10 @@ import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +73,18 @@ class RoundTripTest {
     record Scaled(int milliamps) {
         Scaled {
             milliamps *= 1000;
+        }
+    }
+
+    record ScaledInPlace(int[] millivolts) {
+        ScaledInPlace {
+            millivolts[0] *= 1000;
+        }
+    }
+
+    record Faulted(Set<Vague> phases) {
+        Faulted {
+            phases = EnumSet.copyOf(phases);
         }
     }
 
@@ -159,6 +174,8 @@ class RoundTripTest {
         ZonedDateTime berlin = ZonedDateTime.parse("2027-10-31T02:30+01:00[Europe/Berlin]");
         return Stream.of(
                 as(Meter.class, Meter.at(41)),
+                as(Faulted.class, new Faulted(EnumSet.of(Vague.LOW))),
+                as(new ValueType<Map<Long, Long>>() {}, Collections.unmodifiableMap(new TreeMap<>(Map.of(1L, 2L)))),
                 as(Frozen.class, frozen),
                 as(Load.class, new Load(500, true, "u", 1)),
                 as(Checked.class, new Checked(List.of("a"))),
@@ -199,7 +216,22 @@ class RoundTripTest {
     static Stream<Arguments> refused() {
         Node cycle = new Node(new ArrayList<>());
         cycle.next().add(cycle);
+        TreeMap<String, Long> anyCase = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        ValueType<Map<String, Long>> map = new ValueType<>() {};
+        ValueType<Set<String>> set = new ValueType<>() {};
+        Set<String> byIdentity = Collections.newSetFromMap(new IdentityHashMap<>());
+        byIdentity.addAll(List.of("aa", "a".repeat(2)));
         return Stream.of(
+                refused("key.millivolts[0]", new ValueType<ScaledInPlace>() {}, new ScaledInPlace(new int[] {11})),
+                refused("key could not be read", new ValueType<Faulted>() {}, new Faulted(EnumSet.noneOf(Vague.class))),
+                refused("key has a comparator", map, Collections.unmodifiableMap(anyCase)),
+                refused("key has a comparator", map, Collections.synchronizedMap(anyCase.descendingMap())),
+                refused("key has a comparator", map, Collections.unmodifiableMap(anyCase.headMap("m"))),
+                refused("key has a comparator", map, Collections.unmodifiableMap(new ConcurrentSkipListMap<>(anyCase))),
+                refused("key has a comparator", set, Collections.unmodifiableSet(anyCase.keySet())),
+                refused("key has a comparator", set, Collections.checkedSet(anyCase.keySet(), String.class)),
+                refused("key has a comparator", set, Collections.newSetFromMap(new TreeMap<>(anyCase.comparator()))),
+                refused("key[1] is the String aa", set, byIdentity),
                 refused("key's key is the Long 42", new ValueType<Map>() {}, Map.of(42L, "open")),
                 refused("key[0] is the Long 42", new ValueType<Set>() {}, Set.of(42L)),
                 refused("key.content is the Long 1", new ValueType<Box<Object>>() {}, new Box<>(1L)),
@@ -302,8 +334,10 @@ class RoundTripTest {
 
     @Test
     void readsWhatTheLastReleaseStored() {
-        assertThat(stored("{\"amps\":500,\"overloaded\":true}", Load.class)).isEqualTo(new Load(500, false, null, 0));
-        assertThat(stored("{\"running\":true}", Meter.class).pulses).isZero();
+        assertThat(stored("{\"amps\":500,\"isLive\":false,\"xPos\":0,\"overloaded\":true}", Load.class))
+                .isEqualTo(new Load(500, false, null, 0));
+        assertThat(stored("{\"pulses\":4,\"running\":true}", Meter.class).pulses)
+                .isEqualTo(4);
         assertThat(stored("\"reset all\"", Basic.class)).isEqualTo(Basic.RESET);
         assertThat(stored("\"2027-03-27T06:00:00+01:00\"", ZonedDateTime.class))
                 .isEqualTo(ZonedDateTime.parse("2027-03-27T06:00+01:00"));

@@ -1,9 +1,7 @@
 package dev.hopmail.api.json;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.net.URL;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +19,8 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.Spliterator;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
@@ -34,18 +34,11 @@ final class Difference {
     private static final ClassValue<List<Field>> FIELDS = new ClassValue<>() {
         @Override
         protected List<Field> computeValue(Class<?> type) {
-            List<Field> fields = new ArrayList<>();
-            for (Class<?> owner = type; !Kinds.inJdk(owner); owner = owner.getSuperclass()) {
-                for (Field field : owner.getDeclaredFields()) {
-                    if ((field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0
-                            && !field.isSynthetic()
-                            && !isIgnored(field)) {
-                        field.setAccessible(true);
-                        fields.add(field);
-                    }
-                }
-            }
-            return List.copyOf(fields);
+            List<Field> fields = Helpers.fieldsOf(type)
+                    .filter(field -> !Helpers.isLeftOut(field))
+                    .toList();
+            fields.forEach(field -> field.setAccessible(true));
+            return fields;
         }
     };
 
@@ -61,15 +54,6 @@ final class Difference {
     /** The fields that hold a value's data. Its class opts out of one with {@code transient} or {@code @JsonIgnore}. */
     static List<Field> fields(Class<?> type) {
         return FIELDS.get(type);
-    }
-
-    private static boolean isIgnored(Field field) {
-        return field.isAnnotationPresent(JsonIgnore.class)
-                || Arrays.stream(field.getDeclaringClass().getDeclaredMethods())
-                        .anyMatch(method -> method.isAnnotationPresent(JsonIgnore.class)
-                                && method.getName()
-                                        .replaceFirst("^(get|is)", "")
-                                        .equalsIgnoreCase(field.getName()));
     }
 
     static @Nullable Object valueOf(Field field, Object owner) {
@@ -242,9 +226,20 @@ final class Difference {
             case SortedSet<?> set -> set.comparator();
             case SortedMap<?, ?> map -> map.comparator();
             case PriorityQueue<?> queue -> queue.comparator();
+            case Set<?> set -> behindView(set.spliterator());
+            case Map<?, ?> map -> behindView(map.keySet().spliterator());
             default -> null;
         };
         return Comparator.naturalOrder().equals(own) ? null : own;
+    }
+
+    /** The JDK's views hide what they wrap, but hand out its own spliterator. */
+    private static @Nullable Comparator<?> behindView(Spliterator<?> keys) {
+        if (keys.hasCharacteristics(Spliterator.SORTED)) {
+            return keys.getComparator();
+        }
+        // A descending one does not say how it is sorted.
+        return keys.getClass().getNestHost() == TreeMap.class ? Comparator.reverseOrder() : null;
     }
 
     private static String changed(@Nullable Object written, @Nullable Object read) {

@@ -1,10 +1,7 @@
 package dev.hopmail.api.json;
 
 import java.lang.reflect.AnnotatedElement;
-import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
-import java.lang.reflect.Method;
-import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -147,8 +144,14 @@ final class ExactTypes {
 
     private static boolean isPlainContainer(Object container) {
         return Kinds.inJdk(container.getClass())
-                && !(container instanceof IdentityHashMap)
+                && (container instanceof List || !byIdentity(container))
                 && Difference.comparator(container) == null;
+    }
+
+    /** Also behind a view, which hands out the spliterator of what it wraps. */
+    private static boolean byIdentity(Object container) {
+        Collection<?> keys = container instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) container;
+        return keys.spliterator().getClass().getNestHost() == IdentityHashMap.class;
     }
 
     private static boolean isPlainKey(String key) {
@@ -175,7 +178,8 @@ final class ExactTypes {
 
     private Predicate<@Nullable Object> record(JavaType type) {
         Class<?> raw = type.getRawClass();
-        if (!mapsByComponents(type)) {
+        // A constructor or accessor of its own may do anything with what the reader gives it.
+        if (!mapsByComponents(type) || !RecordCode.isGenerated(raw)) {
             return UNLESS_PRESENT;
         }
         List<Predicate<Object>> checks = new ArrayList<>();
@@ -185,9 +189,6 @@ final class ExactTypes {
             if (!ALWAYS.equals(component)) {
                 checks.add(value -> component.test(Difference.valueOf(field, value)));
             }
-        }
-        if (!RecordCode.isGenerated(raw)) {
-            checks.add(rebuildsEqual(raw));
         }
         return checks.stream().reduce(Predicate::and).map(ExactTypes::orNull).orElse(ALWAYS);
     }
@@ -204,39 +205,6 @@ final class ExactTypes {
                 .noneMatch(component -> Arrays.stream(raw.getMethods())
                         .anyMatch(method -> method.getName().equalsIgnoreCase("get" + component.getName())
                                 || method.getName().equalsIgnoreCase("is" + component.getName())));
-    }
-
-    /** Reading runs the constructor again, on what the accessors gave. One that scales or stamps its input changes it. */
-    private static Predicate<Object> rebuildsEqual(Class<?> type) {
-        Method[] accessors = Arrays.stream(type.getRecordComponents())
-                .map(RecordComponent::getAccessor)
-                .toArray(Method[]::new);
-        Constructor<?> constructor;
-        try {
-            constructor = type.getDeclaredConstructor(RecordCode.componentTypes(type));
-        } catch (NoSuchMethodException e) {
-            throw new LinkageError(type + " has no canonical constructor", e);
-        }
-        constructor.setAccessible(true);
-        Method.setAccessible(accessors, true);
-        List<Field> fields = Difference.fields(type);
-        return value -> {
-            try {
-                Object[] components = new Object[accessors.length];
-                for (int i = 0; i < accessors.length; i++) {
-                    components[i] = accessors[i].invoke(value);
-                }
-                Object rebuilt = constructor.newInstance(components);
-                for (Field field : fields) {
-                    if (!Objects.deepEquals(Difference.valueOf(field, value), Difference.valueOf(field, rebuilt))) {
-                        return false;
-                    }
-                }
-                return true;
-            } catch (ReflectiveOperationException e) {
-                return false;
-            }
-        };
     }
 
     private boolean readsBack(Object[] constants) {

@@ -6,7 +6,6 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,14 @@ import org.jspecify.annotations.Nullable;
 public final class Kinds {
     private static final List<Class<?>> INTERFACES =
             List.of(List.class, Set.class, Map.class, Collection.class, Path.class);
+
+    // The kinds of raw bytes, of a webhook's answer, and of the classes that stand for JSON's own values.
+    private static final Set<String> PLAIN =
+            Set.of(("|Json|Object|String|Boolean|boolean|Character|char|Byte|byte|Short"
+                            + "|short|Integer|int|Long|long|Float|float|Double|double|BigInteger|BigDecimal|Collection|List"
+                            + "|ArrayList|LinkedList|Set|HashSet|LinkedHashSet|TreeSet|Map|HashMap|LinkedHashMap|TreeMap"
+                            + "|EnumMap|ConcurrentHashMap|ObjectNode|ArrayNode")
+                    .split("\\|"));
 
     private static final ClassValue<List<Class<?>>> PERMITTED = new ClassValue<>() {
         @Override
@@ -80,30 +87,32 @@ public final class Kinds {
         return found;
     }
 
-    /** Whether the kind names a class in the type's own source file or package, and that is no relative of the type. */
-    static boolean namesRival(String kind, Class<?> type) {
-        if (inJdk(type) || type.isArray()) {
-            return false;
+    /**
+     * Whether a message of that kind may be read as that type: the kind is the type or one of its supertypes, or one of
+     * the two is plain JSON. Kinds are compared by name, as the sender's class need not exist here.
+     */
+    static boolean suits(String kind, Type type) {
+        Class<?> raw = erase(type);
+        if (kind.endsWith("[]") && elementOf(type) instanceof Type element) {
+            return suits(kind.substring(0, kind.length() - 2), element);
         }
-        Class<?> named = Arrays.stream(type.getNestMembers())
-                .filter(member -> !kind.isEmpty() && kind.equals(member.getSimpleName()))
-                .findFirst()
-                .orElseGet(() -> inPackage(kind, type));
-        return named != null
-                && !named.isAssignableFrom(type)
-                && !(type.isAssignableFrom(named) && Mapping.isCustomised(type));
+        return PLAIN.contains(kind)
+                || inJdk(raw)
+                || raw.getName().startsWith("tools.jackson.")
+                || classNamed(kind, raw) != null
+                || inherits(raw, kind);
     }
 
-    private static @Nullable Class<?> inPackage(String kind, Class<?> neighbour) {
-        String name = (neighbour.getPackageName().isEmpty() ? "" : neighbour.getPackageName() + ".") + kind;
-        try {
-            // A class loader keeps a lock for each name that it is asked to load, and senders choose the names.
-            return neighbour.getResource(kind + ".class") == null
-                    ? null
-                    : Class.forName(name, false, neighbour.getClassLoader());
-        } catch (ClassNotFoundException | LinkageError e) {
-            return null;
+    private static @Nullable Type elementOf(Type type) {
+        if (type instanceof ParameterizedType generic && Collection.class.isAssignableFrom(erase(type))) {
+            Type element = generic.getActualTypeArguments()[0];
+            return element instanceof Class || element instanceof ParameterizedType ? element : null;
         }
+        return erase(type).componentType();
+    }
+
+    private static boolean inherits(Class<?> type, String kind) {
+        return kind.equals(type.getSimpleName()) || Mapping.supertypes(type).anyMatch(parent -> inherits(parent, kind));
     }
 
     /** The concrete classes under a sealed type, at any depth. */

@@ -6,31 +6,31 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.lang.reflect.AnnotatedElement;
-import java.lang.reflect.Modifier;
+import java.lang.reflect.Executable;
+import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
-import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
-import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.PropertyName;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.cfg.MapperConfig;
-import tools.jackson.databind.deser.DeserializationProblemHandler;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.AnnotatedMethod;
+import tools.jackson.databind.introspect.AnnotatedParameter;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.introspect.VisibilityChecker;
 import tools.jackson.databind.json.JsonMapper;
@@ -41,23 +41,21 @@ import tools.jackson.databind.type.TypeFactory;
 /** How Java's types look in JSON, where Jackson's defaults would lose something. A class's own annotations win. */
 final class Mapping extends JacksonAnnotationIntrospector {
     private static final long serialVersionUID = 1;
-    private static final String SUBCLASS = "@type";
+    static final String SUBCLASS = "@type";
 
-    private final boolean forMessages;
+    private Mapping() {}
 
-    private Mapping(boolean forMessages) {
-        this.forMessages = forMessages;
-    }
-
-    /** State may lack a field that newer code has added, but a message that lacks one has not said what it means. */
-    static JsonMapper forMessages(JsonMapper usual) {
-        return usual.rebuild()
-                .annotationIntrospector(new Mapping(true))
-                .addModule(new SimpleModule("messages").setDeserializerModifier(new RequiredFields()))
+    /** The mapper for state and messages alike, given the one that writes for readers outside the cluster. */
+    static JsonMapper forInside(JsonMapper outside) {
+        return outside.rebuild()
+                .addHandler(new WholeObjects.SpareFields())
+                .addModule(new SimpleModule("inside")
+                        .setSerializerModifier(new Helpers.Unwritten())
+                        .setDeserializerModifier(new WholeObjects(outside)))
                 .build();
     }
 
-    static JsonMapper newMapper() {
+    static JsonMapper forOutside() {
         JsonFactory json = JsonFactory.builder()
                 // Neither limits a write, so each could leave a value that is never read again.
                 .streamReadConstraints(StreamReadConstraints.builder()
@@ -68,12 +66,9 @@ final class Mapping extends JacksonAnnotationIntrospector {
         return JsonMapper.builder(json)
                 // The default one is shared, and its cache would keep old bundles' classes.
                 .typeFactory(TypeFactory.createDefaultInstance())
-                .annotationIntrospector(new Mapping(false))
-                .addHandler(new SpareFields())
-                .addModule(new SimpleModule()
-                        .addAbstractTypeMapping(Set.class, LinkedHashSet.class)
-                        .addDeserializer(Number.class, new StrictScalars.AnyNumber())
-                        .setDeserializerModifier(new StrictScalars()))
+                .annotationIntrospector(new Mapping())
+                .addModule(new SimpleModule("sets").addAbstractTypeMapping(Set.class, LinkedHashSet.class))
+                .addModule(StrictScalars.module())
                 // The next write would drop an unknown field.
                 .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
                 .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
@@ -140,9 +135,28 @@ final class Mapping extends JacksonAnnotationIntrospector {
 
     @Override
     public @Nullable Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
-        return (forMessages && RequiredFields.isRequired(member))
+        return member instanceof AnnotatedParameter parameter
+                        && RequiredFields.isRequired(parameter)
+                        && !RequiredFields.isLeftOut(parameter, nameOf(config, parameter))
                 ? Boolean.TRUE
                 : super.hasRequiredMarker(config, member);
+    }
+
+    private String nameOf(MapperConfig<?> config, AnnotatedParameter parameter) {
+        PropertyName given = findNameForDeserialization(config, parameter);
+        return given != null && given.hasSimpleName()
+                ? given.getSimpleName()
+                : ((Executable) parameter.getMember()).getParameters()[parameter.getIndex()].getName();
+    }
+
+    /** An ignored helper gets a name of its own, so that no field is ignored with it. */
+    @Override
+    public @Nullable String findImplicitPropertyName(MapperConfig<?> config, AnnotatedMember member) {
+        return member.getMember() instanceof Method method
+                        && member instanceof AnnotatedMethod
+                        && Helpers.isIgnoredHelper(method)
+                ? method.getName() + "()"
+                : super.findImplicitPropertyName(config, member);
     }
 
     @Override
@@ -167,37 +181,5 @@ final class Mapping extends JacksonAnnotationIntrospector {
             Arrays.setAll(names, i -> constants[i].name());
         }
         return super.findEnumValues(config, annotated, constants, names);
-    }
-
-    /** Passes over what holds no data of its own: a getter's computed value, and the name of the very class. */
-    private static final class SpareFields extends DeserializationProblemHandler {
-        @Override
-        public boolean handleUnknownProperty(
-                DeserializationContext context,
-                JsonParser parser,
-                ValueDeserializer<?> reader,
-                Object target,
-                String name) {
-            Class<?> type = target instanceof Class<?> named ? named : target.getClass();
-            boolean spare =
-                    name.equals(SUBCLASS) ? type.getSimpleName().equals(parser.getString()) : isComputed(type, name);
-            if (spare) {
-                parser.skipChildren();
-            }
-            return spare;
-        }
-
-        private static boolean isComputed(Class<?> type, String name) {
-            // getAmps() beside a field amps does not make "Amps" spare: that is a misspelling.
-            return Arrays.stream(type.getDeclaredFields())
-                            .noneMatch(field ->
-                                    field.getName().equalsIgnoreCase(name) && !Modifier.isStatic(field.getModifiers()))
-                    && Arrays.stream(type.getMethods())
-                            .filter(method -> method.getParameterCount() == 0
-                                    && !Kinds.inJdk(method.getDeclaringClass())
-                                    && !Modifier.isStatic(method.getModifiers()))
-                            .anyMatch(method -> method.getName().equalsIgnoreCase("get" + name)
-                                    || method.getName().equalsIgnoreCase("is" + name));
-        }
     }
 }

@@ -21,7 +21,7 @@ import java.util.Map;
 final class RecordCode {
     private RecordCode() {}
 
-    static Class<?>[] componentTypes(Class<?> type) {
+    private static Class<?>[] componentTypes(Class<?> type) {
         return Arrays.stream(type.getRecordComponents())
                 .map(RecordComponent::getType)
                 .toArray(Class<?>[]::new);

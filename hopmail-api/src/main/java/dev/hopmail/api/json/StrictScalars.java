@@ -5,11 +5,16 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Month;
 import java.time.Year;
+import java.time.ZoneId;
+import java.util.Calendar;
+import java.util.Date;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -18,12 +23,20 @@ import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.jdk.NumberDeserializers;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.deser.std.FromStringDeserializer;
 import tools.jackson.databind.exc.MismatchedInputException;
+import tools.jackson.databind.ext.jdk8.OptionalDoubleDeserializer;
+import tools.jackson.databind.ext.jdk8.OptionalIntDeserializer;
+import tools.jackson.databind.ext.jdk8.OptionalLongDeserializer;
+import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.type.ArrayType;
+import tools.jackson.databind.type.ReferenceType;
 import tools.jackson.databind.util.ClassUtil;
 
 /** Refuses JSON that Jackson would turn into another value: {@code ""} into 0, 2 into true, 200 into the byte -56. */
@@ -36,6 +49,8 @@ final class StrictScalars extends ValueDeserializerModifier {
             BigInteger.class,
             OptionalInt.class,
             OptionalLong.class,
+            AtomicInteger.class,
+            AtomicLong.class,
             Year.class,
             Month.class);
 
@@ -47,6 +62,7 @@ final class StrictScalars extends ValueDeserializerModifier {
         DOUBLE("a number that a double can hold"),
         DECIMAL("a number"),
         TEXT("a string"),
+        ZONE("a zone's name or an offset"),
         CHARACTER("a string of one character"),
         // A number could be seconds, milliseconds, days or 20270106.
         SPELLED("a string in the type's standard form");
@@ -63,11 +79,16 @@ final class StrictScalars extends ValueDeserializerModifier {
                 return WHOLE;
             } else if (type == Double.class || type == OptionalDouble.class) {
                 return DOUBLE;
-            } else if (type == UUID.class || (type.getPackageName().equals("java.time") && !type.isEnum())) {
+            } else if (ZoneId.class.isAssignableFrom(type)) {
+                return ZONE;
+            } else if (type == UUID.class
+                    || type == Date.class
+                    || type == Calendar.class
+                    || (type.getPackageName().equals("java.time") && !type.isEnum())) {
                 return SPELLED;
             }
             return switch (type.getName()) {
-                case "java.lang.Boolean" -> BOOLEAN;
+                case "java.lang.Boolean", "java.util.concurrent.atomic.AtomicBoolean" -> BOOLEAN;
                 case "java.lang.Byte" -> BYTE;
                 case "java.lang.Float" -> FLOAT;
                 case "java.math.BigDecimal" -> DECIMAL;
@@ -89,7 +110,7 @@ final class StrictScalars extends ValueDeserializerModifier {
 
         private boolean allowsNumber(JsonParser parser, boolean whole) {
             return switch (this) {
-                case BOOLEAN, TEXT, CHARACTER, SPELLED -> false;
+                case BOOLEAN, TEXT, ZONE, CHARACTER, SPELLED -> false;
                 case BYTE -> WHOLE.allowsNumber(parser, whole) && parser.getIntValue() <= Byte.MAX_VALUE;
                 case WHOLE ->
                     whole || parser.getDecimalValue().stripTrailingZeros().scale() <= 0;
@@ -123,9 +144,9 @@ final class StrictScalars extends ValueDeserializerModifier {
         }
 
         private static boolean isNumber(String text) {
-            // An offset such as +01 or -0500 is no count of seconds.
-            for (int i = text.length() > 7 && text.charAt(0) == '-' ? 1 : 0; i < text.length(); i++) {
-                if (!Character.isDigit(text.charAt(i)) && text.charAt(i) != '.' && text.charAt(i) != ' ') {
+            String bare = text.strip();
+            for (int i = bare.charAt(0) == '-' || bare.charAt(0) == '+' ? 1 : 0; i < bare.length(); i++) {
+                if (!Character.isDigit(bare.charAt(i)) && bare.charAt(i) != '.') {
                     return false;
                 }
             }
@@ -152,11 +173,56 @@ final class StrictScalars extends ValueDeserializerModifier {
         }
     }
 
+    /** Jackson shows its readers for optional numbers to no modifier, but it does show a module's. */
+    static SimpleModule module() {
+        return new SimpleModule("scalars")
+                .addDeserializer(Number.class, new AnyNumber())
+                .addDeserializer(OptionalInt.class, new OptionalIntDeserializer())
+                .addDeserializer(OptionalLong.class, new OptionalLongDeserializer())
+                .addDeserializer(OptionalDouble.class, new OptionalDoubleDeserializer())
+                .setDeserializerModifier(new StrictScalars());
+    }
+
+    @Override
+    public ValueDeserializer<?> modifyReferenceDeserializer(
+            DeserializationConfig config,
+            ReferenceType type,
+            BeanDescription.Supplier bean,
+            ValueDeserializer<?> reader) {
+        return modifyDeserializer(config, bean, reader);
+    }
+
     @Override
     public ValueDeserializer<?> modifyDeserializer(
             DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> reader) {
         Rule rule = Rule.of(bean.getBeanClass());
+        if (rule == null && reader instanceof FromStringDeserializer) {
+            rule = Rule.TEXT;
+        }
         return rule == null ? reader : new Checked(reader, rule, bean.getBeanClass());
+    }
+
+    /** A whole number must be spelled as it is written, or "1" and "01" would be one key. */
+    @Override
+    public KeyDeserializer modifyKeyDeserializer(DeserializationConfig config, JavaType type, KeyDeserializer reader) {
+        Rule rule = Rule.of(type.getRawClass());
+        if (rule == null || !Number.class.isAssignableFrom(type.getRawClass())) {
+            return reader;
+        }
+        boolean whole = rule == Rule.BYTE || rule == Rule.WHOLE;
+        return new KeyDeserializer() {
+            @Override
+            public Object deserializeKey(String text, DeserializationContext context) {
+                Object key = reader.deserializeKey(text, context);
+                if (whole ? !text.equals(String.valueOf(key)) : !rule.allowsText(text)) {
+                    throw MismatchedInputException.from(
+                            context.getParser(),
+                            type,
+                            "a key must be " + rule.expected + " in its plain form, not " + Difference.shortened(text));
+                }
+                return key;
+            }
+        };
     }
 
     @Override
@@ -230,7 +296,7 @@ final class StrictScalars extends ValueDeserializerModifier {
     }
 
     /** Reads a number whose class is not declared: a fraction is a {@code Double}, unless that would drop digits. */
-    static final class AnyNumber extends ValueDeserializer<Number> {
+    private static final class AnyNumber extends ValueDeserializer<Number> {
         @Override
         public Number deserialize(JsonParser parser, DeserializationContext context) {
             if (!parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)) {

@@ -1,5 +1,6 @@
 package dev.hopmail.api.json;
 
+import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.util.Map;
 import java.util.Objects;
@@ -21,14 +22,14 @@ public final class Values {
     private static final Pattern BRACKET_PLACE = Pattern.compile(" \\([^(]* at \\[Source: REDACTED.*");
     private static final int PATH_STEPS = 12;
 
-    private record Codec(ObjectWriter writer, ObjectReader reader, Predicate<@Nullable Object> exact) {}
+    private record Codec(
+            ObjectWriter writer, ObjectWriter outsideWriter, ObjectReader reader, Predicate<@Nullable Object> exact) {}
 
     private static volatile @Nullable Values current;
 
-    private final JsonMapper mapper = Mapping.newMapper();
+    private final JsonMapper outside = Mapping.forOutside();
+    private final JsonMapper mapper = Mapping.forInside(outside);
     private final Map<Type, Codec> codecs = new ConcurrentHashMap<>();
-    private final JsonMapper messageMapper = Mapping.forMessages(mapper);
-    private final Map<Type, ObjectReader> messageReaders = new ConcurrentHashMap<>();
 
     private Values() {}
 
@@ -52,13 +53,20 @@ public final class Values {
         Codec codec = codecs.get(type);
         if (codec == null) {
             JavaType full = mapper.constructType(type);
-            boolean typed = full.hasGenericTypes() || full.isArrayType() || Mapping.namesSubclass(full.getRawClass());
-            // A writer for an open type would leave out a subclass's fields.
-            ObjectWriter writer = typed || full.isFinal() ? mapper.writerFor(full) : mapper.writer();
-            codec = new Codec(writer, mapper.readerFor(full), new ExactTypes(mapper).test(full));
+            codec = new Codec(
+                    writer(mapper, full),
+                    writer(outside, full),
+                    mapper.readerFor(full),
+                    new ExactTypes(mapper).test(full));
             codecs.put(type, codec);
         }
         return codec;
+    }
+
+    private static ObjectWriter writer(JsonMapper mapper, JavaType type) {
+        boolean typed = type.hasGenericTypes() || type.isArrayType() || Mapping.namesSubclass(type.getRawClass());
+        // A writer for an open type would leave out a subclass's fields.
+        return typed || type.isFinal() ? mapper.writerFor(type) : mapper.writer();
     }
 
     /** Throws {@link IllegalArgumentException}, with a path that starts at {@code name}, if it would not read back. */
@@ -76,7 +84,7 @@ public final class Values {
         try {
             codec = current().codec(type);
             // First, since it refuses a cycle, which the checks would follow for ever.
-            json = codec.writer().writeValueAsBytes(value);
+            json = (forOutside ? codec.outsideWriter() : codec.writer()).writeValueAsBytes(value);
         } catch (JacksonException e) {
             throw new IllegalArgumentException(name + path(e) + " could not be written: " + e.getOriginalMessage(), e);
         }
@@ -113,24 +121,10 @@ public final class Values {
         return path.toString();
     }
 
-    private ObjectReader messageReader(Type type) {
-        ObjectReader reader = messageReaders.get(type);
-        if (reader == null) {
-            reader = messageMapper.readerFor(messageMapper.constructType(type));
-            messageReaders.put(type, reader);
-        }
-        return reader;
-    }
-
-    /** Reads a value of an agent's state. */
+    /** Reads a value of an agent's state, or a message whose kind has been checked. */
     public static Object read(byte[] json, Type type) {
-        return read(json, type, false);
-    }
-
-    private static Object read(byte[] json, Type type, boolean message) {
         try {
-            Values values = current();
-            return (message ? values.messageReader(type) : values.codec(type).reader()).readValue(json);
+            return current().codec(type).reader().readValue(json);
         } catch (JacksonException e) {
             // The message becomes a pause's reason, and its place in the input says only that it is redacted.
             Matcher bracket = BRACKET_PLACE.matcher(e.getOriginalMessage());
@@ -142,21 +136,31 @@ public final class Values {
     public static Object readMessage(String kind, byte[] json, Type type) {
         Class<?> asked = Kinds.erase(type);
         Class<?> named = Kinds.classNamed(kind, asked);
-        // Open and Close may have the same fields.
-        if (named == null && Kinds.namesRival(kind, asked)) {
-            throw new IllegalArgumentException("a message of kind " + kind + " cannot be read as "
-                    + asked.getSimpleName() + "; test it with is()");
+        if (named == null && !Kinds.suits(kind, type)) {
+            return readSubclass(kind, json, type);
         }
         if (named == null || named == asked || !Mapping.namesSubclass(asked) || startsArray(json, named)) {
-            return read(json, type, true);
+            return read(json, type);
         }
         JsonMapper mapper = current().mapper;
         return read(
                 json,
                 type == asked
                         ? named
-                        : mapper.getTypeFactory().constructSpecializedType(mapper.constructType(type), named),
-                true);
+                        : mapper.getTypeFactory().constructSpecializedType(mapper.constructType(type), named));
+    }
+
+    /** Open and Close may have the same fields, so another kind is read only by a type that finds that very class. */
+    private static Object readSubclass(String kind, byte[] json, Type type) {
+        Class<?> asked = Kinds.erase(type);
+        if (!Modifier.isFinal(asked.getModifiers()) && Mapping.isCustomised(asked)) {
+            Object value = read(json, type);
+            if (value != null && Kinds.suits(kind, value.getClass())) {
+                return value;
+            }
+        }
+        throw new IllegalArgumentException("a message of kind " + Difference.shortened(kind) + " cannot be read as "
+                + asked.getSimpleName() + "; test it with is()");
     }
 
     /** An enum that was written as its sealed type is wrapped with its class's name. */

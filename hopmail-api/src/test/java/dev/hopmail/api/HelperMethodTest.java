@@ -1,0 +1,158 @@
+package dev.hopmail.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A method never takes the place of a stored field. */
+class HelperMethodTest {
+    record InRecord(String holder) {
+        public boolean isLockedOut() {
+            return holder != null;
+        }
+    }
+
+    record IgnoredInRecord(String holder) {
+        @JsonIgnore
+        public boolean isLockedOut() {
+            return holder != null;
+        }
+    }
+
+    record ShownInRecord(String holder) {
+        @JsonProperty("lockedOut")
+        public boolean held() {
+            return holder != null;
+        }
+    }
+
+    static class InClass {
+        String holder;
+
+        public boolean isLockedOut() {
+            return holder != null;
+        }
+    }
+
+    static final class Inherited extends InClass {}
+
+    static final class IgnoredInClass {
+        String holder;
+
+        @JsonIgnore
+        public boolean isLockedOut() {
+            return holder != null;
+        }
+
+        @JsonIgnore
+        public void setLockedOut(boolean lockedOut) {
+            holder = lockedOut ? "someone" : null;
+        }
+    }
+
+    private static <T> T stored(String json, Class<T> type) {
+        return StateKey.of("key", type).decode(json.replace('\'', '"').getBytes(UTF_8));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            classes = {
+                InRecord.class,
+                IgnoredInRecord.class,
+                ShownInRecord.class,
+                InClass.class,
+                Inherited.class,
+                IgnoredInClass.class
+            })
+    void aFieldThatBecameAGetterIsPassedOverOnlyIfTheGetterGivesTheSame(Class<?> type) {
+        assertThatThrownBy(() -> stored("{'lockedOut':true}", type)).hasMessageContaining("lockedOut");
+        assertThatThrownBy(() -> stored("{'holder':'crew','lockedOut':false}", type))
+                .hasMessageContaining("lockedOut");
+        assertThatThrownBy(() -> new Payload("", "{\"lockedOut\":true}".getBytes(UTF_8)).as(type))
+                .hasMessageContaining("lockedOut");
+
+        assertThat(stored("{'lockedOut':true,'holder':'crew'}", type)).hasFieldOrPropertyWithValue("holder", "crew");
+    }
+
+    @JsonIgnoreProperties("lockedOut")
+    static final class Dropping extends InClass {}
+
+    record Renamed(@JsonAlias("lockedOut") boolean held) {
+        public boolean isLockedOut() {
+            return false;
+        }
+    }
+
+    @Test
+    void aClassMaySayWhatBecomesOfSuchAField() {
+        assertThat(stored("{'lockedOut':true}", Dropping.class).holder).isNull();
+        assertThat(stored("{'lockedOut':true}", Renamed.class).held()).isTrue();
+    }
+
+    @Test
+    void aGettersValueIsWrittenOnlyForOutsideReaders() {
+        assertThat(Payload.of(new InClass())).hasToString("InClass {\"holder\":null}");
+        assertThat(Payload.forOutside(new InClass())).hasToString("InClass {\"holder\":null,\"lockedOut\":false}");
+    }
+
+    record Shown(long id) {
+        @JsonProperty("next")
+        @JsonFormat(shape = JsonFormat.Shape.STRING)
+        public long getNext() {
+            return id + 1;
+        }
+    }
+
+    @Test
+    void aGetterThatAsksToBeWrittenIsReadBack() {
+        assertThat(Payload.of(new Shown(1))).hasToString("Shown {\"id\":1,\"next\":\"2\"}");
+        assertThat(Payload.of(new Shown(1)).as(Shown.class)).isEqualTo(new Shown(1));
+    }
+
+    static final class Feeder {
+        final List<String> open = new ArrayList<>();
+        int taps;
+        int scratch;
+        transient int cached;
+
+        @JsonIgnore
+        public boolean isOpen() {
+            return !open.isEmpty();
+        }
+
+        @JsonIgnore
+        public int getTaps(int phase) {
+            return taps + phase;
+        }
+
+        @JsonIgnore
+        public int getScratch() {
+            return scratch;
+        }
+
+        public int getCached() {
+            return cached;
+        }
+    }
+
+    @Test
+    void anIgnoredMethodLeavesOutOnlyTheFieldThatItGets() {
+        Feeder feeder = new Feeder();
+        feeder.open.add("b-7");
+        feeder.taps = feeder.scratch = feeder.cached = 3;
+
+        assertThat(Payload.of(feeder)).hasToString("Feeder {\"open\":[\"b-7\"],\"taps\":3}");
+        assertThat(Payload.of(feeder).as(Feeder.class).open).containsExactly("b-7");
+    }
+}
