@@ -93,7 +93,8 @@ public final class Kinds {
      */
     static boolean suits(String kind, Type type) {
         Class<?> raw = erase(type);
-        if (kind.endsWith("[]") && elementOf(type) instanceof Type element) {
+        Type element = kind.endsWith("[]") ? elementOf(type) : null;
+        if (element != null) {
             return suits(kind.substring(0, kind.length() - 2), element);
         }
         return PLAIN.contains(kind)
