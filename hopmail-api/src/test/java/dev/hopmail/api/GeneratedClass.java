@@ -58,23 +58,6 @@ final class GeneratedClass {
             "public int getFormer() { return 1; }",
             "@JsonIgnore public int getFormer() { return 1; }",
             "@JsonIgnore public void setFormer(int value) {}");
-    private static final String HOLDER = """
-            import com.fasterxml.jackson.annotation.*;
-            import java.util.*;
-            public class %s {
-                public enum Phase { A, B }
-                static int[] scaled(int[] all) { all[0] *= 10; return all; }
-                static Set<String> anyCase(List<String> all) {
-                    Set<String> set = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-                    set.addAll(all);
-                    return set;
-                }
-                public static Object sample() { return new Value(%s); }
-                %s
-                    public String toString() { return ""%s; }
-                }
-            }
-            """;
 
     final int seed;
     final String holder;
@@ -109,7 +92,23 @@ final class GeneratedClass {
 
     String text() {
         String shown = each("", field -> field.ignored ? "" : field.code(" + \" #=\" + " + field.kind.shown));
-        return HOLDER.formatted(holder, each(", ", field -> field.kind.value), opening() + "\n" + helpers, shown);
+        return """
+            import com.fasterxml.jackson.annotation.*;
+            import java.util.*;
+            public class %s {
+                public enum Phase { A, B }
+                static int[] scaled(int[] all) { all[0] *= 10; return all; }
+                static Set<String> anyCase(List<String> all) {
+                    Set<String> set = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+                    set.addAll(all);
+                    return set;
+                }
+                public static Object sample() { return new Value(%s); }
+                %s
+                    public String toString() { return ""%s; }
+                }
+            }
+            """.formatted(holder, each(", ", field -> field.kind.value), opening() + "\n" + helpers, shown);
     }
 
     private String opening() {

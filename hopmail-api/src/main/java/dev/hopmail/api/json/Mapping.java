@@ -135,11 +135,10 @@ final class Mapping extends JacksonAnnotationIntrospector {
 
     @Override
     public @Nullable Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
-        return member instanceof AnnotatedParameter parameter
-                        && RequiredFields.isRequired(parameter)
-                        && !RequiredFields.isLeftOut(parameter, nameOf(config, parameter))
-                ? Boolean.TRUE
-                : super.hasRequiredMarker(config, member);
+        boolean required = member instanceof AnnotatedParameter parameter
+                && RequiredFields.isRequired(parameter)
+                && !RequiredFields.isLeftOut(parameter, nameOf(config, parameter));
+        return required ? Boolean.TRUE : super.hasRequiredMarker(config, member);
     }
 
     private String nameOf(MapperConfig<?> config, AnnotatedParameter parameter) {
