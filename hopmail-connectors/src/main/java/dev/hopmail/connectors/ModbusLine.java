@@ -1,7 +1,6 @@
 package dev.hopmail.connectors;
 
 import dev.hopmail.api.AttemptException;
-import dev.hopmail.api.Connector;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -9,13 +8,13 @@ import java.net.Proxy;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Exchanges one request for one answer with a Modbus TCP unit, blocking.
@@ -48,8 +47,8 @@ final class ModbusLine {
         this.timeout = timeout;
     }
 
-    /** Gives the answer's function code and data, or throws {@link AttemptException}. */
-    byte[] exchange(byte[] request, Connector.Command command, long queuedNanos) {
+    /** Gives the answer's function code and data, or throws {@link AttemptException}. {@code mayWrite} is asked just before the write. */
+    byte[] exchange(byte[] request, BooleanSupplier mayWrite, long queuedNanos) {
         InetSocketAddress address = new InetSocketAddress(host, port);
         if (address.isUnresolved()) {
             throw AttemptException.notSent("not sent: cannot find " + host);
@@ -59,7 +58,7 @@ final class ModbusLine {
             throw AttemptException.notSent("not sent: earlier commands kept " + host + " busy for too long");
         }
         try {
-            return exchange(address, ++gateway.transaction, request, command);
+            return exchange(address, ++gateway.transaction, request, mayWrite);
         } finally {
             gateway.turn.release();
         }
@@ -74,12 +73,12 @@ final class ModbusLine {
         }
     }
 
-    private byte[] exchange(InetSocketAddress address, short transaction, byte[] request, Connector.Command command) {
+    private byte[] exchange(InetSocketAddress address, short transaction, byte[] request, BooleanSupplier mayWrite) {
         Socket socket = new Socket(Proxy.NO_PROXY);
         try {
             connect(socket, address);
             // The unit cannot be told the deadline, so this is the last chance to keep it.
-            if (command.lateAt(Instant.now())) {
+            if (!mayWrite.getAsBoolean()) {
                 throw AttemptException.notSent("not sent: the line to " + host + " was not free in time");
             }
             return ask(socket, transaction, request);

@@ -8,6 +8,8 @@ import dev.hopmail.api.Payload;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +20,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Reads one Modbus TCP unit, and writes its single coils and holding registers, each command at most once and in order. */
 final class ModbusTcp implements Connector {
@@ -106,7 +110,33 @@ final class ModbusTcp implements Connector {
 
     private CompletableFuture<byte[]> exchange(byte[] request, Command command) {
         long queuedNanos = System.nanoTime();
-        return CompletableFuture.supplyAsync(() -> line.exchange(request, command, queuedNanos), inOrder);
+        CompletableFuture<byte[]> answer = new CompletableFuture<>();
+        // Whichever comes first, the write or the deadline, rules out the other.
+        AtomicBoolean decided = new AtomicBoolean();
+        if (command.deadline() != null) {
+            long millis = 1 + TimeUnit.MILLISECONDS.convert(Duration.between(Instant.now(), command.deadline()));
+            CompletableFuture<Void> due =
+                    new CompletableFuture<Void>().completeOnTimeout(null, millis, TimeUnit.MILLISECONDS);
+            var _ = due.thenRun(() -> {
+                if (decided.compareAndSet(false, true)) {
+                    answer.completeExceptionally(AttemptException.notSent("not sent: the line was not free in time"));
+                }
+            });
+            var _ = answer.whenComplete((_, _) -> due.cancel(false));
+        }
+        inOrder.execute(() -> {
+            try {
+                if (!answer.isDone()) {
+                    answer.complete(line.exchange(
+                            request,
+                            () -> !command.lateAt(Instant.now()) && decided.compareAndSet(false, true),
+                            queuedNanos));
+                }
+            } catch (RuntimeException e) {
+                answer.completeExceptionally(e);
+            }
+        });
+        return answer;
     }
 
     private Point point(Command command) {

@@ -10,6 +10,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -120,6 +121,27 @@ class ModbusAnswersTest {
             Assertions.assertThatThrownBy(connection.getInputStream()::readAllBytes)
                     .hasMessage("Connection reset");
         }
+    }
+
+    @Test
+    void aCommandThatWaitsForTheLineEndsAtItsDeadline() throws IOException {
+        Connector connector = open(7, 600_000);
+        CompletableFuture<Connector.Result> first = connector.perform(command(true));
+        try (Socket connection = gateway.accept()) {
+            var urgent = new Connector.Command(
+                    "id",
+                    "keeper",
+                    1,
+                    "breaker",
+                    Payload.of(false),
+                    "host-1",
+                    Instant.now().plusMillis(100),
+                    null);
+
+            Assertions.assertThatThrownBy(connector.perform(urgent)::get).hasMessageContaining("not sent");
+            echo(connection);
+        }
+        assertThat(first.join().confirmed()).isTrue();
     }
 
     @Test

@@ -277,6 +277,25 @@ class ApiTest {
     }
 
     @Test
+    void aQueryThatCannotBeDecodedIsRefused() throws Exception {
+        try (Socket socket = connect("admin")) {
+            socket.getOutputStream()
+                    .write("GET /v1/agents?prefix=50% HTTP/1.1\r\nHost: localhost\r\n\r\n"
+                            .getBytes(StandardCharsets.UTF_8));
+
+            assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 400");
+        }
+    }
+
+    private static Socket connect(String caller) throws Exception {
+        String gateway = grid.gateways().getLast();
+        return Credentials.load(grid.folder.credentials(caller))
+                .sslContext()
+                .getSocketFactory()
+                .createSocket(Names.hostOf(gateway), Names.portOf(gateway));
+    }
+
+    @Test
     void aRoleIsCheckedBeforeTheBodyIsRead() throws Exception {
         Caller reader = as(Identity.Role.READ, "rolf");
 
@@ -289,12 +308,7 @@ class ApiTest {
     void anUploadEndsWhenItsCallerIsRevoked() throws Exception {
         Caller leaver = as(Identity.Role.ADMIN, "leaver");
         byte[] body = "{\"name\":\"too-late\",\"type\":\"Meter\"}".getBytes(StandardCharsets.UTF_8);
-        try (Socket upload = Credentials.load(grid.folder.credentials("leaver"))
-                .sslContext()
-                .getSocketFactory()
-                .createSocket(
-                        Names.hostOf(grid.gateways().getLast()),
-                        Names.portOf(grid.gateways().getLast()))) {
+        try (Socket upload = connect("leaver")) {
             upload.getOutputStream()
                     .write(("POST /v1/agents HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: "
                                     + body.length + "\r\n\r\n")

@@ -9,7 +9,10 @@ import dev.hopmail.gateway.http.HttpProblem;
 import dev.hopmail.gateway.status.StatusFeed;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Every route under {@code /v1}, and what happens before and after each. */
@@ -61,6 +64,12 @@ public final class Api {
     }
 
     private static void checkQuery(Route route, Context context) {
+        try {
+            // Javalin would leave out a parameter that it cannot decode.
+            var _ = URLDecoder.decode(Objects.requireNonNullElse(context.queryString(), ""), StandardCharsets.UTF_8);
+        } catch (IllegalArgumentException e) {
+            throw HttpProblem.invalid("the query has a % that begins no escape; write a percent sign as %25");
+        }
         for (String name : context.queryParamMap().keySet()) {
             if (!route.query().contains(name)) {
                 String known = route.query().isEmpty() ? "none" : String.join(", ", route.query());

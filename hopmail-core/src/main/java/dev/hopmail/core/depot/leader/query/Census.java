@@ -16,15 +16,18 @@ import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotItem;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.StoredEntry;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Describes residents and the district, for operators. */
 public final class Census {
@@ -56,6 +59,16 @@ public final class Census {
         return agent.wantedHost.isEmpty() ? AgentInfo.Phase.RUNNING : AgentInfo.Phase.HOPPING;
     }
 
+    /** The oldest, in order, but those that wait for an operator are never crowded out. */
+    static Stream<Effects.Pending> shownEffects(Resident agent, int most) {
+        return most == 0
+                ? Stream.empty()
+                : agent.effects.image().pending().stream()
+                        .sorted(Comparator.comparing(effect -> !effect.unknown()))
+                        .limit(most)
+                        .sorted(Comparator.comparingLong(Effects.Pending::number));
+    }
+
     static AgentInfo describe(Resident agent, int depot, boolean inFull) {
         List<DepotStatus.Alert> alerts = new ArrayList<>();
         addAlerts(agent, alerts);
@@ -68,8 +81,7 @@ public final class Census {
                                 letter.sender(), letter.payload().kind(), letter.bytes(), letter.sentMicros())
                         : new AgentInfo.Waiting("", entry.getClass().getSimpleName(), 0, 0))
                 .toList();
-        List<AgentInfo.PendingEffect> effects = agent.effects.image().pending().stream()
-                .limit(inFull ? SHOWN : 0)
+        List<AgentInfo.PendingEffect> effects = shownEffects(agent, inFull ? SHOWN : 0)
                 .map(effect -> new AgentInfo.PendingEffect(
                         effect.act().id(agent.name, effect.number()),
                         effect.act().connector(),

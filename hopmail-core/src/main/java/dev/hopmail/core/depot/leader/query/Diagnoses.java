@@ -34,8 +34,7 @@ final class Diagnoses {
                 .map(queue -> new Diagnosis.Receiver(
                         queue.receiver(), queue.size(), queue.bytes(), Transmission.reason(queue)))
                 .toList();
-        List<Diagnosis.Command> commands = agent.effects.image().pending().stream()
-                .limit(SHOWN)
+        List<Diagnosis.Command> commands = Census.shownEffects(agent, SHOWN)
                 .map(effect -> command(
                         effect.act().id(agent.name, effect.number()),
                         effect.act().command()))
