@@ -117,7 +117,7 @@ public interface Turn {
 
     /**
      * Creates an agent on a host, with a message from this one that is ahead of all mail that waits for the name. If the
-     * name was ever used, or 1,000 messages or 4 MiB of this agent's wait for it, that message comes back through {@link
+     * name was ever used, or this agent's own earlier mail still waits for it, that message comes back through {@link
      * Agent#onUndeliverable}, and other mail goes to whoever has the name. If the type or the host is unknown, what this
      * turn sends to the name afterwards comes back too.
      */

@@ -139,7 +139,7 @@ public record ClusterStatus(
                 if (!why.isEmpty() && state(member, leader) == State.BEHIND) {
                     membersOut.putIfAbsent(
                             member.server(),
-                            new DepotStatus.Alert("member-out", member.server(), "in " + group.label() + ", " + why));
+                            new DepotStatus.Alert("group-degraded", group.label(), member.server() + " is out: " + why));
                 }
             }
             if (leader != null && hasMajority(leader, members)) {

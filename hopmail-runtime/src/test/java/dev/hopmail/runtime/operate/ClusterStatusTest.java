@@ -54,8 +54,8 @@ class ClusterStatusTest {
         assertThat(status.healthy()).isFalse();
         assertThat(status.unwell()).hasSize(1);
         assertThat(status.alerts()).singleElement().satisfies(alert -> {
-            assertThat(alert.subject()).isEqualTo("c");
-            assertThat(alert.detail()).contains(why);
+            assertThat(alert.kind()).isEqualTo("group-degraded");
+            assertThat(alert.detail()).startsWith("c is out").contains(why);
         });
     }
 
