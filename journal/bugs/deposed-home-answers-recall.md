@@ -8,6 +8,6 @@
 
 **Fix.** It confirms its leadership first, and looks for the name again.
 
-**Test.** `RecallTest.aDeposedHomeDoesNotCallSavedMailUnsaved`.
+**Test.** `RecallTest.aDeposedHomeDoesNotCallSavedMailUnsaved`. The script waited for the recall's answer during the cut, which [now comes only at the end](k9-mail-lands-after-purge.md), so it goes on meanwhile.
 
 **Cost.** A round trip within the home for such a recall. Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** Whatever refuses a letter that a recall covers, it is dropped or returned as recalled.
 
-**Test.** `RecallTest.aDiscardedCreationDoesNotComeBackWhenItsHomeRefusesIt`.
+**Test.** `RecallTest.aDiscardedCreationDoesNotComeBackWhenItsHomeRefusesIt`. The script waited for the recall's answer during the cut, which [now comes only at the end](k9-mail-lands-after-purge.md), so it goes on meanwhile.
 
 **Cost.** A rule of format 4.

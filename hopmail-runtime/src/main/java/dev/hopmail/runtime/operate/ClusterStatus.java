@@ -139,7 +139,8 @@ public record ClusterStatus(
                 if (!why.isEmpty() && state(member, leader) == State.BEHIND) {
                     membersOut.putIfAbsent(
                             member.server(),
-                            new DepotStatus.Alert("group-degraded", group.label(), member.server() + " is out: " + why));
+                            new DepotStatus.Alert(
+                                    "group-degraded", group.label(), member.server() + " is out: " + why));
                 }
             }
             if (leader != null && hasMajority(leader, members)) {
