@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 /** Keeps lanes from growing for ever: visits each agent in turn, and asks the senders of idle lanes for their marks. */
 public final class Sweeper {
     private static final int QUESTIONS_PER_TICK = 1_024;
-    private static final long IDLE_TIMES_KEPT = 3;
 
     /** One that is over its tick's budget. */
     private record Question(Resident agent, String sender) {}
@@ -89,12 +88,12 @@ public final class Sweeper {
         }
     }
 
-    /** An ended agent's outside lanes hold its last receipts and replies. Each new leader counts the time afresh. */
+    /** An ended agent's outside lanes hold its last receipts and replies, by default for a call's 30 s. Each new leader counts the time afresh. */
     private boolean callersHaveHadTime(Resident agent) {
         long now = context.env().nanos();
         return agent.outside.isEmpty()
                 || now - seenEnded.computeIfAbsent(agent.name, _ -> now)
-                        >= IDLE_TIMES_KEPT * context.tuning().laneIdleMillis() * 1_000_000L;
+                        >= context.tuning().laneIdleMillis() * 1_500_000L;
     }
 
     private void visit(Resident agent, long idleBefore) {
