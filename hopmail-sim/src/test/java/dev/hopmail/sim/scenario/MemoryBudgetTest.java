@@ -283,7 +283,10 @@ class MemoryBudgetTest {
 
         rig.await(rig.client.recall("busy", null, true));
         List.of("busy", "peer", "bystander").forEach(agent -> rig.await(rig.client.retire(agent)));
-        rig.until(() -> rig.copies() == 0);
+        // The small server may only follow, and hears of the last burial after its leader.
+        rig.until(() -> rig.copies() == 0
+                && rig.cluster.founding().depots().stream()
+                        .allMatch(depot -> small.members().get(depot).service().agents() == 0));
         assertThat(held()).isLessThan(2_000);
     }
 }
