@@ -167,6 +167,12 @@ class Site:
             shutil.rmtree(self.data(name), ignore_errors=True)
             subprocess.run(["cp", "-a", "--sparse=always", self.trial.folder / f"{label}-{name}", self.data(name)], check=True)
 
+    def say_restored(self):
+        """The operator's step after a restore. A release without it, or a refusal, leaves the cluster as it is."""
+        done = self.trial.cli("restored", "--timeout", "60s", check=False)
+        self.await_door()
+        return done
+
     def note(self, agent, text):
         return self.trial.send(agent, "Note", json.dumps({"text": text}))
 

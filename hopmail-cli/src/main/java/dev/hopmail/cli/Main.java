@@ -18,6 +18,7 @@ import dev.hopmail.cli.cluster.HostCommand;
 import dev.hopmail.cli.cluster.HostsCommand;
 import dev.hopmail.cli.cluster.InitCommand;
 import dev.hopmail.cli.cluster.JoinCommand;
+import dev.hopmail.cli.cluster.RestoredCommand;
 import dev.hopmail.cli.cluster.ServerCommand;
 import dev.hopmail.cli.cluster.ServersCommand;
 import dev.hopmail.cli.cluster.StartCommand;
@@ -79,6 +80,7 @@ public final class Main {
             TokenCommand.class,
             JoinCommand.class,
             TrustDiskCommand.class,
+            RestoredCommand.class,
             PrepareCommand.class,
             SimCommand.class,
             BenchCommand.class,

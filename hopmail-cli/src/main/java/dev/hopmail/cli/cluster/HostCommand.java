@@ -80,7 +80,7 @@ public final class HostCommand implements Callable<Integer> {
         HostProcess host = HostProcess.start(network, known.addresses(), code, devices, health, tuning);
         host.describe(profile);
         host.onDistrict(district -> {
-            network.distrust(district.revokedServers());
+            network.distrust(district.version(), district.revokedServers());
             known.learn(district);
         });
         ShutdownDrain drain = new ShutdownDrain(network, known.addresses(), host::agents);

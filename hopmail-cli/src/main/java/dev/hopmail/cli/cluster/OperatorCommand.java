@@ -25,10 +25,14 @@ abstract class OperatorCommand implements Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException {
+        prepare();
         try (ClientNode client = connection.open()) {
             return run(new Operator(client));
         }
     }
+
+    /** Runs before it connects. */
+    void prepare() throws IOException {}
 
     /** Returns the exit status. */
     abstract int run(Operator operator) throws IOException;

@@ -161,6 +161,52 @@ class ProcessesTest {
         }
     }
 
+    /** The steps of "Backing up and restoring" in docs/operations.md. */
+    @Test
+    void aBackupIsRestoredAsTheManualSays() throws Exception {
+        ClusterMap map = plan(Layout.DEFAULT);
+        try (LocalCluster cluster = launch(map).testing().build()) {
+            Path folder = cluster.folder().path();
+            Path data = folder.resolve("data");
+            List<String> servers =
+                    map.servers().stream().map(ClusterMap.Server::name).toList();
+            cluster.start();
+            Run.in(folder, "spawn", "copied", "Tally").succeeded();
+
+            servers.forEach(server -> cluster.process(server).kill());
+            for (String server : servers) {
+                copy(data.resolve(server), temp.resolve(server));
+            }
+            servers.forEach(server -> cluster.process(server).start());
+            Run.in(folder, "spawn", "lost", "Tally", "--timeout", "2m").succeeded();
+
+            servers.forEach(server -> cluster.process(server).kill());
+            for (String server : servers) {
+                PrivateFiles.deleteTree(data.resolve(server));
+                copy(temp.resolve(server), data.resolve(server));
+                PrivateFiles.deleteTree(data.resolve(server).resolve("anchors"));
+            }
+            servers.forEach(server -> cluster.process(server).start());
+            while (!Run.in(folder, "status").out().contains("hopmail restored")) {
+                Thread.sleep(100);
+            }
+            Run.in(folder, "restored", "--timeout", "2m").succeeded();
+            while (Run.in(folder, "status").status() != 0) {
+                Thread.sleep(100);
+            }
+
+            assertThat(Run.in(folder, "agents").succeeded()).contains("copied").doesNotContain("lost");
+            Run.in(folder, "spawn", "lost", "Tally").succeeded();
+        }
+    }
+
+    private static void copy(Path from, Path to) throws Exception {
+        assertThat(new ProcessBuilder("cp", "-a", from.toString(), to.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
     @Test
     void withAServerDownARestartStallsNothingAndAPowerCutWaitsForTrustDisk() throws Exception {
         ClusterMap map = plan(Layout.DEFAULT);

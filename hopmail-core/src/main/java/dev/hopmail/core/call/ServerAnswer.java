@@ -60,4 +60,21 @@ public sealed interface ServerAnswer extends Answer {
 
     @Tag(8)
     record Events(List<Event> events) implements ServerAnswer {}
+
+    /**
+     * Where a group stands after a restore.
+     *
+     * @param heldSince in microseconds, or 0 if it is not held
+     * @param stamp that of its last restore, or 0
+     * @param micros its leader's clock
+     * @param loggedMap the newest version of the map that its log records
+     * @param heardMap the version of its leader's map
+     */
+    @Tag(30)
+    record Standing(long heldSince, long stamp, long micros, long loggedMap, long heardMap, Holdings holdings)
+            implements ServerAnswer {
+        public boolean held() {
+            return heldSince > 0;
+        }
+    }
 }

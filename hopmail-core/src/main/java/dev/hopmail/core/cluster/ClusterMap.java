@@ -92,6 +92,21 @@ public record ClusterMap(
                 && hosts.stream().allMatch(host -> host.machine().equals(machine));
     }
 
+    /** This map under another version. */
+    public ClusterMap numbered(long newVersion) {
+        return new ClusterMap(
+                cluster,
+                newVersion,
+                servers,
+                groups,
+                hosts,
+                agentTypes,
+                bundle,
+                retiring,
+                revoked,
+                replaceAfterSeconds);
+    }
+
     /** This map with another {@link #replaceAfterSeconds}. */
     public ClusterMap replacingAfter(int seconds) {
         return new ClusterMap(cluster, version, servers, groups, hosts, agentTypes, bundle, retiring, revoked, seconds);

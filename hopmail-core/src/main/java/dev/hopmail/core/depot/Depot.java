@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot;
 
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.Holdings;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.depot.leader.DepotLeader;
@@ -92,6 +93,18 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public void restore(byte[] chunk) {
         Chunks.unpack(DepotItem.class, chunk, machine.rules.state::restore);
+    }
+
+    @Override
+    public Holdings holdings() {
+        return new Holdings(machine.rules.state.outbound.sent(), machine.rules.state.inbound.taken(), null);
+    }
+
+    @Override
+    public void restored(long stamp, long quietMicros) {
+        // Ahead of the next term's welcome, or a host would run agents on code that the restore took back.
+        uplinks.sendDistricts();
+        context.propose(new DepotRecord.Restored(stamp, quietMicros));
     }
 
     @Override

@@ -52,7 +52,10 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final Headroom headroom;
     private final ReplicatedLog log;
     private final EventLog events;
+    private final Hold hold;
     private Topology topology;
+    // A held leader is in office, but its service does not lead.
+    private boolean inOffice;
     private boolean leading;
     private long gatherNanos;
     private @Nullable Handover handover;
@@ -82,6 +85,7 @@ public final class Member<R> implements Node, GroupContext<R> {
 
         this.headroom = new Headroom(this, memory, () -> service.footprint() + batches.pendingFootprint());
         this.log = logs.create(env, new Fellows(), new Machine());
+        this.hold = new Hold(this, service, log);
     }
 
     @Override
@@ -190,7 +194,10 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (frame instanceof CallFrame.Call call) {
             answer(link, call);
         } else if (role == Identity.Role.SERVER && link.peerGroup() != Link.SUPERVISOR) {
-            fromMember(peers.heard(link), link, frame);
+            // One that was added in a future which a restore took back may hold a rival log.
+            if (log.restoreStamp() == 0 || topology.server(link.peer().name()) != null) {
+                fromMember(peers.heard(link), link, frame);
+            }
         } else if (role == Identity.Role.SERVER || role == Identity.Role.HOST) {
             service.receive(link, frame);
         }
@@ -246,6 +253,13 @@ public final class Member<R> implements Node, GroupContext<R> {
             link.send(CallFrame.Return.of(call.id(), new ServerAnswer.Events(events.latest())));
         } else if (request instanceof ServerRequest.TrustDisk(boolean acceptLoss)) {
             link.send(CallFrame.Return.of(call.id(), trustDisk(acceptLoss)));
+        } else if (inOffice && request instanceof ServerRequest.GetStanding) {
+            link.send(CallFrame.Return.of(call.id(), hold.standing()));
+        } else if (inOffice && request instanceof ServerRequest.Resume resume) {
+            Answer answer = hold.resume(resume);
+            if (answer != null) {
+                link.send(CallFrame.Return.of(call.id(), answer));
+            }
         } else if (leading) {
             service.call(link, call.id(), caller, request);
         } else {
@@ -282,7 +296,8 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     private ServerAnswer.MemberStatus status(@Nullable DepotStatus depot) {
-        return new ServerAnswer.MemberStatus(group, server, leading, log.status(), counters(), service.agents(), depot);
+        return new ServerAnswer.MemberStatus(
+                group, server, inOffice, log.status(), counters(), service.agents(), depot);
     }
 
     @Override
@@ -314,6 +329,8 @@ public final class Member<R> implements Node, GroupContext<R> {
     public void flush() {
         if (leading) {
             service.flush();
+        }
+        if (inOffice) {
             batches.flush(log);
         }
         if (handover != null) {
@@ -375,7 +392,7 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     @Override
     public void propose(R record) {
-        Invariant.check(leading, "only a leader proposes");
+        Invariant.check(inOffice, "only a leader proposes");
         batches.add(record, true);
     }
 
@@ -488,21 +505,23 @@ public final class Member<R> implements Node, GroupContext<R> {
 
         @Override
         public void leadershipChanged(boolean leads) {
-            if (leads == leading) {
+            if (leads == inOffice) {
                 return;
             }
-            leading = leads;
+            boolean led = leading;
+            inOffice = leads;
+            leading = leads && log.heldSince() == 0;
             handover = null;
             batches.abandon();
             event(
                     leads ? "leader-elected" : "leader-ended",
                     label(),
                     server + (leads ? " leads" : " no longer leads") + ", in term " + log.term());
-            if (leads) {
+            if (leading) {
                 leaders.lead();
                 leaders.tick(List.of(), usualGrant());
                 service.lead();
-            } else {
+            } else if (led) {
                 service.follow();
                 leaders.follow();
             }

@@ -1,6 +1,7 @@
 package dev.hopmail.core.group;
 
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.Holdings;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.flow.Grant;
@@ -48,6 +49,15 @@ public interface Service<R> {
 
     /** Stops leading. Anything kept only for leading must be dropped. */
     void follow();
+
+    /** For comparing groups after a restore. Also while held. */
+    Holdings holdings();
+
+    /**
+     * Proposes what makes its state safe to go on from after a restore. Only on a held leader, which has not been told to
+     * {@link #lead}.
+     */
+    default void restored(long stamp, long quietMicros) {}
 
     /** A client's call, with its role already checked. Only while leading. Answer with {@code CallFrame.Return}. */
     void call(Link link, long id, Identity caller, Request request);

@@ -2,6 +2,7 @@ package dev.hopmail.core.home;
 
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Location;
+import dev.hopmail.core.call.Holdings;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.GroupContext;
@@ -121,6 +122,11 @@ public final class Home implements Service<HomeRecord> {
                 case HomeItem.Shipping shipping -> outbound.restore(shipping.parcel());
             }
         });
+    }
+
+    @Override
+    public Holdings holdings() {
+        return new Holdings(outbound.sent(), Map.of(), null);
     }
 
     @Override

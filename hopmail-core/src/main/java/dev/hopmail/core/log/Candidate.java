@@ -191,8 +191,9 @@ final class Candidate implements Role {
         LocalLog log = replica.log;
         phase = Phase.STANDING;
         votes.clear();
-        long term = replica.term() + 1;
-        Vote own = new Vote(term, replica.boot, replica.boot, replica.verified, true);
+        // Hosts and other groups may have heard of terms that a restore has taken back.
+        long term = Math.max(replica.term() + 1, log.roll().restoreStamp());
+        Vote own = new Vote(term, replica.boot, replica.boot, replica.verified, true, replica.origin());
         castVote(new Ballot(term, replica.boot), () -> {
             if (current()) {
                 receive(replica.self, own);

@@ -31,6 +31,11 @@ final class Leader implements Role {
     private final Trailing mustHaveSynced;
     private final Trailing mustHaveApplied;
 
+    /** In microseconds, or 0. A hold lasts as long as the term, so that the group serves again only in a later one. */
+    final long heldSince;
+
+    private long restoreStamp;
+    private boolean released;
     private boolean leading;
     private long round;
     private long flushedCommit;
@@ -46,6 +51,14 @@ final class Leader implements Role {
         this.mustHaveSynced = new Trailing(replica.tuning.silenceMillis(), firstIndex);
         this.mustHaveApplied = new Trailing(2L * replica.tuning.heartbeatMillis(), firstIndex);
         MembershipEntry roll = log.roll();
+        List<DiskOrigin> disks = roll.voters().stream()
+                .filter(votes::containsKey)
+                .map(voter -> Objects.requireNonNull(votes.get(voter)).disk())
+                .toList();
+        this.heldSince = DiskOrigin.suggestRestore(disks, roll.voters().size())
+                ? Math.max(1, replica.env.micros())
+                : roll.heldSince();
+        this.restoreStamp = roll.restoreStamp();
         admit(roll.voters(), roll.learners());
         peers.forEach((name, peer) -> {
             Vote vote = votes.get(name);
@@ -66,8 +79,8 @@ final class Leader implements Role {
     }
 
     private void callRoll() {
-        // A move that release 0.1.0 finished left no version behind.
-        long aimVersion = Math.max(log.roll().aimVersion(), replica.aim.version());
+        // A move that release 0.1.0 finished left no version behind. A held leader's map may be from the lost future.
+        long aimVersion = Math.max(log.roll().aimVersion(), heldSince == 0 ? replica.aim.version() : 0);
         callRoll(log.roll().voters(), log.roll().learners(), aimVersion);
     }
 
@@ -80,7 +93,21 @@ final class Leader implements Role {
         if (aimVersion > 0) {
             boots.put(MembershipEntry.AIM, aimVersion);
         }
+        if (heldSince > 0 && !released) {
+            boots.put(MembershipEntry.HELD, heldSince);
+        }
+        if (restoreStamp > 0) {
+            boots.put(MembershipEntry.RESTORED, restoreStamp);
+        }
         log.append(new MembershipEntry(voters, learners, boots));
+    }
+
+    void release(long stamp) {
+        if (heldSince > 0 && !released) {
+            released = true;
+            restoreStamp = Math.max(restoreStamp, stamp);
+            callRoll();
+        }
     }
 
     private Peer peer(String member) {
@@ -304,6 +331,12 @@ final class Leader implements Role {
             return;
         }
         runConfirmed();
+        if (heldSince > 0) {
+            if (released && log.commit() >= log.rollIndex()) {
+                replica.become(Candidate.after(replica, 0));
+            }
+            return;
+        }
         // A leader that keeps pausing hears late of its syncs, and its disk may be well.
         if (log.synced() < mustHaveSynced.value()
                 && extraMillis < replica.tuning.heartbeatMillis()
@@ -383,7 +416,10 @@ final class Leader implements Role {
 
     @Override
     public String waitingFor() {
-        return Quorum.explain(log.roll().voters(), voter -> heard(voter, replica.tuning.silenceMillis()));
+        String missing = Quorum.explain(log.roll().voters(), voter -> heard(voter, replica.tuning.silenceMillis()));
+        return missing.isEmpty() && heldSince > 0
+                ? "an operator, since most of its members started on copies of their data: see hopmail restored --help"
+                : missing;
     }
 
     @Override

@@ -32,7 +32,7 @@ public sealed interface LogFrame extends Frame {
 
     /** A vote granted. {@code named} says that the request named the voter's current boot. */
     @Tag(5)
-    record Vote(long term, long candidateBoot, long boot, boolean verified, boolean named)
+    record Vote(long term, long candidateBoot, long boot, boolean verified, boolean named, DiskOrigin disk)
             implements LogFrame, Control {}
 
     /**

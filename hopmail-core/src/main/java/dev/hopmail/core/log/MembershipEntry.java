@@ -11,6 +11,20 @@ public record MembershipEntry(List<String> voters, List<String> learners, Map<St
     /** A key in {@code boots} that is no member's name. Its value is the version of the newest aim that a leader has recorded. */
     static final String AIM = "";
 
+    /** Another, which is present while the group is held. Its value is when the hold began, in microseconds. */
+    static final String HELD = "(held)";
+
+    /** Another, whose value is the stamp of the group's last restore. Every later term is at least that. */
+    static final String RESTORED = "(restored)";
+
+    long heldSince() {
+        return boots.getOrDefault(HELD, 0L);
+    }
+
+    long restoreStamp() {
+        return boots.getOrDefault(RESTORED, 0L);
+    }
+
     long aimVersion() {
         return boots.getOrDefault(AIM, 0L);
     }

@@ -32,6 +32,7 @@ public final class MemoryStorage implements Storage {
     private Snapshot snapshot = Snapshot.NONE;
     private List<byte[]> chunks = List.of();
     private String damage = "";
+    private boolean copied;
     private LogPosition leftAt = LogPosition.START;
 
     // What a crash takes.
@@ -88,6 +89,7 @@ public final class MemoryStorage implements Storage {
         copy.snapshot = snapshot;
         copy.chunks = chunks;
         copy.damage = damage;
+        copy.copied = copied;
         copy.leftAt = leftAt;
         copy.machine = machine;
         return copy;
@@ -98,6 +100,11 @@ public final class MemoryStorage implements Storage {
         MemoryStorage copy = copy();
         copy.machine = new Machine();
         return copy;
+    }
+
+    /** Makes this a copy of files, which unlike an image of a disk can tell that it is one. */
+    public void markCopied() {
+        copied = true;
     }
 
     /** What a server that leaves the group notes before it deletes this. */
@@ -335,6 +342,16 @@ public final class MemoryStorage implements Storage {
     @Override
     public LogPosition leftAt() {
         return leftAt;
+    }
+
+    @Override
+    public boolean copied() {
+        return copied;
+    }
+
+    @Override
+    public void forgetCopy() {
+        copied = false;
     }
 
     @Override

@@ -149,6 +149,23 @@ public final class Raft implements ReplicatedLog {
     }
 
     @Override
+    public long heldSince() {
+        return replica().role() instanceof Leader leader ? leader.heldSince : 0;
+    }
+
+    @Override
+    public void release(long stamp) {
+        if (replica().role() instanceof Leader leader) {
+            leader.release(stamp);
+        }
+    }
+
+    @Override
+    public long restoreStamp() {
+        return replica().log.roll().restoreStamp();
+    }
+
+    @Override
     public boolean elected() {
         return replica != null && replica.role() instanceof Leader;
     }

@@ -37,6 +37,7 @@ final class Replica {
     // False until it is certain that this disk lacks nothing that an earlier boot promised.
     boolean verified;
 
+    private boolean copied;
     private final Voter voter = new Voter(this);
     private Role role;
     private int attempts;
@@ -60,6 +61,7 @@ final class Replica {
         applier = new Applier(log, setup, new ReplayPace(this), () -> role().applied());
         snapshots = new Snapshots(log, applier, setup);
         resumption = new Resumption(this);
+        copied = storage.copied() || (damage.isEmpty() && resumption.rolledBack());
         role = Candidate.after(this, rank(self) == 0 ? 0 : tuning.heartbeatMillis());
     }
 
@@ -88,6 +90,13 @@ final class Replica {
      */
     boolean leftAfter(LogPosition end) {
         return storage.leftAt().after(end);
+    }
+
+    DiskOrigin origin() {
+        if (copied) {
+            return DiskOrigin.COPY;
+        }
+        return log.lastIndex() == 0 ? DiskOrigin.EMPTY : DiskOrigin.OWN;
     }
 
     /** Why this disk is known to lack what it may have promised, or empty. */
@@ -188,8 +197,14 @@ final class Replica {
 
     /** The restart rule: a boot is verified once it holds a committed entry that names it. Precedes each promise. */
     void verifyIfNamed() {
-        if (!verified) {
-            verified = log.rollAt(Math.min(log.commit(), log.synced())).names(self, boot);
+        if ((!verified || copied)
+                && log.rollAt(Math.min(log.commit(), log.synced())).names(self, boot)) {
+            verified = true;
+            // Any hold that the mark called for is in that roll. An operator's trust alone does not get here.
+            if (copied) {
+                copied = false;
+                storage.forgetCopy();
+            }
         }
         resumption.leaveEvidence();
     }

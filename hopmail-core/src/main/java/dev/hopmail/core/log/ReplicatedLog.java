@@ -75,6 +75,18 @@ public interface ReplicatedLog {
     /** The operator's override: counts this member as verified, even against {@link LogStatus#knownLoss}. */
     void trustDisk();
 
+    /**
+     * When this leader's group was held, in microseconds, or 0 if it is not held or this member does not lead. A group is
+     * held once it has been elected by copied disks, and stays so through elections and restarts.
+     */
+    long heldSince();
+
+    /** Commits the end of the hold, and then stands again, in a term of at least that stamp. */
+    void release(long stamp);
+
+    /** The highest stamp with which the group has been released, or 0. */
+    long restoreStamp();
+
     /** Whether it has won the current term, even if it is still applying earlier terms' entries. */
     boolean elected();
 

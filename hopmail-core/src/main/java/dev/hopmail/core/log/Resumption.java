@@ -30,7 +30,8 @@ final class Resumption {
         this.log = replica.log;
         this.durableBallot = log.ballot();
         RestartEvidence found = replica.storage.evidence();
-        this.request = found != null && replica.damage.isEmpty() ? requestFor(found) : null;
+        this.request =
+                found != null && replica.damage.isEmpty() && !replica.storage.copied() ? requestFor(found) : null;
         this.rolledBack = found != null && isAhead(found);
     }
 

@@ -90,6 +90,12 @@ public interface Storage {
     /** Where the log ended that this server deleted when it last left the group, or the start if it never has. */
     LogPosition leftAt();
 
+    /** Whether this disk is a copy that its group has not yet vouched for. */
+    boolean copied();
+
+    /** Its group has vouched for it, so it no longer counts as a copy. */
+    void forgetCopy();
+
     /** Why nothing can be synced at present, or empty. Pending writes are kept, and complete when this clears. */
     String fault();
 }

@@ -59,7 +59,8 @@ final class Voter {
                 request.candidateBoot(),
                 replica.boot,
                 replica.verified,
-                request.voterBoot() == replica.boot);
+                request.voterBoot() == replica.boot,
+                replica.origin());
         Candidate waiting = Candidate.afterSilence(replica);
         replica.become(waiting);
         waiting.castVote(new Ballot(request.term(), request.candidateBoot()), () -> replica.network.send(member, vote));

@@ -1,5 +1,6 @@
 package dev.hopmail.core.parcel;
 
+import dev.hopmail.core.call.Holdings;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Since;
@@ -102,6 +103,13 @@ public final class Inbound {
         List<Landed> all = new ArrayList<>();
         channels.forEach((source, channel) -> all.add(new Landed(source, channel.low, List.copyOf(channel.above))));
         return all;
+    }
+
+    /** By source. */
+    public Map<Integer, Holdings.Landed> taken() {
+        Map<Integer, Holdings.Landed> taken = new TreeMap<>();
+        landed().forEach(each -> taken.put(each.source(), new Holdings.Landed(each.low(), each.above())));
+        return taken;
     }
 
     public List<Partial> partials() {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.parcel;
 
+import dev.hopmail.core.call.Holdings;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,6 +48,20 @@ public final class Outbound {
     /** The last number used on each channel, for a snapshot. */
     public Map<Integer, Long> issued() {
         return new TreeMap<>(issued);
+    }
+
+    /** By target. */
+    public Map<Integer, Holdings.Sent> sent() {
+        Map<Integer, Holdings.Sent> sent = new TreeMap<>();
+        issued.forEach((target, last) -> sent.put(
+                target,
+                new Holdings.Sent(
+                        last,
+                        parcels.keySet().stream()
+                                .filter(id -> id.group() == target)
+                                .map(Parcel.Id::number)
+                                .toList())));
+        return sent;
     }
 
     public void restore(Map<Integer, Long> numbers) {

@@ -48,7 +48,7 @@ final class BundleChanges {
                     Problem.CONFLICT, "the uploaded pieces do not make up " + deploy.name() + "; deploy it again");
         }
         Bundle bundle = new Bundle(
-                shelf.nextVersion(),
+                decision.state.nextBundle(),
                 Limits.checkName("a bundle's", deploy.name()),
                 deploy.sha256(),
                 deploy.bytes(),

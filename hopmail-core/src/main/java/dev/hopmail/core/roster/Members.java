@@ -17,10 +17,10 @@ public interface Members {
     /** Passes a measurement to every running member. */
     void linesMeasured(LineQuality lines);
 
-    /** Stops a member that its group has removed, and deletes its data. */
+    /** Stops a member, and keeps its data until {@link #deleteStrays}. It is not started again before that. */
     void stop(int group);
 
-    /** Deletes the data of groups that are not running, which this server left while it was down. */
+    /** Deletes the data of groups that are not running. */
     void deleteStrays();
 
     /** Asks a running member for its log's status. The answer may come on any thread, or never. */

@@ -6,6 +6,7 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.Holdings;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
@@ -21,6 +22,7 @@ import dev.hopmail.core.node.Link;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -87,6 +89,16 @@ public final class Roster implements Service<RosterRecord> {
     @Override
     public void restore(byte[] chunk) {
         state.apply(CODEC.decode(chunk), 0);
+    }
+
+    @Override
+    public Holdings holdings() {
+        return new Holdings(Map.of(), Map.of(), state.founded() ? state.map() : null);
+    }
+
+    @Override
+    public void restored(long stamp, long quietMicros) {
+        context.propose(new RosterRecord.Resumed(stamp));
     }
 
     @Override

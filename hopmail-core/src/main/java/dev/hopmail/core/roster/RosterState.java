@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ final class RosterState {
     private @Nullable ClusterMap map;
     private List<String> builtInTypes = List.of();
     private long previousBundle;
+    private long restoreStamp;
 
     boolean founded() {
         return map != null;
@@ -42,6 +44,11 @@ final class RosterState {
 
     ClusterMap map() {
         return Objects.requireNonNull(map, "the roster has no map yet");
+    }
+
+    /** Hosts know code by its number. After a restore it counts on from the clock's seconds, which no deploys outrun. */
+    long nextBundle() {
+        return Math.max(shelf.nextVersion(), TimeUnit.MICROSECONDS.toSeconds(restoreStamp) + 1);
     }
 
     RosterAnswer.Bundles bundles() {
@@ -77,6 +84,10 @@ final class RosterState {
             case RosterRecord.Audited audited -> audit.add(audited.entry(), false);
             case RosterRecord.HostAudited audited -> audit.add(audited.entry(), true);
             case RosterRecord.Ordered decided -> orders.add(decided);
+            case RosterRecord.Resumed resumed -> {
+                restoreStamp = resumed.stamp();
+                map = map == null ? null : map.numbered(Math.max(map.version() + 1, restoreStamp));
+            }
             case RosterRecord.Restored last -> {
                 map = last.map();
                 builtInTypes = last.builtInTypes();
@@ -155,6 +166,9 @@ final class RosterState {
         directory.asRecords().forEach(records::add);
         audit.asRecords().forEach(records::add);
         records.addAll(orders.asRecords());
+        if (restoreStamp > 0) {
+            records.add(new RosterRecord.Resumed(restoreStamp));
+        }
         if (map != null) {
             records.add(new RosterRecord.Restored(map, builtInTypes, previousBundle));
         }

@@ -43,6 +43,7 @@ public final class ServerSupervisor implements Node {
     private Topology topology;
     private @Nullable Link gossip;
     private boolean tidied;
+    private boolean removed;
     private @Nullable Runnable exit;
 
     /**
@@ -108,21 +109,41 @@ public final class ServerSupervisor implements Node {
         // Saved first: a member's data must never be newer than the map that explains it.
         store.save(next.map());
         topology = next;
-        for (ClusterMap.Group group : next.map().groups()) {
-            if (!group.runsOn(server) && running.remove(group.id())) {
-                LOG.info("{} has left {}", server, group.label());
-                members.stop(group.id());
-            }
-        }
+        tidied &= left().isEmpty();
         members.update(next);
         lines.update(next);
         for (ClusterMap.Group group : next.map().groups()) {
-            if (group.runsOn(server) && running.add(group.id())) {
+            if (!removed && group.runsOn(server) && running.add(group.id())) {
                 members.start(group, next);
             }
         }
         if (next.revokes(new Identity(Identity.Role.SERVER, server))) {
             LOG.warn("{} has been removed from the cluster, and can be switched off", server);
+            // The roster no longer hears it, so its data stays.
+            removed = true;
+            running.forEach(members::stop);
+            running.clear();
+        }
+    }
+
+    /** The groups that run here although the map does not say so. */
+    private List<Integer> left() {
+        return running.stream()
+                .filter(id ->
+                        topology.map().groups().stream().noneMatch(group -> group.id() == id && group.runsOn(server)))
+                .toList();
+    }
+
+    /** Another server's map may be from a future that a restore took back, so only the roster's word stops or deletes. */
+    private void tidyIfConfirmed(Answer answer) {
+        if (!tidied && answer.equals(new RosterAnswer.Version(topology.map().version()))) {
+            tidied = true;
+            for (int group : left()) {
+                LOG.info("{} has left group {}", server, group);
+                running.remove(group);
+                members.stop(group);
+            }
+            members.deleteStrays();
         }
     }
 
@@ -144,10 +165,9 @@ public final class ServerSupervisor implements Node {
                 adopt(new Topology(map));
             }
             roster.heard(link, pulse, topology);
-            // Only a map known to be current may condemn data.
-            if (!tidied && roster.confirms(topology)) {
-                tidied = true;
-                members.deleteStrays();
+            if (!tidied && pulse.leading() && roster.confirms(topology)) {
+                Identity self = new Identity(Identity.Role.SERVER, server);
+                relays.pass(self, new SupervisorRequest.ReadVersion(), this::tidyIfConfirmed);
             }
         } else if (frame instanceof RosterFrame.Ping ping) {
             link.send(new RosterFrame.Pong(ping.sentAt()));

@@ -50,7 +50,7 @@ class CountingTest {
         tell("s1", new LaterTerm(2));
         group.run(1_000);
         tell("s1", new PollAnswer(2, BOOT, true, true));
-        tell("s1", new Vote(3, request().candidateBoot(), BOOT, true, true));
+        tell("s1", new Vote(3, request().candidateBoot(), BOOT, true, true, DiskOrigin.OWN));
         ack("s1", true, index);
         assertThat(group.history).hasSize(1);
 
@@ -66,12 +66,12 @@ class CountingTest {
         tell("s1", new PollAnswer(0, BOOT, false, true));
         tell("s2", new PollAnswer(0, BOOT, false, true));
         long candidate = request().candidateBoot();
-        tell("s1", new Vote(1, candidate, BOOT, false, true));
-        tell("s2", new Vote(1, candidate, BOOT, false, false));
-        tell("s2", new Vote(1, candidate + 2, BOOT, false, true));
+        tell("s1", new Vote(1, candidate, BOOT, false, true, DiskOrigin.OWN));
+        tell("s2", new Vote(1, candidate, BOOT, false, false, DiskOrigin.OWN));
+        tell("s2", new Vote(1, candidate + 2, BOOT, false, true, DiskOrigin.OWN));
         assertThat(group.member(0).log.elected()).isFalse();
 
-        tell("s2", new Vote(1, candidate, BOOT, false, true));
+        tell("s2", new Vote(1, candidate, BOOT, false, true, DiskOrigin.OWN));
         assertThat(group.member(0).log.elected()).isTrue();
     }
 

@@ -29,6 +29,7 @@ public final class FileStorage implements Closeable {
     final WalReader reader;
     final EvidenceFiles evidence;
     final Departures departures;
+    final CopyMarks copyMarks;
     final ExecutorService readers = threads("disk-reader", READERS);
 
     // One thread, so that all changes to snapshot files happen in the order asked for.
@@ -58,6 +59,7 @@ public final class FileStorage implements Closeable {
             LOG.info("Read {} log files in {} ms", recovery.used().size(), millis);
         }
         damage = recovery.damage();
+        copyMarks = new CopyMarks(folder.root(), recovery.holdings().keySet());
         segments = new Segments(folder.wal(), disk, tuning.segmentBytes(), recovery);
         reader = new WalReader(disk, segments);
         writer = new WalWriter(disk, segments, housekeeper, tuning.segmentBytes(), recovery);
@@ -118,10 +120,15 @@ public final class FileStorage implements Closeable {
         if (member != null) {
             member.end();
             attempt("note where a log ended", () -> departures.note(group, member.furthest()));
+            forgetCopy(group);
             writer.write(WalRecord.drop(group), null);
             writer.sync(this::reclaim);
             snapshotThread.execute(() -> attempt("delete a snapshot", () -> snapshots.delete(group)));
         }
+    }
+
+    void forgetCopy(int group) {
+        housekeeper.execute(() -> attempt("remove the mark of a copy", () -> copyMarks.remove(group)));
     }
 
     /** The size of all members' snapshots. */

@@ -179,6 +179,16 @@ final class MemberStorage implements Storage {
         return files.departures.of(group);
     }
 
+    @Override
+    public boolean copied() {
+        return files.copyMarks.has(group);
+    }
+
+    @Override
+    public void forgetCopy() {
+        files.forgetCopy(group);
+    }
+
     long snapshotBytes() {
         return snapshotBytes;
     }

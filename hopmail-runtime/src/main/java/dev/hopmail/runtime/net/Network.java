@@ -55,7 +55,7 @@ public final class Network implements AutoCloseable {
         this.hooks = hooks;
         this.hook = hooks.linkHook();
         this.exchange = new Exchange(credentials.identity().name());
-        this.revokedServers = new RevokedServers(credentials);
+        this.revokedServers = new RevokedServers(credentials.folder());
         // A link checks the server's name in the cluster instead of its address, which may change.
         this.dialling = tls(SslContextBuilder.forClient()
                 .keyManager(credentials.keyManager())
@@ -116,9 +116,9 @@ public final class Network implements AutoCloseable {
         }
     }
 
-    /** For a host or a client: refuses those servers from now on, also after a restart, and ends their links. */
-    public void distrust(List<String> servers) {
-        if (revokedServers.addAll(servers)) {
+    /** For a host or a client: refuses the servers that this map revokes, also after a restart, and ends their links. */
+    public void distrust(long mapVersion, List<String> servers) {
+        if (revokedServers.update(mapVersion, servers)) {
             loops.forEach(NodeLoop::dropRevoked);
         }
     }

@@ -11,6 +11,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.restore.Restoration;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.roster.SupervisorRequest;
@@ -278,6 +279,11 @@ public final class Operator {
             }
         }
         return names;
+    }
+
+    /** As {@link Restoration#run}. */
+    public List<String> restored(Restoration.Claim claim, Duration quiet) {
+        return new Restoration(client, Operator::await).run(claim, quiet);
     }
 
     /** Waits until every group has a leader, and all its members are verified and caught up. */

@@ -81,7 +81,6 @@ final class RunningMembers implements Members {
         Running stopped = Objects.requireNonNull(running.remove(group));
         stopped.loop().close();
         memory.report(group, 0);
-        storage.delete(group);
     }
 
     @Override

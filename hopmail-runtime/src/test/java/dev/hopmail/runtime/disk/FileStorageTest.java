@@ -522,6 +522,39 @@ class FileStorageTest {
     }
 
     @Test
+    void aCopyIsMarkedUntilItsGroupVouchesForItAndTheFolderItselfNeverIs(@TempDir Path saved) throws IOException {
+        try (FileStorage files = open()) {
+            List.of(1, 2)
+                    .forEach(group ->
+                            new TestLog(files, group).nextTerm().append(3).sync());
+        }
+        copy(folder, saved);
+        faults.reboot();
+        try (FileStorage files = FileStorage.open(folder, owner(), faults, SMALL)) {
+            assertThat(files.group(1).copied()).isFalse();
+        }
+        copy(saved, folder);
+        try (FileStorage files = open()) {
+            assertThat(files.group(1).copied()).isTrue();
+            files.group(1).forgetCopy();
+        }
+        try (FileStorage files = open()) {
+            assertThat(Stream.of(1, 2, 3).map(group -> files.group(group).copied()))
+                    .containsExactly(false, true, false);
+        }
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> all = Files.walk(from)) {
+            for (Path file : all.filter(Files::isRegularFile).toList()) {
+                Path target = to.resolve(from.relativize(file));
+                Files.createDirectories(target.getParent());
+                Files.copy(file, target, StandardCopyOption.REPLACE_EXISTING, StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        }
+    }
+
+    @Test
     void anotherOwnersFolderIsRefusedAndKept() throws IOException {
         try (FileStorage files = open()) {
             new TestLog(files, 1).nextTerm().append(3).sync();

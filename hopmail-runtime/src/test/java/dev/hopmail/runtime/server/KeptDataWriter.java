@@ -138,8 +138,8 @@ class KeptDataWriter {
         try (Stream<Path> files = Files.walk(cluster.resolve("data"));
                 var zip = new ZipOutputStream(Files.newOutputStream(archive, StandardOpenOption.CREATE_NEW))) {
             for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
-                // A folder's identity ties it to keys that are not kept.
-                if (!file.toString().endsWith("spare") && !file.endsWith("identity")) {
+                // A folder's identity ties it to keys that are not kept, and its last start to the very files.
+                if (!file.toString().endsWith("spare") && !file.endsWith("identity") && !file.endsWith("last-start")) {
                     zip.putNextEntry(new ZipEntry(cluster.relativize(file).toString()));
                     Files.copy(file, zip);
                 }

@@ -40,7 +40,7 @@ public final class Folder implements MapStore {
         return new Folder(world, snapshotBytes);
     }
 
-    /** A backup of what is durable now. */
+    /** An image of what is durable now. */
     public Folder copy() {
         return copy(MemoryStorage::copy);
     }
@@ -50,12 +50,24 @@ public final class Folder implements MapStore {
         return copy(MemoryStorage::copyToAnotherMachine);
     }
 
+    /** A copy of its files, which a server can tell from the folder itself. */
+    public Folder copyFiles() {
+        Folder copy = copy();
+        copy.disks.values().forEach(MemoryStorage::markCopied);
+        return copy;
+    }
+
     private Folder copy(UnaryOperator<MemoryStorage> how) {
         Folder copy = empty();
         copy.map = map;
         copy.left.putAll(left);
         disks.forEach((group, disk) -> copy.disks.put(group, how.apply(disk)));
         return copy;
+    }
+
+    /** Replaces one group's disk, as if it had been copied at another moment. */
+    public void put(int group, MemoryStorage disk) {
+        disks.put(group, disk);
     }
 
     /** By group. */

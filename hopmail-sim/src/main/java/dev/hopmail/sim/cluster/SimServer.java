@@ -167,7 +167,6 @@ public final class SimServer {
             process.stopNode(group);
             memory.report(group, 0);
             tally(Objects.requireNonNull(running.remove(group)));
-            deleteStrays();
         }
 
         @Override

@@ -21,6 +21,7 @@ final class DiskTrouble {
     private final List<SimServer> suspects = new ArrayList<>();
     private int replacementsLeft = 2;
     private int additionsLeft = 2;
+    private int rollBacks;
     private boolean replacing;
 
     DiskTrouble(SimCluster cluster, Repairs repairs) {
@@ -32,7 +33,10 @@ final class DiskTrouble {
 
     void rollBack() {
         SimServer server = dice.pick(cluster.servers());
-        Folder backup = server.folder().copy();
+        // A minority of copies, of either kind, must never hold a group.
+        Folder backup = rollBacks++ % 2 == 0
+                ? server.folder().copyFiles()
+                : server.folder().copy();
         if (dice.chance(0.5)) {
             // It moves to another machine and later back, where the evidence agrees with the old disk.
             server.machine().kill();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Slice;
+import dev.hopmail.core.log.DiskOrigin;
 import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.MembershipEntry;
@@ -48,20 +49,20 @@ class RestartRuleTest {
     @Test
     void anUnverifiedVoteCountsOnlyIfTheRequestNamedItsBoot() {
         LogFrame.VoteRequest request = stand();
-        fromBoth(new LogFrame.Vote(request.term(), request.candidateBoot(), PEER_BOOT, false, false));
+        fromBoth(new LogFrame.Vote(request.term(), request.candidateBoot(), PEER_BOOT, false, false, DiskOrigin.OWN));
         assertThat(log.elected()).isFalse();
 
-        fromBoth(new LogFrame.Vote(request.term(), request.candidateBoot(), PEER_BOOT, false, true));
+        fromBoth(new LogFrame.Vote(request.term(), request.candidateBoot(), PEER_BOOT, false, true, DiskOrigin.OWN));
         assertThat(log.elected()).isTrue();
     }
 
     @Test
     void aVoteForAnEarlierBootOfTheCandidateDoesNotCount() {
         LogFrame.VoteRequest request = stand();
-        fromBoth(new LogFrame.Vote(request.term(), request.candidateBoot() + 2, PEER_BOOT, true, true));
+        fromBoth(new LogFrame.Vote(request.term(), request.candidateBoot() + 2, PEER_BOOT, true, true, DiskOrigin.OWN));
         assertThat(log.elected()).isFalse();
 
-        fromBoth(new LogFrame.Vote(request.term(), request.candidateBoot(), PEER_BOOT, true, true));
+        fromBoth(new LogFrame.Vote(request.term(), request.candidateBoot(), PEER_BOOT, true, true, DiskOrigin.OWN));
         assertThat(log.elected()).isTrue();
     }
 

@@ -41,4 +41,8 @@ public sealed interface DepotItem {
 
     @Tag(4)
     record Shipping(Parcel parcel) implements DepotItem {}
+
+    /** The depot's last restore. Work from before {@code stamp} may have been done already, in the future that was lost. */
+    @Tag(10)
+    record Restore(long stamp, long quietUntilMicros) implements DepotItem {}
 }

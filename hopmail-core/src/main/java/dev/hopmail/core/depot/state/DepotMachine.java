@@ -66,6 +66,7 @@ public final class DepotMachine {
             case DepotRecord.Landed landed -> rules.state.outbound.landed(landed.parcel());
             case DepotRecord.Expire expire -> hops.expire(expire);
             case DepotRecord.Bury bury -> hops.bury(bury);
+            case DepotRecord.Restored restored -> rules.restores.restored(restored);
             case DepotRecord.Release release -> effects.release(release);
             case DepotRecord.EndEffect end -> effects.end(end);
             case DepotRecord.EndAttempt end -> effects.endAttempt(end);

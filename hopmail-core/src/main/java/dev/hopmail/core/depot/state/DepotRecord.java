@@ -106,4 +106,8 @@ public sealed interface DepotRecord {
     /** Forgets a lane, if its sender's mark covers all of it. */
     @Tag(41)
     record Forget(long attachment, String sender, long mark) implements DepotRecord {}
+
+    /** The operator's step after a restore. Its components are those of {@code ServerRequest.Resume}. */
+    @Tag(30)
+    record Restored(long stamp, long quietMicros) implements DepotRecord {}
 }

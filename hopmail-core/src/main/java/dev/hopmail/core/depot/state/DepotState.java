@@ -50,6 +50,7 @@ public final class DepotState {
     private final Compaction compaction = new Compaction(totals.mail.arena, agents);
 
     private long attachments;
+    DepotItem.@Nullable Restore restore;
 
     // Stored, so that the compiler keeps what is read ahead.
     long sink;
@@ -176,6 +177,11 @@ public final class DepotState {
         attached.add(agent.attachment, agent);
     }
 
+    /** Hosts may still have copies under the numbers up to that. */
+    void skipAttachments(long through) {
+        attachments = Math.max(attachments, through);
+    }
+
     void detach(Resident agent) {
         attached.remove(agent.attachment);
         agent.attachment = 0;
@@ -199,6 +205,9 @@ public final class DepotState {
         List<DepotItem> fixed = new ArrayList<>(pointers.values());
         fixed.add(new DepotItem.Header(
                 attachments, outbound.issued(), inbound.landed(), inbound.partials(), List.copyOf(audit)));
+        if (restore != null) {
+            fixed.add(restore);
+        }
         outbound.parcels().forEach(parcel -> fixed.add(new DepotItem.Shipping(parcel)));
         Iterator<DepotItem> first = fixed.iterator();
         ArrayDeque<Resident> left = new ArrayDeque<>(agents);
@@ -251,6 +260,7 @@ public final class DepotState {
                 AgentParts.restore(agent, part);
                 recount(agent);
             }
+            case DepotItem.Restore last -> restore = last;
             case DepotItem.Pointer pointer -> pointers.put(pointer.agent(), pointer);
             case DepotItem.Shipping shipping -> outbound.restore(refrozen(shipping.parcel()));
         }

@@ -95,11 +95,15 @@ final class EffectRules {
     /** Ends it without the device's word. "Refused" promises that no attempt acted, and "expired" that none arrived. */
     private void abandon(Resident agent, Effects.Pending effect, Status untouched, String reason) {
         if (effect.mayHaveActed()) {
-            finish(agent, effect.with(true, effect.attempts().lost(reason)), Status.UNKNOWN, reason);
+            endUnknown(agent, effect, reason);
         } else {
             boolean arrived = !effect.act().read() && effect.attempts().reach() != Reach.NOT_SENT;
             finish(agent, effect, arrived ? Status.REFUSED : untouched, reason);
         }
+    }
+
+    void endUnknown(Resident agent, Effects.Pending effect, String reason) {
+        finish(agent, effect.with(true, effect.attempts().lost(reason)), Status.UNKNOWN, reason);
     }
 
     private static String withLastError(String reason, Effects.Pending effect) {

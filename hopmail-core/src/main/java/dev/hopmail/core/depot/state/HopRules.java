@@ -130,6 +130,7 @@ final class HopRules {
             }
             rules.events.landed(agent);
             seat(agent);
+            rules.restores.landed(agent);
         }
         rules.events.pieceTaken(receive.source(), receive.piece().number(), agent);
     }

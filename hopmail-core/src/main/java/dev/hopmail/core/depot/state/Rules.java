@@ -7,6 +7,7 @@ import dev.hopmail.core.mail.Entry;
 /** What every rule shares: the state, its listener, and the steps that several kinds of record take. */
 public final class Rules {
     public final DepotState state = new DepotState();
+    final RestoreRules restores = new RestoreRules(this);
     public DepotEvents events = DepotEvents.NONE;
     /** The proposing leader's clock, for the record being applied. */
     long micros;

@@ -67,6 +67,8 @@ final class TurnRules {
         if (agent.putOff != null) {
             PutOffRules.ran(agent, turn.input());
         }
+        boolean mayRepeat = rules.restores.mayRepeat(agent, turn);
+        long recordedEarlier = mayRepeat ? agent.effects.recorded() : 0;
         agent.turns++;
         StoredEntry consumed = queued ? agent.consume(kind, key) : null;
         if (!queued) {
@@ -93,6 +95,9 @@ final class TurnRules {
         rules.events.turned(agent, kind, key, turn.seq, consumed);
         if (consumed != null) {
             agent.mailbox().release(consumed);
+        }
+        if (mayRepeat) {
+            rules.restores.withhold(agent, recordedEarlier);
         }
         rules.endIfDrained(agent);
     }

@@ -98,8 +98,12 @@ public final class Uplinks {
     public void topologyChanged() {
         if (bundle != context.topology().map().bundle()) {
             bundle = context.topology().map().bundle();
-            byHost.values().stream().filter(uplink -> uplink.open).forEach(this::sendDistrict);
+            sendDistricts();
         }
+    }
+
+    public void sendDistricts() {
+        byHost.values().stream().filter(uplink -> uplink.open).forEach(this::sendDistrict);
     }
 
     private void sendDistrict(Uplink uplink) {

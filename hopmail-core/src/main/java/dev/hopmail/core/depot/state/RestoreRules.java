@@ -1,0 +1,94 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.core.mail.StoredEntry;
+import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Input;
+import java.util.List;
+
+/** Goes on from a copy without trusting or repeating what happened after it was made. */
+final class RestoreRules {
+    private static final String UNFINISHED = "it may have acted after the backup that was restored";
+    private static final String REPEATED =
+            "it was not sent, since the same work may have sent it after the backup that was restored";
+
+    private final Rules rules;
+    private final EffectRules effects;
+
+    RestoreRules(Rules rules) {
+        this.rules = rules;
+        this.effects = new EffectRules(rules);
+    }
+
+    void restored(DepotRecord.Restored restored) {
+        DepotState state = rules.state;
+        state.restore = new DepotItem.Restore(restored.stamp(), restored.stamp() + restored.quietMicros());
+        state.skipAttachments(restored.stamp());
+        for (Resident agent : List.copyOf(state.agents())) {
+            state.edit(agent);
+            rules.detach(agent);
+            // A sender must hear that mail for which it has receipts may be gone.
+            agent.epochs = Math.max(agent.epochs + 1, restored.stamp());
+            agent.outside.values().forEach(lane -> lane.reopen(agent.epochs, 0));
+            doubtEffects(agent, Long.MAX_VALUE);
+        }
+    }
+
+    /** It may have been in a parcel when the copy was made. */
+    void landed(Resident agent) {
+        if (rules.state.restore != null) {
+            doubtEffects(agent, rules.state.restore.stamp());
+        }
+    }
+
+    private void doubtEffects(Resident agent, long recordedBefore) {
+        for (Effects.Pending effect : commands(agent)) {
+            if (effect.act().recordedMicros() >= recordedBefore) {
+                continue;
+            }
+            if (effect.act().atMostOnce()) {
+                effects.endUnknown(agent, effect, UNFINISHED);
+            } else {
+                agent.effects.replace(
+                        effect.with(effect.released(), effect.attempts().lost(UNFINISHED)));
+            }
+        }
+    }
+
+    private static List<Effects.Pending> commands(Resident agent) {
+        return agent.effects.image().pending().stream()
+                .filter(effect -> !effect.unknown() && !effect.act().read())
+                .toList();
+    }
+
+    /** Whether that turn may have run in the lost future too, or follows from one that did. Before its input is consumed. */
+    boolean mayRepeat(Resident agent, ParsedRecord turn) {
+        DepotItem.Restore restore = rules.state.restore;
+        if (restore == null || turn.plain) {
+            return false;
+        }
+        boolean quiet = rules.micros < restore.quietUntilMicros();
+        String key = turn.key().toString();
+        if (turn.inputKind() == Input.Kind.TIMER) {
+            Action.SetTimer timer = agent.memory().timer(key);
+            return quiet || (timer != null && timer.dueMicros() < restore.stamp());
+        }
+        if (turn.inputKind() == Input.Kind.ARRIVAL || key.isEmpty()) {
+            return quiet;
+        }
+        StoredEntry saved = agent.mailbox().oldestFrom(turn.key());
+        if (saved != null && saved.fromOutside()) {
+            return saved.sentMicros() < restore.stamp();
+        }
+        // An agent numbers its mail by its depot's clock.
+        return quiet || turn.seq < restore.stamp();
+    }
+
+    /** Ends the commands that the agent has recorded after that many. They have new ids, so no device would know them. */
+    void withhold(Resident agent, long recordedEarlier) {
+        for (Effects.Pending effect : commands(agent)) {
+            if (effect.number() > recordedEarlier) {
+                effects.endUnknown(agent, effect, REPEATED);
+            }
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package dev.hopmail.runtime.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.runtime.tls.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RevokedServersTest {
+    private static final long RESTORED = 1_800_000_000_000_000L;
+
+    @TempDir
+    private Path folder;
+
+    private RevokedServers open() {
+        return new RevokedServers(folder);
+    }
+
+    @Test
+    void onlyANewerMapBringsAServerBack() {
+        open().update(7, List.of("server-0"));
+        open().update(6, List.of());
+        assertThat(open().contains("server-0")).isTrue();
+
+        open().update(RESTORED, List.of());
+        assertThat(open().contains("server-0")).isFalse();
+        open().update(9, List.of("server-1"));
+        assertThat(open().contains("server-1")).as("any map can revoke").isTrue();
+    }
+
+    @Test
+    void aFileOfAnEarlierReleaseYieldsOnlyToARestore() throws IOException {
+        Files.writeString(folder.resolve(Credentials.REVOKED_FILE), "server-0");
+        open().update(1_000, List.of());
+        assertThat(open().contains("server-0")).isTrue();
+
+        open().update(RESTORED, List.of());
+        assertThat(open().contains("server-0")).isFalse();
+    }
+}

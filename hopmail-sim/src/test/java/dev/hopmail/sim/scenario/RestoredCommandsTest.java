@@ -1,0 +1,121 @@
+package dev.hopmail.sim.scenario;
+
+import static dev.hopmail.sim.scenario.Substations.CREW;
+import static dev.hopmail.sim.scenario.Substations.GATEWAY;
+import static dev.hopmail.sim.scenario.Substations.UNIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.Outcome;
+import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.core.restore.Restoration;
+import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.world.Network;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No device acts again for work that a restore brings back. */
+class RestoredCommandsTest {
+    private final Substations grid = new Substations(1, 2);
+
+    private Effect trip(String connector) {
+        return Effect.of(connector, "breaker-7", "trip");
+    }
+
+    /** With hosts that remember nothing. */
+    private void restoreOnceOperated(Backup backup) {
+        grid.runSeconds(40);
+        assertThat(grid.operated).hasSize(1);
+        grid.outcomes.clear();
+        grid.cluster.hosts().stream().map(SimHost::machine).forEach(host -> host.kill());
+        backup.putBack();
+        grid.cluster.hosts().forEach(host -> grid.cluster.restart(host.machine()));
+        grid.runSeconds(2);
+        Backup.step(grid.cluster, Restoration.Claim.BACKUP);
+        grid.runSeconds(2.0 * Backup.QUIET.toSeconds());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {GATEWAY, UNIT})
+    void aTimerThatFiresAgainSendsNothing(String connector) {
+        grid.on("timer", turn -> turn.effect(trip(connector)));
+        grid.run(turn -> turn.setTimer("later", Duration.ofSeconds(10)));
+        grid.runSeconds(1);
+        restoreOnceOperated(new Backup(grid.cluster));
+
+        assertThat(grid.operated).hasSize(1);
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.UNKNOWN);
+    }
+
+    @Test
+    void oldMailSendsNothingHoweverLateItIsHandledButNewMailDoes() {
+        grid.await(grid.client.pause(CREW));
+        grid.run(turn -> turn.effect(trip(GATEWAY)));
+        grid.runSeconds(1);
+        Backup backup = new Backup(grid.cluster);
+        grid.await(grid.client.resume(CREW));
+        restoreOnceOperated(backup);
+        grid.await(grid.client.resume(CREW));
+        grid.runSeconds(5);
+        assertThat(grid.operated).hasSize(1);
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.UNKNOWN);
+
+        String id = grid.outcomes.iterator().next().id();
+        grid.await(grid.client.resolve(CREW, id, true));
+        grid.await(grid.client.sender("ops/new").ask(CREW, 1));
+        grid.runSeconds(5);
+        assertThat(grid.operated).hasSize(2);
+    }
+
+    @Test
+    void anUnfinishedCommandIsRepeatedUnderItsStoredId() {
+        grid.failure = AttemptException.notSent("it is down");
+        grid.run(turn -> turn.effect(trip(GATEWAY)));
+        grid.runSeconds(1);
+        Backup backup = new Backup(grid.cluster);
+        grid.failure = null;
+        restoreOnceOperated(backup);
+
+        assertThat(grid.operated).hasSize(1);
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.CONFIRMED);
+    }
+
+    @Test
+    void aCommandThatWaitedInTheCopyIsNotSentToADeviceWithoutIds() {
+        grid.failure = AttemptException.uncertain("no answer");
+        for (int commands = 0; commands < 2; commands++) {
+            grid.run(turn -> turn.effect(trip(UNIT).before(turn.now().plus(Duration.ofHours(8)))));
+        }
+        grid.runSeconds(1);
+        String first = grid.outcomes.iterator().next().id();
+        Backup backup = new Backup(grid.cluster);
+        grid.failure = null;
+        grid.await(grid.client.resolve(CREW, first, false));
+        restoreOnceOperated(backup);
+        grid.await(grid.client.resolve(CREW, first, false));
+        grid.runSeconds(5);
+
+        assertThat(grid.operated).hasSize(1);
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.UNKNOWN, Outcome.Status.REFUSED);
+    }
+
+    @Test
+    void norIsOneThatWasInAParcel() {
+        Network.Tap stuck = (_, _, frame, _) -> !(frame instanceof ParcelFrame.Piece);
+        grid.cluster.network().tap(stuck);
+        grid.run(turn -> {
+            turn.hop("host-3");
+            turn.effect(trip(UNIT).at("host-3").before(turn.now().plus(Duration.ofSeconds(50))));
+        });
+        grid.runSeconds(1);
+        Backup backup = new Backup(grid.cluster);
+        grid.cluster.network().untap(stuck);
+        restoreOnceOperated(backup);
+
+        assertThat(grid.operated).hasSize(1);
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.UNKNOWN);
+    }
+}
