@@ -40,6 +40,11 @@ public final class SimHost {
         return machine.up() && host != null && host.inSession() && (described == null || described.isDone());
     }
 
+    /** Whether it would put off stopping. */
+    public boolean occupied() {
+        return host != null && host.agents() > 0;
+    }
+
     /** Runs handlers as {@link Fiber}s, which is slower but lets them sleep. */
     public void allowBlocking(boolean allowed) {
         blockingAllowed = allowed;

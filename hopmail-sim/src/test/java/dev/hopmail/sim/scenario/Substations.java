@@ -93,8 +93,13 @@ final class Substations {
 
     /** Sends the agent a message, on which it does that. */
     void run(Consumer<Turn> turn) {
+        var _ = sender.send(CREW, script(turn));
+    }
+
+    /** The message on which an agent does that. */
+    int script(Consumer<Turn> turn) {
         turns.add(turn);
-        var _ = sender.send(CREW, turns.size() - 1);
+        return turns.size() - 1;
     }
 
     /** An event is {@code arrival}, {@code timer}, or the name of a device whose command or read has ended. */
