@@ -87,6 +87,11 @@ public final class SendCommand extends AgentCommand {
         Receipt receipt = client.post(lane, numbering.number, payload, null).join();
         Sent sent = new Sent(agent, Words.of(receipt.status()), numbering.lane, numbering.number, false, null);
         if (!receipt.acknowledged()) {
+            if (given == null && receipt.status() == Receipt.Status.REFUSED) {
+                forget(client, lane);
+                output.print(new Sent(agent, sent.status(), null, sent.number(), false, null), () -> {});
+                throw new HopmailException(Objects.requireNonNull(receipt.problem()), "not saved: " + receipt.detail());
+            }
             output.print(sent, () -> {});
             throw failure(receipt, lane, numbering);
         }
@@ -103,11 +108,14 @@ public final class SendCommand extends AgentCommand {
                                         : (reply.kind() + " " + reply.value()).strip());
                     }
                 });
-        // Nobody will retry on a lane made for this run, and an agent holds only so many. The message is saved either
-        // way, so a failure here must not look like a failure to send.
         if (given == null) {
-            client.closeLane(lane).handle((_, _) -> true).join();
+            forget(client, lane);
         }
+    }
+
+    /** Nobody will retry on a lane made for this run, and an agent holds only so many. A failure changes no message's fate. */
+    private static void forget(ClientNode client, Lane lane) {
+        client.forgetLane(lane).handle((_, _) -> true).join();
     }
 
     private static HopmailException failure(Receipt receipt, Lane lane, Numbering numbering) {
@@ -137,6 +145,9 @@ public final class SendCommand extends AgentCommand {
         } catch (CompletionException e) {
             output.print(sent, () -> {});
             if (Failures.unwrap(e) instanceof HopmailException skipped && skipped.problem() == Problem.SKIPPED) {
+                if (given == null) {
+                    forget(client, lane);
+                }
                 throw skipped;
             }
             output.progress("To see why it has not been handled: hopmail inspect " + Words.quoted(agent));

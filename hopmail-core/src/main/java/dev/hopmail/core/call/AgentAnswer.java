@@ -35,6 +35,14 @@ public sealed interface AgentAnswer extends Answer {
     @Tag(26)
     record Held(long epoch) implements AgentAnswer {}
 
+    /** No copy of this call was obeyed, or ever will be, since the agent has judged this many orders. */
+    @Tag(27)
+    record Count(long orders) implements AgentAnswer {}
+
+    /** To a retry: the agent runs, but other mail cancelled the timer that failed, or set it again, before its turn. */
+    @Tag(28)
+    record Overtaken() implements AgentAnswer {}
+
     @Tag(35)
     record Diagnosed(Diagnosis diagnosis) implements AgentAnswer {}
 

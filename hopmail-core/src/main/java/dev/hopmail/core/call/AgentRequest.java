@@ -92,8 +92,9 @@ public sealed interface AgentRequest extends Request {
     @Tag(4)
     record AwaitReply(String sender, long epoch, long number) implements LaneOp {}
 
+    /** {@code keepsNumber} lets the next opening tell what was saved. A closer that knows it has no need of that. */
     @Tag(5)
-    record Close(String sender, long epoch) implements LaneOp {}
+    record Close(String sender, long epoch, @Since(4) boolean keepsNumber) implements LaneOp {}
 
     /** What an operator can order. */
     enum Verb {
@@ -117,9 +118,23 @@ public sealed interface AgentRequest extends Request {
         PURGE
     }
 
-    /** An operator's order. A repeat carries the same {@code token}, and is not obeyed twice. */
+    /**
+     * An operator's order. It is judged only if the agent has judged exactly {@code after} orders, so each order voids
+     * every older copy of any order. A repeat carries the same {@code token}, and gets the first one's answer.
+     */
     @Tag(6)
-    record Command(Verb verb, String argument, long token) implements Op {}
+    record Command(
+            Verb verb,
+            String argument,
+            long token,
+            @Since(4) long after) implements Op {
+        /** Only learns the count, from {@link AgentAnswer.Count}. */
+        public static final long UNCOUNTED = -1;
+
+        public boolean counted() {
+            return after != UNCOUNTED;
+        }
+    }
 
     /** Reads what the agent is paused on, or something that was skipped. */
     @Tag(12)

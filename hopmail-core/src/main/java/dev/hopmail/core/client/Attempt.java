@@ -4,6 +4,7 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.Request;
+import dev.hopmail.core.node.Identity;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ final class Attempt {
 
     long passingNanos = Long.MAX_VALUE;
     long timeoutNanos;
+
+    /** How much of its time earlier calls for the same purpose have used. */
+    long spentNanos;
 
     long id;
     long startedAt;
@@ -116,8 +120,16 @@ final class Attempt {
         return switch (op()) {
             case AgentRequest.Post _ ->
                 problem == Problem.OVERLOADED || problem == Problem.OUT_OF_ORDER || problem == Problem.DENIED;
-            case AgentRequest.Command order -> order.verb() == AgentRequest.Verb.MOVE && problem == Problem.CONFLICT;
-            case null, default -> request instanceof AgentRequest.Create && problem == Problem.OVERLOADED;
+            // Its other refusals are committed, and hold for every copy.
+            case AgentRequest.Command order ->
+                order.counted()
+                        && (problem == Problem.DENIED
+                                || (problem == Problem.RETIRED && order.verb() != AgentRequest.Verb.RETIRE)
+                                || (problem == Problem.CONFLICT && order.verb() == AgentRequest.Verb.MOVE));
+            case null, default ->
+                request instanceof AgentRequest.Create
+                        ? problem == Problem.OVERLOADED || problem == Problem.DENIED
+                        : problem == Problem.DENIED && request.needs() == Identity.Role.ADMIN;
         };
     }
 

@@ -104,11 +104,15 @@ final class Calls {
         }
         checkEncodable(call.request);
         call.id = ++ids;
-        call.startedAt = env.nanos();
+        call.startedAt = env.nanos() - call.spentNanos;
+        if (call.spentNanos >= call.timeoutNanos) {
+            fail(call, Problem.TIMEOUT, "other orders came first for " + call.timeoutNanos / 1_000_000 + " ms");
+            return call.answer;
+        }
         pending.put(call.id, call);
         call.asking = call.request instanceof AgentRequest.ToAgent(String agent, long _, AgentRequest.Post _)
                 && held.isFull(agent);
-        transmit(call, call.startedAt);
+        transmit(call, env.nanos());
         return call.answer;
     }
 
@@ -139,8 +143,13 @@ final class Calls {
                     if (answer instanceof ServerAnswer.CurrentMap) {
                         repeatNow(call -> call.line == null);
                     }
-                    return Objects.requireNonNull(lines.topology());
+                    return knownTopology();
                 });
+    }
+
+    /** Only once a server has answered. */
+    Topology knownTopology() {
+        return Objects.requireNonNull(lines.topology());
     }
 
     private void refresh(long now) {

@@ -137,11 +137,7 @@ public final class ClientNode implements Node, Client {
     }
 
     private CompletableFuture<Answer> order(String agent, AgentRequest.Verb verb, String argument) {
-        return submit(() -> {
-            AgentRequest.Command command =
-                    new AgentRequest.Command(verb, argument, env.random().nextLong());
-            return calls.start(calls.toAgent(Limits.checkName("an agent's", agent), command));
-        });
+        return submit(() -> new AgentOrder(env, calls, Limits.checkName("an agent's", agent), verb, argument).give());
     }
 
     private static CompletableFuture<Void> done(CompletableFuture<? extends Answer> answer) {
@@ -151,6 +147,12 @@ public final class ClientNode implements Node, Client {
     /** The cluster's map, fresh from a server. */
     public CompletableFuture<Topology> topology() {
         return submit(calls::topology);
+    }
+
+    /** The roster's map, which unlike one server's is never behind. It needs the roster to have a majority. */
+    CompletableFuture<Topology> confirmedTopology() {
+        return call(ClusterMap.ROSTER, new RosterRequest.ReadMap())
+                .thenApply(answer -> new Topology(((ServerAnswer.CurrentMap) answer).map()));
     }
 
     /** Calls a group's leader. */
@@ -183,9 +185,7 @@ public final class ClientNode implements Node, Client {
 
     /** Operators' latest actions, oldest first. */
     public CompletableFuture<List<AuditEntry>> audit() {
-        // By the roster's map, since a supervisor's may lack a depot.
-        return call(ClusterMap.ROSTER, new RosterRequest.ReadMap())
-                .thenApply(answer -> new Topology(((ServerAnswer.CurrentMap) answer).map()))
+        return confirmedTopology()
                 .thenCompose(topology -> gather(Stream.concat(Stream.of(ClusterMap.ROSTER), topology.depots().stream())
                         .map(group -> call(group, new ServerRequest.GetAudit())
                                 .thenApply(answer -> ((ServerAnswer.Audit) answer).entries()))))
@@ -197,12 +197,20 @@ public final class ClientNode implements Node, Client {
     /** The events that the members which answer soon remember, oldest first. */
     public CompletableFuture<List<Event>> events() {
         return topology()
+                .thenCompose(_ -> submit(this::newestTopologySoon))
                 .thenCompose(topology -> submit(() -> RollCall.take(
                         env, calls, topology.map(), new ServerRequest.GetEvents(), ServerAnswer.Events.class)))
                 .thenApply(answers -> answers.stream()
                         .flatMap(answer -> answer.events().stream())
                         .sorted(Comparator.comparingLong(Event::micros))
                         .toList());
+    }
+
+    /** The roster's map if that answers soon. Events matter most while it does not. */
+    private CompletableFuture<Topology> newestTopologySoon() {
+        Attempt read = calls.to(new Attempt.Leader(ClusterMap.ROSTER), new RosterRequest.ReadMap());
+        read.timeoutNanos = Math.min(read.timeoutNanos, 2 * STATUS_QUIET.toNanos());
+        return calls.start(read).handle((_, _) -> calls.knownTopology());
     }
 
     private static <T> CompletableFuture<List<T>> gather(Stream<CompletableFuture<List<T>>> parts) {
@@ -264,7 +272,12 @@ public final class ClientNode implements Node, Client {
 
     @Override
     public CompletableFuture<Void> closeLane(Lane lane) {
-        return done(ask(lane.agent(), new AgentRequest.Close(lane.sender(), lane.epoch()), Answer.class));
+        return done(ask(lane.agent(), new AgentRequest.Close(lane.sender(), lane.epoch(), true), Answer.class));
+    }
+
+    /** Closes a lane and keeps nothing of it, for a caller that knows the fate of all its mail. */
+    public CompletableFuture<Void> forgetLane(Lane lane) {
+        return done(ask(lane.agent(), new AgentRequest.Close(lane.sender(), lane.epoch(), false), Answer.class));
     }
 
     @Override
@@ -313,7 +326,13 @@ public final class ClientNode implements Node, Client {
 
     @Override
     public CompletableFuture<Void> retry(String agent) {
-        return done(order(agent, AgentRequest.Verb.RETRY, ""));
+        return retryTurn(agent).thenAccept(_ -> {});
+    }
+
+    /** As {@link #retry}. False if the turn did not run, since other mail first cancelled its timer or set it again. */
+    public CompletableFuture<Boolean> retryTurn(String agent) {
+        return order(agent, AgentRequest.Verb.RETRY, "")
+                .thenApply(answer -> !(answer instanceof AgentAnswer.Overtaken));
     }
 
     @Override

@@ -104,6 +104,8 @@ final class LaneWriter {
     private long numberedBytes;
     // After a refusal, until a message is saved: one message at a time, whose refusal then needs no reopening.
     private boolean refused;
+    // Once a receipt has said UNKNOWN, the lane's number is how its caller can find out.
+    private boolean doubted;
     // Kept until an opening is answered, so that one whose answer was lost is not taken for a rival's.
     private long token;
 
@@ -254,6 +256,7 @@ final class LaneWriter {
         cancelCalls();
         for (Item item : List.copyOf(numbered)) {
             item.end(Receipt.Status.UNKNOWN, failure);
+            doubted |= item.status == Receipt.Status.UNKNOWN;
         }
         refuseUnsent(failure);
         phase = failure.problem() == Problem.FENCED ? Phase.FENCED : Phase.CLOSED;
@@ -299,7 +302,7 @@ final class LaneWriter {
         if (epoch == AgentRequest.Open.VACANT) {
             closed(due, null);
         } else {
-            var _ = calls.start(calls.toAgent(agent, new AgentRequest.Close(sender, epoch)))
+            var _ = calls.start(calls.toAgent(agent, new AgentRequest.Close(sender, epoch, doubted)))
                     .whenComplete((_, thrown) -> closed(due, thrown));
         }
     }

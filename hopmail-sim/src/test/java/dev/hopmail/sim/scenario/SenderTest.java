@@ -118,6 +118,45 @@ class SenderTest {
     }
 
     @Test
+    void aClosedLaneGoesOnFromItsLastNumber() {
+        Lane lane = rig.await(rig.client.openLane("ops/lane", "a"));
+        rig.await(rig.client.post(lane, 1, Payload.of("trip"), null));
+
+        rig.await(rig.client.closeLane(lane));
+        rig.move("a", "host-3");
+
+        assertThat(rig.await(rig.client.openLane("ops/lane", "a")).last()).isEqualTo(1);
+    }
+
+    @Test
+    void aSenderThatClosesWithAMessageInDoubtLeavesItsNumber() {
+        Sender sender = hastyClient().sender("ops/hasty");
+        rig.await(sender.send("a", "first"));
+        Runnable mend = rig.drop(
+                frame -> frame instanceof CallFrame.Return answer && answer.answer() instanceof AgentAnswer.Posted);
+        Receipt receipt = rig.await(sender.send("a", "trip"));
+        assertThat(receipt.status()).isEqualTo(Receipt.Status.UNKNOWN);
+        mend.run();
+
+        rig.await(sender.close());
+
+        assertThat(rig.await(rig.client.openLane("ops/hasty", "a")).last()).isEqualTo(receipt.number());
+    }
+
+    @Test
+    void aClientsOldestClosedLaneIsForgottenPastTheLimit() {
+        ClientNode client = rig.client;
+        for (String sender : Rig.numbered("ops/", Limits.OUTSIDE_LANES + 1)) {
+            Lane lane = rig.await(client.openLane(sender, "a"));
+            rig.await(client.post(lane, 1, Payload.of("once"), null));
+            rig.await(client.closeLane(lane));
+        }
+
+        assertThat(rig.await(client.openLane("ops/0", "a")).last()).isZero();
+        assertThat(rig.await(client.openLane("ops/1", "a")).last()).isEqualTo(1);
+    }
+
+    @Test
     void aNullArgumentFailsItsCallAndNothingLater() {
         ClientNode client = rig.newClient();
         List<CompletableFuture<?>> slips = List.of(

@@ -32,6 +32,16 @@ class ShortStayTest {
     }
 
     @Test
+    void aRetiredAgentsReplyAndReceiptsLastHalfAMinute() {
+        Lane lane = sendOnlyJob();
+        rig.runSeconds(29);
+
+        assertThat(rig.await(rig.client.awaitReply(lane, 1))).contains(Payload.of("done"));
+        assertThat(postAgain(1).status()).isEqualTo(Receipt.Status.DUPLICATE);
+        assertThat(postAgain(2).problem()).isEqualTo(Problem.RETIRED);
+    }
+
+    @Test
     void itsHomeThenStillSaysWhatWasSaved() {
         Lane lane = sendOnlyJob();
         rig.runSeconds(60);

@@ -137,7 +137,7 @@ class SkipScenariosTest {
 
     @Test
     void aLateCopyOfARefusedOrderIsRefusedToo() {
-        var retry = new AgentRequest.ToAgent("a", 0, new AgentRequest.Command(AgentRequest.Verb.RETRY, "", 7));
+        var retry = new AgentRequest.ToAgent("a", 0, new AgentRequest.Command(AgentRequest.Verb.RETRY, "", 7, 0));
         assertThat(refusal(rig.client.call(rig.home(), retry))).isEqualTo(Problem.CONFLICT);
         rig.await(rig.client.pause("a"));
 

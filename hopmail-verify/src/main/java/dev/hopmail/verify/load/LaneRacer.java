@@ -6,7 +6,6 @@ import dev.hopmail.client.Receipt;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Errand.Task;
 import dev.hopmail.verify.agent.Errand.Verb;
-import dev.hopmail.verify.evidence.Evidence.Guard;
 import dev.hopmail.verify.evidence.Evidence.Trial;
 import dev.hopmail.verify.evidence.Recorder;
 import java.time.Duration;
@@ -65,23 +64,16 @@ final class LaneRacer<L> implements Runnable {
                 crew.once(post(opened.lane(), opened.next(), twin));
                 crew.once(post(opened.lane(), opened.next() + 1, behind));
                 Crew.sleep(Duration.ofMillis(script.chance(0.6) ? 0 : script.upTo(30)));
-                return script.chance(0.5)
-                        ? reopen(opened, String.join(" ", one.id(), twin.id(), behind.id()))
-                        : closeAndOpen(opened);
+                if (script.chance(0.5)) {
+                    door.closeLane(opened.lane());
+                }
+                return reopen(opened, String.join(" ", one.id(), twin.id(), behind.id()));
             }
         }
 
         private Door.Opened<L> reopen(Door.Opened<L> old, String errands) {
             Door.Opened<L> opened = open();
             recorder.tried(door.via(), Trial.RACED_OPENING, errands, Long.toString(opened.next() - old.next()));
-            return useOnce(opened);
-        }
-
-        private Door.Opened<L> closeAndOpen(Door.Opened<L> old) {
-            door.closeLane(old.lane());
-            Door.Opened<L> opened = open();
-            String answer = opened.next() == 1 ? Guard.ACCEPTED : opened.next() + " after a closing";
-            recorder.tried(door.via(), Trial.REOPENING, sender, answer);
             return useOnce(opened);
         }
 

@@ -47,7 +47,9 @@ public record AgentImage(
         @Since(3) @Nullable HopRequest hopRequest,
         @Since(3) Map<String, Long> closedLanes,
         @Since(4) @Nullable PutOff putOff,
-        @Since(4) long effectsBeforeHop)
+        @Since(4) long effectsBeforeHop,
+        @Since(4) long ordersJudged,
+        @Since(4) boolean retryOvertaken)
         implements Cargo {
 
     static AgentImage of(Newborn newborn, long micros) {
@@ -87,7 +89,9 @@ public record AgentImage(
                 null,
                 Map.of(),
                 null,
-                0);
+                0,
+                0,
+                false);
     }
 
     /** Its weight leaves out what follows. */

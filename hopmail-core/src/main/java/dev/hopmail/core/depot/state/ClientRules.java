@@ -38,13 +38,7 @@ public final class ClientRules {
         return switch (query.op()) {
             case AgentRequest.Open open -> open(agent, open, query.ticket().caller());
             case AgentRequest.Post post -> post(agent, post);
-            case AgentRequest.Close close -> {
-                OutsideLane lane = agent.outside.get(close.sender());
-                if (lane != null && lane.epoch() == close.epoch()) {
-                    agent.closeLane(close.sender());
-                }
-                yield DONE;
-            }
+            case AgentRequest.Close close -> close(agent, close, query.ticket().caller());
             case AgentRequest.Command command ->
                 order(agent, command, query.ticket().caller());
             case AgentRequest.Look _, AgentRequest.AwaitReply _, AgentRequest.ReadFailure _, AgentRequest.Offer _ ->
@@ -61,6 +55,10 @@ public final class ClientRules {
         if (open.after() != epoch && open.after() != AgentRequest.Open.ANY) {
             return new AgentAnswer.Held(epoch);
         }
+        if (agent.ended && lane != null && rules.format >= 4) {
+            // Nothing more can be saved, so there is nobody to fence, and a repeat can still learn what was.
+            return new AgentAnswer.Opened(lane.epoch(), lane.last());
+        }
         if (agent.ended || (lane == null && agent.mailbox().closed())) {
             return retired(agent);
         }
@@ -76,6 +74,20 @@ public final class ClientRules {
         }
         lane.reopen(++agent.epochs, open.token());
         return new AgentAnswer.Opened(lane.epoch(), lane.last());
+    }
+
+    private static Answer close(Resident agent, AgentRequest.Close close, String caller) {
+        OutsideLane lane = agent.outside.get(close.sender());
+        if (lane == null || lane.epoch() != close.epoch()) {
+            return DONE;
+        }
+        if (close.keepsNumber()) {
+            agent.closeLaneKeepingNumber(close.sender());
+            agent.limitClosedLanes(new Identity(Identity.Role.SEND, caller));
+        } else {
+            agent.closeLane(close.sender());
+        }
+        return DONE;
     }
 
     private static List<String> sendersUnder(Resident agent, String name) {
@@ -126,7 +138,16 @@ public final class ClientRules {
                 return new ServerAnswer.Refused(
                         Problem.CONFLICT, "an earlier copy of this order was refused; look again");
             }
+            if (rules.format >= 4) {
+                if (command.after() != agent.ordersJudged) {
+                    return outOfTurn(agent, command);
+                }
+                agent.ordersJudged++;
+            }
             if (doneAlready(agent, command)) {
+                if (rules.format >= 4) {
+                    agent.noteOrder(command.token());
+                }
                 return DONE;
             }
             String detail = detail(agent, command);
@@ -147,6 +168,16 @@ public final class ClientRules {
             case MOVE, RETRY, RECALL, DISCARD -> null;
             default -> DONE;
         };
+    }
+
+    /** Its token is not among the agent's, which shows that it was not obeyed only if they reach back to its count. */
+    private static Answer outOfTurn(Resident agent, AgentRequest.Command command) {
+        return command.counted() && agent.ordersJudged - command.after() > Resident.ORDERS
+                ? new ServerAnswer.Refused(
+                        Problem.TIMEOUT,
+                        "too many other orders for " + agent.name
+                                + " came in between: this one may or may not have taken effect, and will take none later")
+                : new AgentAnswer.Count(agent.ordersJudged);
     }
 
     /** Whether another order, such as a script's retry or a second tab's, has done this very thing. */
@@ -238,6 +269,7 @@ public final class ClientRules {
                     return agent.name + " is not paused, so there is nothing to retry";
                 }
                 agent.health = Skips.current(agent) == null ? agent.health.resumed() : agent.health.retried();
+                agent.retryOvertaken = false;
                 rules.reattach(agent);
             }
             case SKIP -> {

@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.state;
 
 import dev.hopmail.api.Arrival;
+import dev.hopmail.api.Limits;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
@@ -11,6 +12,7 @@ import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.StoredEntry;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Input;
@@ -35,14 +37,14 @@ public final class Resident extends AgentHeader {
         long peekQueues();
     }
 
-    private static final int ORDERS = 32;
+    static final int ORDERS = 32;
 
     public final String type;
     public final Effects effects;
     /** By sender, without the {@code @}. */
     public final Map<String, OutsideLane> outside = new LinkedHashMap<>();
 
-    /** The last numbers of lanes that an operator has closed. Their senders may not know what was saved. */
+    /** The last numbers of closed lanes, oldest first. Their senders may not know what was saved. */
     private Map<String, Long> closedLanes;
 
     public long incarnation;
@@ -66,6 +68,10 @@ public final class Resident extends AgentHeader {
     private Trail trail;
     /** The tokens of operators' latest orders. */
     public List<Long> orders;
+    /** How many it has obeyed, refused or found done already. */
+    long ordersJudged;
+    /** The timer that its last retry was to run was first cancelled or set again by other mail. */
+    public boolean retryOvertaken;
 
     /** Oldest first. */
     public List<Skips.Kept> skipped;
@@ -107,6 +113,8 @@ public final class Resident extends AgentHeader {
         chain = image.chain();
         trail = image.trail();
         orders = image.orders();
+        ordersJudged = image.ordersJudged();
+        retryOvertaken = image.retryOvertaken();
         skipped = image.skipped().isEmpty() ? List.of() : image.skipped();
         keptBytes = Skips.bytes(skipped) + (long) Footprint.NAME * closedLanes.size();
         outside.values().forEach(lane -> keptBytes += lane.recount());
@@ -157,7 +165,9 @@ public final class Resident extends AgentHeader {
                 hopRequest,
                 closedLanes,
                 putOff,
-                effectsBeforeHop);
+                effectsBeforeHop,
+                ordersJudged,
+                retryOvertaken);
     }
 
     /** Roughly its encoded size, without its outbox. It is among a parcel's bytes, so its formula is part of the format. */
@@ -199,6 +209,18 @@ public final class Resident extends AgentHeader {
             closedLanes = closedLanes.isEmpty() ? new LinkedHashMap<>() : closedLanes;
             closedLanes.put(sender, last);
             keptBytes += Footprint.NAME;
+        }
+    }
+
+    /** Forgets the oldest of a client's closed lanes if it has too many, so that one-time names cannot fill the agent. */
+    void limitClosedLanes(Identity client) {
+        if (closedLanes.size() > Limits.OUTSIDE_LANES) {
+            List<String> own =
+                    closedLanes.keySet().stream().filter(client::owns).toList();
+            if (own.size() > Limits.OUTSIDE_LANES) {
+                closedLanes.remove(own.getFirst());
+                keptBytes -= Footprint.NAME;
+            }
         }
     }
 

@@ -63,14 +63,14 @@ public final class Inquiries {
     }
 
     public void take(Resident agent, Envelope envelope, Body.Query query) {
-        if (!(query.op() instanceof AgentRequest.Command move && mapMayMislead(agent, move))) {
+        if (!(query.op() instanceof AgentRequest.Command move && mapMayMislead(move))) {
             judge(agent, envelope, query);
             return;
         }
         mapCheck.ask(current -> {
             if (agent.session == null) {
                 router.route(envelope);
-            } else if (current || !mapMayMislead(agent, move)) {
+            } else if (current || !mapMayMislead(move)) {
                 judge(agent, envelope, query);
             } else {
                 String why = "cannot move to " + move.argument() + ": " + departures.unconfirmed(move.argument());
@@ -79,10 +79,8 @@ public final class Inquiries {
         });
     }
 
-    private boolean mapMayMislead(Resident agent, AgentRequest.Command order) {
-        return order.verb() == AgentRequest.Verb.MOVE
-                && !agent.orders.contains(order.token())
-                && departures.mapMayMislead(order.argument());
+    private boolean mapMayMislead(AgentRequest.Command order) {
+        return order.verb() == AgentRequest.Verb.MOVE && !order.counted() && departures.mapMayMislead(order.argument());
     }
 
     private void judge(Resident agent, Envelope envelope, Body.Query query) {
@@ -129,9 +127,10 @@ public final class Inquiries {
                 && !agent.outside.containsKey(open.sender())) {
             return memory.refusal("new lanes");
         }
+        // Only a call that can never be obeyed may be refused without a record.
         if (op instanceof AgentRequest.Command command
                 && command.verb() == AgentRequest.Verb.MOVE
-                && !agent.orders.contains(command.token())) {
+                && !command.counted()) {
             ClusterMap.Host host = context.topology().host(command.argument());
             if (host == null) {
                 return new ServerAnswer.Refused(Problem.UNKNOWN_HOST, "no host is named " + command.argument());
@@ -290,6 +289,9 @@ public final class Inquiries {
         if (agent.health.isPaused()) {
             return new ServerAnswer.Refused(
                     Problem.CONFLICT, agent.name + " is paused again: " + agent.health.reason());
+        }
+        if (agent.retryOvertaken) {
+            return new AgentAnswer.Overtaken();
         }
         return agent.health.failed() == null ? new ServerAnswer.Done() : null;
     }

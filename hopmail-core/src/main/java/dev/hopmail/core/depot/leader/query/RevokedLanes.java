@@ -36,7 +36,7 @@ public final class RevokedLanes {
         agent.outside.forEach((sender, lane) -> {
             if (context.topology().revokes(new Identity(Identity.Role.SEND, sender.split("/", 2)[0]))) {
                 Ticket nobody = new Ticket(context.group(), 0, 0, sender);
-                Body close = new Body.Query(nobody, new AgentRequest.Close(sender, lane.epoch()));
+                Body close = new Body.Query(nobody, new AgentRequest.Close(sender, lane.epoch(), false));
                 context.propose(new DepotRecord.Accept(Envelope.of(agent.name, agent.incarnation, close)));
             }
         });
