@@ -6,7 +6,7 @@
 
 **Cause.** The roster obeyed any copy. A supervisor also answered a starting host from its own map, so the roster might never hear of the new run.
 
-**Fix.** The roster's leader counts each host's reports, and takes only one that names the present count. Every start now reaches the roster. The counts are not stored, and each leader starts them at random.
+**Fix.** The roster's leader counts each host's reports, and takes only one that names the present count. Every start now reaches the roster, also through a server whose map lacks the host. The counts are not stored, and each leader starts them at random.
 
 **Test.** `RosterOrdersTest.aHostsLateWordOfItsShutdownDoesNotDrainItsNextRun`.
 

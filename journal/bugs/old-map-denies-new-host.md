@@ -6,7 +6,7 @@
 
 **Cause.** A depot took its old map's silence for proof.
 
-**Fix.** The check of [new-type-refused-after-deploy](new-type-refused-after-deploy.md), also for a host that the map shows as draining. If it cannot be made, the failure says that the map may be old.
+**Fix.** The check of [new-type-refused-after-deploy](new-type-refused-after-deploy.md), also for a host that the map shows as draining. If it cannot be made, the failure says that the roster is out of reach.
 
 **Test.** `OldMapTest.aMoveIsNotToldThatANewHostDoesNotExist` and `aHopToAHostWhoseDrainWasUndoneWaitsForTheMap`.
 

@@ -317,6 +317,13 @@ public final class Roster implements Service<RosterRecord> {
 
     /** The directory's requests depend on no decision, and a whole fleet's must not queue ahead of an operator's. */
     private void relayed(String caller, SupervisorRequest request, Consumer<Answer> reply) {
+        if (request instanceof SupervisorRequest.Report && !isHost(caller)) {
+            context.confirm(() -> reply.accept(
+                    isHost(caller)
+                            ? new RosterAnswer.Count(0)
+                            : new ServerAnswer.Refused(Problem.DENIED, "there is no host named " + caller)));
+            return;
+        }
         if (request instanceof SupervisorRequest.Report report && !reports.admit(caller, report)) {
             reply.accept(new RosterAnswer.Count(reports.count(caller, report)));
             return;
@@ -335,6 +342,11 @@ public final class Roster implements Service<RosterRecord> {
                         filters.subList(0, Math.min(filters.size(), Limits.HOST_FILTERS)), state.map()))));
             default -> enqueue(new Task(caller, decision -> decide(decision, request), reply));
         }
+    }
+
+    private boolean isHost(String name) {
+        ClusterMap map = state.founded() ? state.map() : context.topology().map();
+        return map.hosts().stream().anyMatch(host -> host.name().equals(name));
     }
 
     private void describe(String host, HostProfile profile, Consumer<Answer> reply) {

@@ -199,7 +199,8 @@ public final class ServerSupervisor implements Node {
             case ServerRequest.FindDistrict _ when isHost -> reply.accept(districtOf(caller.name()));
             case SupervisorRequest.FetchPiece fetch
             when host != null || caller.may(Identity.Role.ADMIN) -> relays.fetch(caller, fetch, reply);
-            case SupervisorRequest.Report report when host != null -> relays.pass(caller, report, reply);
+            // This map may lack a new host, which would not say it again.
+            case SupervisorRequest.Report report when isHost -> relays.pass(caller, report, reply);
             case SupervisorRequest.ReadVersion read
             when caller.role() == Identity.Role.SERVER -> relays.pass(caller, read, reply);
             case SupervisorRequest.FindHosts find when host != null -> relays.pass(caller, find, reply);

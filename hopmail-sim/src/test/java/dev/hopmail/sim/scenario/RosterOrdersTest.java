@@ -11,6 +11,7 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterFrame;
@@ -18,6 +19,7 @@ import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.roster.SupervisorCaller;
 import dev.hopmail.core.roster.SupervisorRequest;
 import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
@@ -31,7 +33,6 @@ class RosterOrdersTest {
     private final Rig rig = new Rig();
     private final RosterDesk roster = new RosterDesk(rig);
     private final List<Frame> copies = new ArrayList<>();
-    private int threads;
 
     @BeforeEach
     void start() {
@@ -61,7 +62,13 @@ class RosterOrdersTest {
     }
 
     private Answer asHost(Request request) {
-        SimNode thread = rig.machine("host-1").process().newNode(100 + threads++);
+        return asHost("host-1", request);
+    }
+
+    private Answer asHost(String name, Request request) {
+        SimNode thread = new SimMachine(rig.world, name, "region-0")
+                .boot(rig.network, new Identity(Identity.Role.HOST, name))
+                .newNode(Link.SUPERVISOR);
         SupervisorCaller caller = new SupervisorCaller(
                 thread,
                 rig.cluster.founding().map().servers().stream()
@@ -163,5 +170,18 @@ class RosterOrdersTest {
         drain(true);
 
         assertThat(audit()).containsExactly("drain", "drain");
+    }
+
+    @Test
+    void aServerWhoseMapLacksAHostStillPassesOnItsReport() {
+        rig.drop(frame -> frame instanceof RosterFrame.Pulse pulse && pulse.map() != null);
+        roster.ask(new RosterRequest.AddHosts(List.of(new ClusterMap.Host("new", "region-0", "new", 0, false)), false));
+
+        asHost("new", new SupervisorRequest.Stopping(true));
+        assertThat(roster.current().host("new").draining()).isTrue();
+        asHost("new", new SupervisorRequest.Stopping(false));
+        assertThat(roster.current().host("new").draining()).isFalse();
+        assertThatThrownBy(() -> asHost("stranger", new SupervisorRequest.Describe(HostProfile.NONE)))
+                .hasMessageContaining("no host named stranger");
     }
 }

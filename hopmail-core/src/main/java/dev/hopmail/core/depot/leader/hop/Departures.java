@@ -160,7 +160,9 @@ public final class Departures {
 
     /** What can truly be said of such a host while the map cannot be checked. */
     public String unconfirmed(String hostName) {
-        return obstacle(hostName) + ", by a map that may be old, since the roster is out of reach";
+        String known =
+                context.topology().host(hostName) == null ? "knows of no such host" : "last heard that it drains";
+        return "the agent's depot " + known + ", and the roster is out of reach";
     }
 
     private void fail(Resident agent, String hostName, String obstacle) {
