@@ -6,8 +6,10 @@
 
 **Cause.** Epochs were a count, which the restore set back.
 
-**Fix.** An epoch is at least the depot's clock. [The step](restore-of-copies-made-in-turn.md) also fences the lanes of every agent in a depot, since their receipts may be void.
+**Fix.** After [the step](restore-of-copies-made-in-turn.md) a depot's epochs are at least its stamp. The step also fences the lanes of every agent in a depot, since their receipts may be void.
+
+I first took every epoch from the clock, which made each outside message longer in every cluster, and a test of repeats under overload then failed. What that would also have covered is left: an agent that is created again, under a name from the lost future, in a district that is added after the restore.
 
 **Test.** `RestoreTest.noLaneOfTheLostFutureOrOfTheCopyIsOpenAfterwards` and `norIsOneToAnAgentThatIsCreatedAgain`.
 
-**Cost.** Seven more bytes in each outside message; not measured. Clients open their lanes again after a restore.
+**Cost.** After a restore, clients open their lanes again, and each outside message has seven more bytes.

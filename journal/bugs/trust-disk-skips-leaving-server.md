@@ -6,7 +6,7 @@
 
 **Cause.** It looked for the state "unverified", which "leaving" hides, though a leaving member still votes.
 
-**Fix.** It goes by each member's own account.
+**Fix.** It asks each member itself, and `status` asks leaving members too, since one may lead.
 
 **Test.** Only the script, `faults/trust-disk-skips-leaving-server`.
 

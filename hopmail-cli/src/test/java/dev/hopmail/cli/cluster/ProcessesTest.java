@@ -171,13 +171,13 @@ class ProcessesTest {
             List<String> servers =
                     map.servers().stream().map(ClusterMap.Server::name).toList();
             cluster.start();
-            Run.in(folder, "spawn", "copied", "Tally").succeeded();
+            Run.in(folder, "spawn", "copied", "Tally", "--timeout", "2m").succeeded();
 
             servers.forEach(server -> cluster.process(server).kill());
             for (String server : servers) {
                 copy(data.resolve(server), temp.resolve(server));
             }
-            servers.forEach(server -> cluster.process(server).start());
+            startAll(cluster, servers);
             Run.in(folder, "spawn", "lost", "Tally", "--timeout", "2m").succeeded();
 
             servers.forEach(server -> cluster.process(server).kill());
@@ -186,7 +186,7 @@ class ProcessesTest {
                 copy(temp.resolve(server), data.resolve(server));
                 PrivateFiles.deleteTree(data.resolve(server).resolve("anchors"));
             }
-            servers.forEach(server -> cluster.process(server).start());
+            startAll(cluster, servers);
             while (!Run.in(folder, "status").out().contains("hopmail restored")) {
                 Thread.sleep(100);
             }
@@ -196,8 +196,13 @@ class ProcessesTest {
             }
 
             assertThat(Run.in(folder, "agents").succeeded()).contains("copied").doesNotContain("lost");
-            Run.in(folder, "spawn", "lost", "Tally").succeeded();
+            Run.in(folder, "spawn", "lost", "Tally", "--timeout", "2m").succeeded();
         }
+    }
+
+    private static void startAll(LocalCluster cluster, List<String> servers) {
+        servers.forEach(server -> cluster.process(server).start());
+        servers.forEach(server -> cluster.process(server).ready().join());
     }
 
     private static void copy(Path from, Path to) throws Exception {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +47,9 @@ final class RollCall<A> {
             Env env, Calls calls, ClusterMap map, ServerRequest request, Class<A> type) {
         RollCall<A> roll = new RollCall<>(env, calls, type);
         for (ClusterMap.Group group : map.groups()) {
-            for (String server : group.members()) {
-                roll.asked.add(calls.to(new Attempt.OneMember(server, group.id()), request));
-            }
+            // One that is leaving may still lead.
+            Stream.concat(group.members().stream(), group.leaving().stream())
+                    .forEach(server -> roll.asked.add(calls.to(new Attempt.OneMember(server, group.id()), request)));
         }
         roll.finishIfQuiet(FIRST_ANSWER_NANOS);
         for (Attempt call : roll.asked) {

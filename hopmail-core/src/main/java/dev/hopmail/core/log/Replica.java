@@ -143,7 +143,7 @@ final class Replica {
         resumption.tick();
         role.tick();
         applier.advance();
-        if (!role.transferringSnapshot()) {
+        if (!role.transferringSnapshot() || !storage.canKeepLog()) {
             snapshots.takeIfWanted();
         }
     }

@@ -18,6 +18,9 @@ final class SnapshotTransfer {
 
     static final int PIECE_BYTES = 32 << 10;
 
+    // Longer than a poor line's pauses. The bytes that waiting may keep are bounded apart from this.
+    private static final long PATIENCE_MILLIS = 30_000;
+
     private final Replica replica;
     private final String member;
     private final long term;
@@ -57,7 +60,7 @@ final class SnapshotTransfer {
      */
     boolean progressing() {
         long grownBytes = replica.log.appendedBytes() - logBytesAtStart;
-        return replica.now() - progressAt < 3L * replica.tuning.silenceMillis()
+        return replica.now() - progressAt < PATIENCE_MILLIS
                 && grownBytes <= 2L * written * pieceBytes + replica.tuning.windowBytes();
     }
 

@@ -67,6 +67,14 @@ public interface Storage {
     boolean wantsSnapshot();
 
     /**
+     * Asked in place of {@link #wantsSnapshot} while a snapshot would spoil a transfer: whether the disk can afford to keep
+     * this member's log for now. It may make room by other means.
+     */
+    default boolean canKeepLog() {
+        return true;
+    }
+
+    /**
      * Starts a snapshot, once the last one is finished, abandoned or has failed.
      *
      * @param urgent whether the member is useless until it is done, so that it should not be paced

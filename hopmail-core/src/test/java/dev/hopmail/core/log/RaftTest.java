@@ -432,6 +432,18 @@ class RaftTest {
     }
 
     @Test
+    void aPauseOfItsLineDoesNotLetTheLeadersNextSnapshotSpoilATransfer() {
+        TestGroup group = refilling();
+        group.isolate("s2");
+        group.member(0).disk.snapshotEvery(1);
+        group.commit();
+        group.run(5_000);
+        group.heal();
+        group.awaitAgreement();
+        assertThat(piecesSent(group)).isBetween(160, 166);
+    }
+
+    @Test
     void piecesThatAreOnlyQueuedAreNotSentAgain() {
         TestGroup group = refilling();
         group.member(2).pause(5_000 * MILLI);

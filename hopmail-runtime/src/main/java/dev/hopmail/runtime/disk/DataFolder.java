@@ -91,15 +91,23 @@ final class DataFolder implements AutoCloseable {
 
     /** Raft takes entries of equal index and term for equal, so another cluster's log would pass for a prefix of this one's. */
     private void checkOwner() throws IOException {
-        Path file = root.resolve("identity");
-        if (Files.notExists(file)) {
-            PrivateFiles.replace(file, (owner + "\n").getBytes(StandardCharsets.UTF_8));
-        }
-        String found = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).strip();
+        String found = Files.notExists(identityFile())
+                ? owner
+                : new String(Files.readAllBytes(identityFile()), StandardCharsets.UTF_8).strip();
         if (!found.equals(owner)) {
             throw new IOException("the data folder " + root + " belongs to " + found + ", not to " + owner
                     + "; give this server its own folder, or an empty one that its peers will fill");
         }
+    }
+
+    void adopt() throws IOException {
+        if (Files.notExists(identityFile())) {
+            PrivateFiles.replace(identityFile(), (owner + "\n").getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    private Path identityFile() {
+        return root.resolve("identity");
     }
 
     String owner() {

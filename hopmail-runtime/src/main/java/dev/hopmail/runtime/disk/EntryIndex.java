@@ -16,6 +16,16 @@ final class EntryIndex {
     // Entries through here are covered by a durable snapshot, and keep no segment alive.
     private long covered;
 
+    /** Gives the entries from that index on new places, all at once, so that their segments stay in order. */
+    synchronized void move(long index, List<WalPosition> places) {
+        for (int i = 0; i < places.size(); i++) {
+            long position = index + i - first;
+            if (position >= 0 && position < size) {
+                put((int) position, places.get(i));
+            }
+        }
+    }
+
     synchronized void add(long index, WalPosition place) {
         if (index < first || index > first + size) {
             first = index;
@@ -25,8 +35,12 @@ final class EntryIndex {
             segments = Arrays.copyOf(segments, size * 2);
             spans = Arrays.copyOf(spans, size * 2);
         }
-        segments[size] = place.segment();
-        spans[size++] = place.offset() << LENGTH_BITS | place.bytes();
+        put(size++, place);
+    }
+
+    private void put(int position, WalPosition place) {
+        segments[position] = place.segment();
+        spans[position] = place.offset() << LENGTH_BITS | place.bytes();
     }
 
     /** Notes a new snapshot, and forgets the entries that the previous one covered. */
@@ -56,6 +70,11 @@ final class EntryIndex {
     synchronized long oldestNeeded() {
         int position = firstNeeded();
         return position < size ? segments[position] : Long.MAX_VALUE;
+    }
+
+    /** The places of all entries from that index on, or none if it does not have that one or they are too many. */
+    synchronized List<WalPosition> findAll(long index, int mostEntries) {
+        return first + size - index > mostEntries ? List.of() : find(index, Integer.MAX_VALUE);
     }
 
     /** The places of about {@code maxBytes} of entries from that index on. */

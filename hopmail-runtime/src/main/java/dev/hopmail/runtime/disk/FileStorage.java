@@ -86,6 +86,11 @@ public final class FileStorage implements Closeable {
         }
     }
 
+    /** Notes its owner, if the folder names none yet, so that any other is refused. */
+    public void adopt() throws IOException {
+        folder.adopt();
+    }
+
     /** Work that is asked for after closing is dropped, as by a crash. */
     private static ExecutorService threads(String name, int count) {
         return new ThreadPoolExecutor(

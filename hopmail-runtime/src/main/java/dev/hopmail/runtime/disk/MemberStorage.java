@@ -47,6 +47,7 @@ final class MemberStorage implements Storage {
     private Ballot ballot;
     private Snapshot snapshot;
     private long logBytes;
+    private long movedFrom;
     private boolean hasTurn;
     private long snapshotAtNanos = System.nanoTime();
     private long nextTryNanos = System.nanoTime();
@@ -212,6 +213,31 @@ final class MemberStorage implements Storage {
         hasTurn = (logBytes > ownLimit * stagger || files.tooOld(oldest, sharedLimit))
                 && files.snapshotTurns.claim(group, oldest);
         return hasTurn;
+    }
+
+    @Override
+    public boolean canKeepLog() {
+        long oldest = index.oldestNeeded();
+        long limitBytes = Math.max(files.tuning.sharedLogBytes(), files.tuning.logToState() * files.stateBytes());
+        if (files.tooOld(oldest, limitBytes / 4)
+                && oldest != movedFrom
+                && logBytes < LogMove.MOST_BYTES
+                && job == null) {
+            movedFrom = oldest;
+            LogMove move = new LogMove(files.reader, group, index, snapshot);
+            Snapshot movedAfter = snapshot;
+            read(
+                    move::records,
+                    _ -> {
+                        // Queued from this thread, so that it cannot follow the group's deletion.
+                        if (snapshot.equals(movedAfter)) {
+                            files.writer.move(move);
+                            sync(files::reclaim);
+                        }
+                    },
+                    false);
+        }
+        return !files.tooOld(oldest, limitBytes);
     }
 
     @Override

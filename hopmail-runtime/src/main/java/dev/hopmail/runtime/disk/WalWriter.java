@@ -26,6 +26,8 @@ final class WalWriter {
 
     private record Sync(Runnable durable) implements Task {}
 
+    private record Move(LogMove move) implements Task {}
+
     private static final Logger LOG = LoggerFactory.getLogger(WalWriter.class);
 
     // A sync takes all that waits, or slow syncs would cap the log's throughput as well.
@@ -57,6 +59,7 @@ final class WalWriter {
     private final List<WalRecord> records = new ArrayList<>();
     private ByteBuffer buffer = Disk.alignedBuffer(USUAL_BATCH_BYTES);
     private Segments.@Nullable Writable active;
+    private @Nullable LogMove moving;
     private long end;
     private long openedAtNanos;
 
@@ -80,6 +83,10 @@ final class WalWriter {
         queue.add(new Write(record, index));
     }
 
+    void move(LogMove move) {
+        queue.add(new Move(move));
+    }
+
     /** Runs the callback on the writer's thread once all that was queued before it is durable. */
     void sync(Runnable durable) {
         queue.add(new Sync(durable));
@@ -99,7 +106,7 @@ final class WalWriter {
         try {
             while (!closing || !queue.isEmpty()) {
                 int bytes = gather();
-                if (tasks.isEmpty()) {
+                if (tasks.isEmpty() && queue.isEmpty()) {
                     LockSupport.park();
                 } else if (!commit(bytes)) {
                     return;
@@ -113,12 +120,30 @@ final class WalWriter {
 
     private int gather() {
         tasks.clear();
+        moving = null;
         int bytes = 0;
-        for (Task task; bytes < MAX_BATCH_BYTES && (task = queue.poll()) != null; ) {
-            tasks.add(task);
+        for (Task task; bytes < MAX_BATCH_BYTES && (task = queue.peek()) != null; ) {
+            if (task instanceof Move(LogMove move)) {
+                // It has a batch to itself, once all that was queued before it has been written.
+                return tasks.isEmpty() ? gather(move) : bytes;
+            }
+            tasks.add(queue.remove());
             bytes += task instanceof Write write ? write.record().bytes() : 0;
         }
         return bytes;
+    }
+
+    private int gather(LogMove move) {
+        queue.remove();
+        try {
+            List<WalRecord> moved = move.records();
+            moved.forEach(record -> tasks.add(new Write(record, null)));
+            moving = move;
+            return moved.stream().mapToInt(WalRecord::bytes).sum();
+        } catch (IOException e) {
+            LOG.warn("Cannot move old entries: {}", e.toString());
+            return 0;
+        }
     }
 
     /**
@@ -188,9 +213,14 @@ final class WalWriter {
         disk.writeSynced(target.channel(), buffer, offset);
         end = offset + buffer.limit();
         snapshotAllowance.addAndGet(buffer.limit() / (bytes < USUAL_BATCH_BYTES ? 1 : 2) / DiskTuning.LOG_TO_SNAPSHOT);
-        noteWritten(target.segment(), offset + preamble);
+        if (moving == null) {
+            noteWritten(target.segment(), offset + preamble);
+        }
         if (opening) {
             activate(target);
+        }
+        if (moving != null) {
+            moving.written(target.segment(), offset + preamble);
         }
         if (end > segmentBytes / 4) {
             prepareNext(end < QUIET_BYTES_PER_SECOND * (System.nanoTime() - openedAtNanos) / 1e9);

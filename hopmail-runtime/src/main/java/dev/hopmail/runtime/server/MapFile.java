@@ -5,6 +5,7 @@ import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.roster.MapStore;
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,13 +38,25 @@ final class MapFile implements MapStore {
     MapFile(Path data, String cluster, String server) throws IOException {
         this.file = data.resolve("map");
         this.server = server;
-        Saved saved = Files.exists(file) ? decode(Files.readAllBytes(file)) : null;
+        Saved saved = Files.exists(file) ? decode(read()) : null;
         if (saved != null
                 && !(saved.server().equals(server) && saved.map().cluster().equals(cluster))) {
             throw new IOException("the data folder " + data + " belongs to " + saved.server() + " of cluster "
                     + saved.map().cluster() + ", not to " + server + " of cluster " + cluster);
         }
         found = saved == null ? null : saved.map();
+    }
+
+    /** Nothing if a sector is unreadable, which is damage like any other. A file that may not be opened is not. */
+    private byte[] read() throws IOException {
+        try (InputStream in = Files.newInputStream(file)) {
+            try {
+                return in.readAllBytes();
+            } catch (IOException e) {
+                LOG.warn("cannot read {}: {}", file, e.toString());
+                return new byte[0];
+            }
+        }
     }
 
     private @Nullable Saved decode(byte[] bytes) throws IOException {

@@ -48,14 +48,16 @@ public final class ServerProcess implements AutoCloseable {
     /** Returns once it listens. It owns the network from then on, whose credentials give the server its name. */
     public static ServerProcess start(Network network, Settings settings) throws IOException {
         String name = network.credentials().identity().name();
-        // First, since a folder of an earlier release names its owner only here, and opening the store adopts it.
-        MapFile maps = new MapFile(settings.data(), settings.seed().cluster(), name);
+        // The store's lock comes first, since it guards the map's file too.
         FileStorage storage = FileStorage.open(
                 PrivateFiles.folder(settings.data()),
                 ownerOf(network.credentials()),
                 network.hooks().disk());
         ServerProcess server = new ServerProcess(network, storage);
         try {
+            MapFile maps = new MapFile(settings.data(), settings.seed().cluster(), name);
+            // Only now, since a folder of an earlier release names its server nowhere but in the map.
+            storage.adopt();
             RunningMembers members = new RunningMembers(name, network, storage, settings.observer(), settings.tuning());
             NodeLoop loop = network.loop("steward", Link.SUPERVISOR);
             ServerSupervisor steward = new ServerSupervisor(loop, name, settings.seed(), maps, members);
@@ -68,7 +70,7 @@ public final class ServerProcess implements AutoCloseable {
             loop.execute(() -> membersStarted.complete(null));
             loop.start(steward);
             membersStarted.join();
-        } catch (RuntimeException e) {
+        } catch (IOException | RuntimeException e) {
             server.close();
             throw e;
         }

@@ -555,8 +555,28 @@ class FileStorageTest {
     }
 
     @Test
+    void aQuietLogThatMustBeKeptMovesOutOfABusyOnesWay() throws IOException {
+        try (FileStorage files = open()) {
+            TestLog quiet = new TestLog(files, 1).nextTerm().append(2).sync();
+            quiet.snapshot();
+            TestLog busy = new TestLog(files, 2).nextTerm();
+            for (int round = 0; round < 40; round++) {
+                quiet.nextTerm().append(1).sync();
+                busy.append(60).sync().snapshot();
+                quiet.storage.canKeepLog();
+                quiet.thread.runUntil(() ->
+                        !files.tooOld(((MemberStorage) quiet.storage).index.oldestNeeded(), SMALL.sharedLogBytes()));
+            }
+        }
+        try (FileStorage files = open()) {
+            assertThat(new TestLog(files, 1).verify().last).isEqualTo(42);
+        }
+    }
+
+    @Test
     void anotherOwnersFolderIsRefusedAndKept() throws IOException {
         try (FileStorage files = open()) {
+            files.adopt();
             new TestLog(files, 1).nextTerm().append(3).sync();
         }
         assertThatThrownBy(() -> FileStorage.open(folder, "another", faults))

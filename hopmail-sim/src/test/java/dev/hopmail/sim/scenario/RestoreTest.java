@@ -180,6 +180,18 @@ class RestoreTest {
     }
 
     @Test
+    void norIsOneToAnAgentThatIsCreatedAgain() {
+        Backup backup = new Backup(rig.cluster);
+        rig.create("b", "host-1");
+        var lost = rig.await(rig.client.openLane("ops/scada", "b"));
+        backup.restore();
+
+        rig.await(rig.newClient().create("b", Rig.TYPE, "host-1", null));
+        assertThat(rig.await(rig.newClient().openLane("ops/scada", "b")).epoch())
+                .isGreaterThan(lost.epoch());
+    }
+
+    @Test
     void aSpareWithALaterMapComesRoundAndNoBundlesNumberIsUsedAgain() throws NoSuchAlgorithmException {
         rig.cluster.administrator().addSpare(servers.getFirst().machine());
         rig.until(rig.cluster.administrator()::idle);

@@ -72,7 +72,8 @@ public final class ClientRules {
             }
             lane = agent.addLane(open.sender());
         }
-        lane.reopen(++agent.epochs, open.token());
+        agent.epochs = rules.restores.nextEpoch(agent);
+        lane.reopen(agent.epochs, open.token());
         return new AgentAnswer.Opened(lane.epoch(), lane.last());
     }
 

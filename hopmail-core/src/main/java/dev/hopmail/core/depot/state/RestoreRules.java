@@ -27,10 +27,16 @@ final class RestoreRules {
             state.edit(agent);
             rules.detach(agent);
             // A sender must hear that mail for which it has receipts may be gone.
-            agent.epochs = Math.max(agent.epochs + 1, restored.stamp());
+            agent.epochs = nextEpoch(agent);
             agent.outside.values().forEach(lane -> lane.reopen(agent.epochs, 0));
             doubtEffects(agent, Long.MAX_VALUE);
         }
+    }
+
+    /** Above those of the lost future, which may also have had an agent of the same name. */
+    long nextEpoch(Resident agent) {
+        DepotItem.Restore restore = rules.state.restore;
+        return Math.max(agent.epochs + 1, restore == null ? 0 : restore.stamp());
     }
 
     /** It may have been in a parcel when the copy was made. */
