@@ -29,6 +29,7 @@ public interface Connector {
     /**
      * Starts one attempt, without blocking. The future must complete: exceptionally if no answer came in time. Any
      * exception means that the device may have acted, unless it is an {@link AttemptException} that says otherwise.
+     * Nothing of the attempt may leave the host afterwards.
      */
     CompletableFuture<Result> perform(Command command);
 
@@ -65,7 +66,7 @@ public interface Connector {
         }
     }
 
-    /** The device's answer, which holds for every attempt at the command. */
+    /** The device's answer. A refusal that follows an attempt which may have acted makes the outcome unknown. */
     record Result(boolean confirmed, String detail) {}
 
     /** The device's answer to a read: a payload, or else why it gives none. */

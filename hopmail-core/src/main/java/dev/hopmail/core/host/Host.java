@@ -125,6 +125,7 @@ public final class Host implements Node {
                     depotLinks.beat(
                             window.holdsTimers(scheduler.timersLateMicros()) ? 1 + scheduler.timersLateMicros() : 0);
                     scheduler.checkHandlers();
+                    performer.beat();
                 }));
     }
 
@@ -203,6 +204,7 @@ public final class Host implements Node {
             }
             case DepotFrame.Go go -> scheduler.go(go);
             case DepotFrame.Perform order -> performer.perform(order);
+            case DepotFrame.AskAttempts question -> performer.answer(question);
             case DepotFrame.Deliver _, DepotFrame.Welcome _, DepotFrame.Redistricted _ -> {}
         }
     }

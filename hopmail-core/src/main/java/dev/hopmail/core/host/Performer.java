@@ -27,6 +27,8 @@ import org.slf4j.LoggerFactory;
 /** Makes each attempt that the depot releases, at most once. The depot decides about retries. */
 final class Performer {
     private static final int REMEMBERED = 10_000;
+    // About as long as a depot waits before it fences a silent host.
+    private static final long PAUSE_NANOS = 4 * HostFrame.Beat.INTERVAL_NANOS;
     private static final Logger LOG = LoggerFactory.getLogger(Performer.class);
 
     private record Attempt(String id, int number) {}
@@ -41,8 +43,12 @@ final class Performer {
         }
     }
 
-    /** An attempt that was made under that incarnation. */
-    private record Ended(long incarnation, Ending ending) {}
+    /** An attempt that was made under that incarnation. One that was put off never reached its connector. */
+    private record Ended(long incarnation, Ending ending, boolean putOff) {
+        Ended(long incarnation, Ending ending) {
+            this(incarnation, ending, false);
+        }
+    }
 
     private final Env env;
     private final String host;
@@ -53,11 +59,39 @@ final class Performer {
     // In case the answer is lost with the uplink.
     private final LinkedHashMap<Attempt, Ended> ended = new LinkedHashMap<>();
 
+    private long beatNanos;
+    private boolean justWoke;
+
     Performer(Env env, String host, Map<String, Connector> connectors, Consumer<HostFrame> uplink) {
         this.env = env;
         this.host = host;
         this.connectors = connectors;
         this.uplink = uplink;
+        this.beatNanos = env.nanos();
+    }
+
+    /** Called at each {@link HostFrame.Beat#INTERVAL_NANOS}. */
+    void beat() {
+        justWoke = missedBeats();
+        beatNanos = env.nanos();
+    }
+
+    private boolean missedBeats() {
+        return env.nanos() - beatNanos > PAUSE_NANOS;
+    }
+
+    /** Stays silent while an attempt is under way, and is asked again. */
+    void answer(DepotFrame.AskAttempts question) {
+        boolean acted = false;
+        for (int number = 1; number <= question.attempts(); number++) {
+            Attempt attempt = new Attempt(question.id(), number);
+            if (underWay.containsKey(attempt)) {
+                return;
+            }
+            Ended known = ended.get(attempt);
+            acted |= known != null && known.ending().result() == Result.ACTED;
+        }
+        uplink.accept(new HostFrame.AttemptsEnded(question, acted));
     }
 
     void perform(DepotFrame.Perform order) {
@@ -74,6 +108,11 @@ final class Performer {
                     new Ended(
                             order.incarnation(),
                             new Ending(Result.LOST, "its host or its link failed after it was released")));
+        } else if (!effect.read() && (justWoke || missedBeats())) {
+            // The order may have waited in the socket while its agent was fenced. If it still holds, it comes again.
+            Ended putOff = new Ended(order.incarnation(), Ending.notSent(host + " had been paused"), true);
+            remember(attempt, putOff);
+            report(order, putOff);
         } else {
             underWay.put(attempt, order);
             start(attempt, order);
@@ -190,12 +229,16 @@ final class Performer {
                 new Ending(ending.result(), ending.reach(), detail, ending.retryAfterMicros(), ending.value()));
         // A read may be large, and can simply be repeated.
         if (!order.effect().read()) {
-            ended.put(attempt, known);
+            remember(attempt, known);
         }
+        report(order, known);
+    }
+
+    private void remember(Attempt attempt, Ended known) {
+        ended.put(attempt, known);
         if (ended.size() > REMEMBERED) {
             ended.pollFirstEntry();
         }
-        report(order, known);
     }
 
     private boolean repeatable(DepotFrame.Perform order) {
@@ -211,7 +254,7 @@ final class Performer {
     }
 
     private void report(DepotFrame.Perform order, Ended known) {
-        boolean repeatable = repeatable(order);
+        boolean repeatable = known.putOff() || repeatable(order);
         Ending ending = known.ending();
         if (repeatable && ending.result() == Result.REFUSED && known.incarnation() != order.incarnation()) {
             // The device may have rejected that attempt only for its old incarnation.

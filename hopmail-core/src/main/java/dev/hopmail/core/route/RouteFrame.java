@@ -6,11 +6,15 @@ import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
 import java.util.List;
 
 /** What leaders say to each other to find agents. */
 public sealed interface RouteFrame extends Frame
         permits Envelope,
+                RouteFrame.AskHost,
+                RouteFrame.HostAnswer,
                 RouteFrame.Relay,
                 RouteFrame.Report,
                 RouteFrame.Retired,
@@ -43,6 +47,13 @@ public sealed interface RouteFrame extends Frame
             return !(answer.answer() instanceof ServerAnswer.Refused);
         }
     }
+
+    /** A question for a host of the receiving depot. */
+    @Tag(142)
+    record AskHost(String host, DepotFrame.AskAttempts question) implements RouteFrame {}
+
+    @Tag(143)
+    record HostAnswer(String host, HostFrame.AttemptsEnded answer) implements RouteFrame {}
 
     /** Tells a home where an agent is. */
     @Tag(44)

@@ -89,6 +89,18 @@ public sealed interface DepotFrame extends Frame {
     }
 
     /**
+     * Asks for {@link HostFrame.AttemptsEnded}, for that depot, once no attempt at the effect is under way. It has the
+     * order key of {@link Perform}, so that it overtakes none.
+     */
+    @Tag(140)
+    record AskAttempts(int depot, String agent, long number, String id, int attempts) implements DepotFrame {
+        @Override
+        public long orderKey() {
+            return agent.hashCode();
+        }
+    }
+
+    /**
      * Releases one attempt at a committed effect.
      *
      * @param host the one that it is bound to, or empty if it needs a shared connector

@@ -125,6 +125,10 @@ public sealed interface HostFrame extends Frame {
         }
     }
 
+    /** The host has no attempt at that effect under way. {@code acted} if it remembers that the device confirmed one. */
+    @Tag(141)
+    record AttemptsEnded(DepotFrame.AskAttempts question, boolean acted) implements HostFrame {}
+
     /** A turn was abandoned through no fault of its agent, and left the copy half changed. The host has dropped it. */
     @Tag(76)
     record Reload(long attachment) implements HostFrame {

@@ -10,6 +10,7 @@ import dev.hopmail.core.node.Tuning;
 import dev.hopmail.runtime.net.Addresses;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class HostProcess implements AutoCloseable {
     private final NodeLoop loop;
     private final HandlerPool handlers;
+    private final Map<String, ConnectorThread> connectorThreads = new HashMap<>();
     private final Host host;
     private final @Nullable HealthEndpoint health;
 
@@ -38,7 +40,8 @@ public final class HostProcess implements AutoCloseable {
         Addresses.checkSeeds(seeds);
         loop = network.loop(identity.name());
         handlers = new HandlerPool(loop, code::bundle);
-        host = new Host(loop, identity.name(), seeds, code, connectors, handlers, tuning);
+        connectors.forEach((name, connector) -> connectorThreads.put(name, new ConnectorThread(name, connector)));
+        host = new Host(loop, identity.name(), seeds, code, Map.copyOf(connectorThreads), handlers, tuning);
         health = healthAddress == null
                 ? null
                 : new HealthEndpoint(healthAddress, host::inSession, network.credentials()::hasExpired);
@@ -91,6 +94,7 @@ public final class HostProcess implements AutoCloseable {
     public void close() {
         loop.close();
         handlers.close();
+        connectorThreads.values().forEach(ConnectorThread::close);
         if (health != null) {
             health.close();
         }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Only committed effects reach a device, in order, on their own host and never after their deadline. None acts
  * twice. Each gets one outcome, which is true, and none is given up without a cause.
  *
- * <p>A host may wake late, so a command whose outcome was unknown may act at any later time, though still only once.
+ * <p>No host sends a command once an operator has ruled it out. One that had left its host by then cannot be called
+ * back, so a command whose outcome was unknown may act at any later time, though still only once.
  */
 public final class EffectsOnce extends Checker implements Observer {
     private static final class Entry {
@@ -43,6 +44,7 @@ public final class EffectsOnce extends Checker implements Observer {
         boolean withdrawn;
         boolean handedOver;
         boolean acted;
+        boolean ruledOut;
         Outcome.@Nullable Status outcome;
 
         Entry(String agent, Step.Commanded recorded, String host, Moves moves, List<Entry> ahead) {
@@ -148,6 +150,7 @@ public final class EffectsOnce extends Checker implements Observer {
             queue(agent, entry.recorded).remove(entry);
         }
         if (byOperator) {
+            entry.ruledOut = status == Outcome.Status.REFUSED;
             return;
         }
         entry.outcome = status;
@@ -237,6 +240,7 @@ public final class EffectsOnce extends Checker implements Observer {
                 !entry.handedOver || entry.recorded.kind().storesIds,
                 () -> id + " was retried on a device without ids");
         require(entry.outcome != Outcome.Status.EXPIRED, () -> id + " was released after it had expired");
+        require(!entry.ruledOut, () -> id + " was sent after it was resolved as not acted");
         entry.handedOver = true;
         Entry previous = lastSent.put(entry.device(), entry);
         if (previous != null

@@ -17,10 +17,11 @@ import java.util.stream.Collectors;
 
 /**
  * Each kind of device, once for all hosts if it is shared and otherwise once for each. Those that store ids also fence.
- * A connection can fail, and requests and answers can be late or lost.
+ * A connection can fail, requests and answers can be late or lost, and a host can freeze just before its write.
  */
 public final class Devices {
     private static final long TIMEOUT_NANOS = 300 * World.MILLI;
+    private static final long LONGEST_FREEZE_NANOS = 15 * World.SECOND;
 
     private final Stage stage;
     /** By host, or under no name for the shared one. */
@@ -88,8 +89,20 @@ public final class Devices {
                 host.background(delay(), () -> answer.completeExceptionally(AttemptException.notSent("no connection")));
                 return answer;
             }
+            if (stage.busy() && stage.extras.freeze() > 0 && stage.dice.chance(stage.extras.freeze())) {
+                stage.world.reach("host froze before its write");
+                host.pause(stage.dice.anyScale(World.SECOND, LONGEST_FREEZE_NANOS));
+                host.background(0, () -> write(command, answer));
+            } else {
+                write(command, answer);
+            }
+            return answer;
+        }
+
+        private void write(Command command, CompletableFuture<Result> answer) {
             stage.ledger.effectsOnce().sent(command);
-            Gateway gateway = gateways.computeIfAbsent(kind.shared ? "" : place, _ -> new Gateway());
+            Gateway gateway =
+                    gateways.computeIfAbsent(kind.shared ? "" : host.machine().name(), _ -> new Gateway());
             if (!lost()) {
                 stage.world.after(delay(), () -> {
                     Result result = gateway.operate(command, kind.storesIds);
@@ -98,7 +111,7 @@ public final class Devices {
                     }
                 });
             }
-            return timed(answer);
+            var _ = timed(answer);
         }
 
         /** Each device's value is the name of the host that reads it. */

@@ -9,9 +9,10 @@ import dev.hopmail.sim.world.Dice;
  * @param stay how likely a worker is to begin or end a stay in a turn
  * @param purge how likely the operator is to purge a paused agent before resuming it
  * @param memoryBytes one server's memory budget until the cluster heals, or 0 for an ample one
+ * @param freeze how likely a host is to freeze between its last check of a command and its write
  */
-public record Extras(boolean recall, double stay, double purge, long memoryBytes) {
-    public static final Extras NONE = new Extras(false, 0, 0, 0);
+public record Extras(boolean recall, double stay, double purge, long memoryBytes, double freeze) {
+    public static final Extras NONE = new Extras(false, 0, 0, 0, 0);
 
     /** From dice of their own, so that a new extra changes no seed that goes without it. */
     public static Extras draw(long seed) {
@@ -20,6 +21,7 @@ public record Extras(boolean recall, double stay, double purge, long memoryBytes
                 dice.chance(0.25),
                 dice.chance(0.25) ? 0.05 : 0,
                 dice.chance(0.15) ? 0.5 : 0,
-                dice.chance(0.15) ? dice.anyScale(24 << 10, 256 << 10) : 0);
+                dice.chance(0.15) ? dice.anyScale(24 << 10, 256 << 10) : 0,
+                dice.chance(0.25) ? 0.02 : 0);
     }
 }

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Six hosts, each with a gateway that stores ids and a unit that does not, and one agent, created on host-1. */
@@ -52,6 +53,11 @@ final class Substations {
     /** While it is set, each attempt fails with it. */
     @Nullable
     RuntimeException failure;
+    /** If it is set, it stands in for the device in the next attempt at a command. */
+    @Nullable
+    Function<Connector.Command, CompletableFuture<Connector.Result>> nextAttempt;
+
+    boolean shared;
 
     private final Sender sender;
     private final List<Consumer<Turn>> turns = new ArrayList<>();
@@ -186,6 +192,11 @@ final class Substations {
             return storesIds;
         }
 
+        @Override
+        public boolean shared() {
+            return shared;
+        }
+
         /** Gives all that has been operated and the host's name, or as many bytes as the query says. */
         @Override
         public CompletableFuture<Value> read(Command query) {
@@ -204,6 +215,11 @@ final class Substations {
         @Override
         public CompletableFuture<Result> perform(Command command) {
             attempts.add(command);
+            var standIn = nextAttempt;
+            if (standIn != null) {
+                nextAttempt = null;
+                return standIn.apply(command);
+            }
             if (failure != null) {
                 return CompletableFuture.failedFuture(failure);
             }

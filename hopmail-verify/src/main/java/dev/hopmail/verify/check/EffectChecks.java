@@ -115,8 +115,11 @@ final class EffectChecks {
             // device answers, its deadline passes or its agent is away from its host.
             case REFUSED -> heard.size() == 1 && acted == 0 && (mayGiveUp || count(got, Reaction.REFUSED) == 1);
             case EXPIRED -> heard.size() == 1 && got.isEmpty();
-            // The second outcome is the operator's word.
-            case UNKNOWN -> mayGiveUp && heard.size() == 2 && heard.getLast() != Status.UNKNOWN;
+            // The second outcome is the operator's word. A refusal is not final after an attempt that got no answer.
+            case UNKNOWN ->
+                (mayGiveUp || count(got, Reaction.REFUSED) == 1)
+                        && heard.size() == 2
+                        && heard.getLast() != Status.UNKNOWN;
         };
     }
 

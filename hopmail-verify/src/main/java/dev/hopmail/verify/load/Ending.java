@@ -51,7 +51,7 @@ final class Ending {
         AgentInfo info = watcher.inspect(client, agent);
         for (AgentInfo.PendingEffect effect : info.effects()) {
             if (effect.unknown()) {
-                JavaDoor.await(client.resolve(agent, effect.id(), devices.hasActed(effect.id())));
+                resolve(agent, effect.id());
             } else if (effect.device().equals(Witness.STUBBORN) && isEndless(effect) && effect.attempts() > 1) {
                 JavaDoor.await(client.withdraw(agent, effect.id()));
                 watcher.recorder()
@@ -62,6 +62,17 @@ final class Ending {
             JavaDoor.await(client.resume(agent));
         }
         return info;
+    }
+
+    private void resolve(String agent, String id) {
+        try {
+            JavaDoor.await(client.resolve(agent, id, devices.hasActed(id)));
+        } catch (HopmailException e) {
+            // A host may still send it, or it has acted since the look. A later round looks again.
+            if (e.problem() != Problem.CONFLICT) {
+                throw e;
+            }
+        }
     }
 
     /** A clock that was ahead may have put its deadline an hour away. */

@@ -23,6 +23,7 @@ import dev.hopmail.core.depot.leader.host.HeldTurns;
 import dev.hopmail.core.depot.leader.host.HostFrameGuard;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
+import dev.hopmail.core.depot.leader.host.OpenAttempts;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.leader.host.Releases;
 import dev.hopmail.core.depot.leader.host.Uplinks;
@@ -106,6 +107,7 @@ public final class DepotLeader implements DepotEvents {
     private final Reports reports;
     private final Departures departures;
     private final Rescue rescue;
+    private final OpenAttempts openAttempts;
     private final Releases releases;
     private final Inquiries inquiries;
     private final Sweeper sweeper;
@@ -148,7 +150,8 @@ public final class DepotLeader implements DepotEvents {
         reports = new Reports(context, state);
         departures = new Departures(context, hosts, reports, shipper, mapCheck);
         rescue = new Rescue(context, uplinks, hosts, departures, shipper);
-        releases = new Releases(context, departures::goBack);
+        openAttempts = new OpenAttempts(context, state, hosts);
+        releases = new Releases(context, departures::goBack, openAttempts);
         inquiries = new Inquiries(context, router, desk, departures, memory, copies, mapCheck);
         sweeper = new Sweeper(context, state, mailroom, reports::retired);
         alertEvents = new AlertEvents(context);
@@ -231,6 +234,9 @@ public final class DepotLeader implements DepotEvents {
             case ParcelFrame.Piece piece -> takePiece(group, piece);
             case RouteFrame.Saved saved -> outboxes.savedAlone(saved);
             case RouteFrame.Room room -> outboxes.room(room);
+            case RouteFrame.AskHost ask -> openAttempts.passOn(ask);
+            case RouteFrame.HostAnswer(String host, HostFrame.AttemptsEnded answer) ->
+                openAttempts.answered(host, answer);
             case ParcelFrame.Probe probe -> context.afterCommit(() -> answerProbe(group, probe));
             case ParcelFrame.Missing missing -> shipper.missing(group, missing);
             case ParcelFrame.Have have -> shipper.acknowledged(group, have);
@@ -343,6 +349,7 @@ public final class DepotLeader implements DepotEvents {
                     context.propose(new DepotRecord.Start(starting));
                 }
             }
+            case HostFrame.AttemptsEnded answer -> openAttempts.answered(session.host, answer);
             case HostFrame.Performed attempt -> {
                 Resident agent = state.agent(attempt.agent());
                 if (agent != null && AgentSession.of(agent).host == session) {

@@ -71,6 +71,7 @@ public final class DepotMachine {
             case DepotRecord.EndEffect end -> effects.end(end);
             case DepotRecord.EndAttempt end -> effects.endAttempt(end);
             case DepotRecord.Abandon abandon -> effects.abandon(abandon);
+            case DepotRecord.CloseAttempts close -> effects.close(close);
         }
     }
 }

@@ -95,6 +95,10 @@ public sealed interface DepotRecord {
     record Abandon(String agent, long incarnation, long effect, boolean expired, String reason)
             implements DepotRecord {}
 
+    /** That host has said that it has no attempt at the effect under way, and whether the device confirmed one. */
+    @Tag(50)
+    record CloseAttempts(String agent, long effect, String host, boolean acted) implements DepotRecord {}
+
     /** Fences a copy and starts no other. */
     @Tag(24)
     record Detach(long attachment) implements DepotRecord {}

@@ -5,6 +5,7 @@ import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Outcome.Status;
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.uplink.HostFrame;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +22,12 @@ final class EffectRules {
         Resident agent = rules.state.edit(release.agent(), release.incarnation());
         Effects.Pending effect = open(agent, release.effect());
         if (agent != null && effect != null && !effect.released()) {
-            Effects.Pending released = effect.with(
-                    true,
-                    rules.format < 3 ? effect.attempts() : effect.attempts().next());
+            Effects.Attempts attempts =
+                    rules.format < 3 ? effect.attempts() : effect.attempts().next();
+            if (rules.format >= 4 && !effect.act().read()) {
+                attempts = attempts.with(attempts.holders().givenTo(agent.host));
+            }
+            Effects.Pending released = effect.with(true, attempts);
             agent.effects.replace(released);
             rules.events.released(agent, released);
         }
@@ -55,10 +59,12 @@ final class EffectRules {
         }
         String detail = attempt.detail();
         Effects.Attempts before = effect.attempts();
+        Effects.Pending answered =
+                effect.with(false, before.with(before.holders().answered()));
         switch (attempt.result()) {
             case ACTED -> finish(agent, effect, Status.CONFIRMED, detail, attempt.value());
-            case REFUSED -> finish(agent, effect, Status.REFUSED, detail);
-            case LATE -> abandon(agent, effect.with(false, before), Status.EXPIRED, withLastError(detail, effect));
+            case REFUSED -> refused(agent, answered, detail);
+            case LATE -> abandon(agent, answered, Status.EXPIRED, withLastError(detail, effect));
             case LOST -> retryOrEnd(agent, effect.with(false, before.lost(detail)), attempt);
             case FAILED -> {
                 retryOrEnd(
@@ -66,6 +72,15 @@ final class EffectRules {
                         effect.with(false, before.failure(attempt.reach(), detail, rules.micros, end.waitMicros())),
                         attempt);
             }
+        }
+    }
+
+    /** An earlier attempt may be running at the gateway, or held up on its way, and need not meet the same refusal. */
+    private void refused(Resident agent, Effects.Pending effect, String detail) {
+        if (rules.format >= 4 && effect.uncertain()) {
+            abandon(agent, effect, Status.REFUSED, "a retry was refused, but an earlier attempt may act: " + detail);
+        } else {
+            finish(agent, effect, Status.REFUSED, detail);
         }
     }
 
@@ -133,14 +148,44 @@ final class EffectRules {
         abandon(agent, effect, Status.REFUSED, withLastError("withdrawn by " + operator, effect));
     }
 
-    /** Ends an effect whose outcome is unknown, and says whether there was one with that id. */
+    void close(DepotRecord.CloseAttempts close) {
+        Resident agent = rules.state.agent(close.agent());
+        Effects.Pending effect = agent == null ? null : agent.effects.get(close.effect());
+        if (agent != null && effect != null && effect.unknown()) {
+            rules.state.edit(agent);
+            Effects.Attempts attempts = effect.attempts();
+            agent.effects.replace(
+                    effect.with(true, attempts.with(attempts.holders().closed(close.host(), close.acted()))));
+        }
+    }
+
     boolean resolve(Resident agent, String id, boolean acted, String operator) {
+        return resolve(
+                        agent,
+                        id,
+                        acted ? AgentRequest.Verb.RESOLVE_ACTED : AgentRequest.Verb.RESOLVE_NOT_ACTED,
+                        operator)
+                == null;
+    }
+
+    /** Ends an effect whose outcome is unknown, as that order to resolve it says, or says why it cannot. */
+    @Nullable
+    String resolve(Resident agent, String id, AgentRequest.Verb verb, String operator) {
         Effects.Pending effect = agent.effects.withId(agent.name, id);
         if (effect == null || !effect.unknown()) {
-            return false;
+            return agent.name + " has no effect " + id + " with an unknown outcome";
+        }
+        boolean acted = verb == AgentRequest.Verb.RESOLVE_ACTED;
+        Holders holders = effect.attempts().holders();
+        if (!acted && !holders.confirmedTo().isEmpty()) {
+            return id + " has acted, since " + holders.doubt() + "; resolve it as acted";
+        } else if (verb == AgentRequest.Verb.RESOLVE_NOT_ACTED
+                && !holders.open().isEmpty()) {
+            return id + " may yet act, since " + holders.doubt() + ". Once that host is back and has ended its attempt,"
+                    + " look at the device again. Or switch its machine off, look, and add --host-is-off";
         }
         finish(agent, effect, acted ? Status.CONFIRMED : Status.REFUSED, "resolved by " + operator);
-        return true;
+        return null;
     }
 
     private void finish(Resident agent, Effects.Pending effect, Status status, String detail) {
@@ -149,7 +194,7 @@ final class EffectRules {
 
     private void finish(Resident agent, Effects.Pending effect, Status status, String detail, Payload value) {
         if (status == Status.UNKNOWN) {
-            agent.effects.replace(new Effects.Pending(effect.number(), effect.act(), true, true, effect.attempts()));
+            agent.effects.replace(effect.asUnknown());
         } else {
             agent.effects.remove(effect);
         }

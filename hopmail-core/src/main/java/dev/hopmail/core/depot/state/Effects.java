@@ -13,8 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An agent's unfinished effects and reads. Only each device's oldest of each is ever released. */
@@ -28,25 +30,36 @@ public final class Effects {
      * @param withdrawnBy the operator who wants none after the one under way, or empty
      */
     public record Attempts(
-            int made, int failed, Reach reach, String error, long failedMicros, long waitMicros, String withdrawnBy) {
-        static final Attempts NONE = new Attempts(0, 0, Reach.NOT_SENT, "", 0, 0, "");
+            int made,
+            int failed,
+            Reach reach,
+            String error,
+            long failedMicros,
+            long waitMicros,
+            String withdrawnBy,
+            @Since(4) Holders holders) {
+        static final Attempts NONE = new Attempts(0, 0, Reach.NOT_SENT, "", 0, 0, "", Holders.NONE);
 
         Attempts next() {
-            return new Attempts(made + 1, failed, reach, error, failedMicros, waitMicros, withdrawnBy);
+            return new Attempts(made + 1, failed, reach, error, failedMicros, waitMicros, withdrawnBy, holders);
         }
 
         Attempts failure(Reach got, String why, long micros, long wait) {
-            return new Attempts(
-                    made, failed + 1, got.compareTo(reach) > 0 ? got : reach, why, micros, wait, withdrawnBy);
+            Reach furthest = got.compareTo(reach) > 0 ? got : reach;
+            return new Attempts(made, failed + 1, furthest, why, micros, wait, withdrawnBy, holders.answered());
         }
 
         /** No fault of the device, so the next may start at once. */
         Attempts lost(String why) {
-            return new Attempts(made, failed, Reach.UNCERTAIN, why, 0, 0, withdrawnBy);
+            return new Attempts(made, failed, Reach.UNCERTAIN, why, 0, 0, withdrawnBy, holders.lost());
         }
 
         Attempts withdrawal(String operator) {
-            return new Attempts(made, failed, reach, error, failedMicros, waitMicros, operator);
+            return new Attempts(made, failed, reach, error, failedMicros, waitMicros, operator, holders);
+        }
+
+        Attempts with(Holders changed) {
+            return new Attempts(made, failed, reach, error, failedMicros, waitMicros, withdrawnBy, changed);
         }
     }
 
@@ -55,13 +68,16 @@ public final class Effects {
      *
      * @param released its latest attempt may be under way. Committed before a host is told
      * @param unknown it may or may not have acted, and holds its device until an operator says which
+     * @param behindBound if it is bound to no host, it waits for its device's older commands at every host. Older
+     *     formats' effects do not, so that their logs replay as they did
      */
     public record Pending(
             long number,
             Action.Act act,
             boolean released,
             boolean unknown,
-            @Since(3) Attempts attempts) {
+            @Since(3) Attempts attempts,
+            @Since(4) boolean behindBound) {
 
         boolean mayHaveActed() {
             return !act.read() && (released || uncertain());
@@ -75,7 +91,11 @@ public final class Effects {
         }
 
         Pending with(boolean nowReleased, Attempts changed) {
-            return new Pending(number, act, nowReleased, unknown, changed);
+            return new Pending(number, act, nowReleased, unknown, changed, behindBound);
+        }
+
+        Pending asUnknown() {
+            return new Pending(number, act, true, true, attempts, behindBound);
         }
     }
 
@@ -114,8 +134,8 @@ public final class Effects {
         return new Image(List.copyOf(byNumber.values()), recorded);
     }
 
-    void record(Action.Act act) {
-        enqueue(new Pending(++recorded, act, false, false, Attempts.NONE));
+    void record(Action.Act act, boolean behindBound) {
+        enqueue(new Pending(++recorded, act, false, false, Attempts.NONE, behindBound));
     }
 
     private void enqueue(Pending pending) {
@@ -135,10 +155,17 @@ public final class Effects {
             return List.of();
         }
         List<Pending> heads = new ArrayList<>(queues.size());
+        Set<String> hosts = new LinkedHashSet<>();
+        queues.keySet().forEach(device -> hosts.add(device.host()));
         queues.forEach((device, queue) -> {
-            // An older effect that names no host may be for this very device, and must not be overtaken.
-            if (!waitsFor("", device, queue.getFirst()) && !waitsFor(device.host(), device, queue.getFirst())) {
-                heads.add(Objects.requireNonNull(get(queue.getFirst())));
+            Pending oldest = Objects.requireNonNull(get(queue.getFirst()));
+            // A connector's settings can change, so an older effect with a host or without may be for this very device.
+            boolean atAnyHost = device.host().isEmpty() && oldest.behindBound();
+            boolean waits = atAnyHost
+                    ? hosts.stream().anyMatch(host -> waitsFor(host, device, oldest.number()))
+                    : (waitsFor("", device, oldest.number()) || waitsFor(device.host(), device, oldest.number()));
+            if (!waits) {
+                heads.add(oldest);
             }
         });
         return heads;
@@ -155,6 +182,10 @@ public final class Effects {
                         .takeWhile(command -> command < number)
                         .anyMatch(command -> !(device.reads()
                                 && Objects.requireNonNull(get(command)).unknown()));
+    }
+
+    public Stream<Pending> all() {
+        return byNumber.values().stream();
     }
 
     /** Those with a deadline that wait for an attempt, the most urgent first. */

@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.TurnLimits;
@@ -38,6 +39,8 @@ public final class HostFrameGuard {
                         attempt.retryAfterMicros(),
                         clip(attempt.detail()),
                         attempt.value());
+            case HostFrame.AttemptsEnded(DepotFrame.AskAttempts asked, boolean _) ->
+                asked.agent().length() + asked.id().length() <= TEXT_CHARS ? frame : null;
             // Nothing of the rest is logged.
             default -> frame;
         };

@@ -16,6 +16,7 @@ import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,11 @@ public final class Releases {
     private static final long LONGEST_SLEEP_NANOS = 1_000_000_000;
     // Long enough for a host that was wrongly suspected, or only restarted, to be back.
     private static final long AWAY_NANOS = 5_000_000_000L;
+
+    private static final long ASK_AGAIN_NANOS = 1_000_000_000;
+    // A connector's own timeout normally ends an attempt within these.
+    private static final long OVERDUE_AFTER_DEADLINE_MICROS = 5_000_000;
+    private static final long OVERDUE_AFTER_START_MICROS = 60_000_000;
 
     private static final String AMBIGUOUS = "it names no host, and its handler looked at the one that its agent had"
             + " asked to leave, by a hop that waited or had failed; to mean that host, write at(turn.host())";
@@ -50,7 +56,12 @@ public final class Releases {
 
         private final Set<Long> reading = new HashSet<>();
         private final Map<Long, Long> retryNanos = new HashMap<>();
+        /** When each attempt that its host has been told of becomes overdue. */
+        private final Map<Long, Long> dueMicros = new HashMap<>();
+
+        private final Set<Long> overdue = new HashSet<>();
         private @Nullable Long wakeNanos;
+        private @Nullable Long askedNanos;
         private @Nullable Long awayNanos;
         /** While its host drains, the last effect that may still start there. */
         private long lastBeforeDrain = Long.MAX_VALUE;
@@ -58,8 +69,10 @@ public final class Releases {
 
     private final GroupContext<DepotRecord> context;
     private final WayBack wayBack;
+    private final OpenAttempts openAttempts;
 
-    public Releases(GroupContext<DepotRecord> context, WayBack wayBack) {
+    public Releases(GroupContext<DepotRecord> context, WayBack wayBack, OpenAttempts openAttempts) {
+        this.openAttempts = openAttempts;
         this.context = context;
         this.wayBack = wayBack;
     }
@@ -94,11 +107,12 @@ public final class Releases {
         Progress progress = progress(agent);
         expire(agent, progress);
         boolean away = false;
-        for (Effects.Pending effect : agent.effects.heads()) {
+        List<Effects.Pending> heads = agent.effects.heads();
+        askHolders(agent, progress, heads);
+        for (Effects.Pending effect : heads) {
             if (effect.unknown() || progress.busy.contains(effect.number())) {
-                continue;
-            }
-            if (Binding.awaitsOtherHost(agent, effect)) {
+                watch(agent, progress, effect);
+            } else if (Binding.awaitsOtherHost(agent, effect)) {
                 away = true;
                 awaitHost(agent, progress, effect);
             } else if (inSession(agent) && !stay.leaving) {
@@ -108,6 +122,41 @@ public final class Releases {
         if (away) {
             wakeIn(agent, progress, POLL_NANOS);
         }
+    }
+
+    private void askHolders(Resident agent, Progress progress, List<Effects.Pending> heads) {
+        List<Effects.Pending> held = heads.stream()
+                .filter(effect ->
+                        effect.unknown() && !effect.attempts().holders().open().isEmpty())
+                .toList();
+        if (held.isEmpty()) {
+            return;
+        }
+        long now = context.env().nanos();
+        if (progress.askedNanos == null || now - progress.askedNanos >= ASK_AGAIN_NANOS) {
+            progress.askedNanos = now;
+            held.forEach(effect -> openAttempts.ask(agent, effect));
+        }
+        wakeIn(agent, progress, progress.askedNanos + ASK_AGAIN_NANOS - now);
+    }
+
+    /** A connector may never answer. A read can be given up, but a command keeps its true outcome and raises an alert. */
+    private void watch(Resident agent, Progress progress, Effects.Pending effect) {
+        Long due = progress.dueMicros.get(effect.number());
+        if (due == null) {
+            return;
+        } else if (context.env().micros() < due) {
+            wakeIn(agent, progress, LONGEST_SLEEP_NANOS);
+        } else if (progress.overdue.add(effect.number()) && effect.act().read()) {
+            context.propose(new DepotRecord.Abandon(
+                    agent.name, agent.incarnation, effect.number(), true, HostFrame.Performed.DEADLINE_PASSED));
+        }
+    }
+
+    /** Whether its host's connector has had the attempt under way for too long. */
+    public static boolean overdue(Resident agent, Effects.Pending effect) {
+        Progress progress = agent.session == null ? null : AgentSession.of(agent).effects;
+        return progress != null && progress.overdue.contains(effect.number());
     }
 
     private static boolean inSession(Resident agent) {
@@ -247,8 +296,14 @@ public final class Releases {
                         Payload.EMPTY));
     }
 
-    private static void perform(Resident agent, Effects.Pending effect, boolean recall) {
-        progress(agent).busy.add(effect.number());
+    private void perform(Resident agent, Effects.Pending effect, boolean recall) {
+        Progress progress = progress(agent);
+        progress.busy.add(effect.number());
+        long deadline = effect.act().deadlineMicros();
+        long byDeadline = deadline == 0 ? Long.MAX_VALUE : deadline + OVERDUE_AFTER_DEADLINE_MICROS;
+        long byStart = context.env().micros() + OVERDUE_AFTER_START_MICROS;
+        progress.dueMicros.put(effect.number(), effect.act().read() ? byDeadline : Math.min(byDeadline, byStart));
+        watch(agent, progress, effect);
         HostSessions.tell(
                 agent,
                 new DepotFrame.Perform(
@@ -280,6 +335,12 @@ public final class Releases {
         progress.busy.remove(number);
         progress.reading.remove(number);
         progress.retryNanos.remove(number);
+        progress.dueMicros.remove(number);
+        progress.overdue.remove(number);
+        if (progress.awayNanos != null
+                && agent.effects.all().noneMatch(effect -> Binding.awaitsOtherHost(agent, effect))) {
+            progress.awayNanos = null;
+        }
         review(agent);
     }
 

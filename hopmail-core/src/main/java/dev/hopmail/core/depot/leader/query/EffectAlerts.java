@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.leader.query;
 
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.host.Releases;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Resident;
@@ -23,8 +24,18 @@ final class EffectAlerts {
             String device = effect.act().device() + (host.isEmpty() ? "" : " at " + host);
             String error = attempts.error().isEmpty() ? "" : ": " + attempts.error();
             if (effect.unknown()) {
+                String doubt = attempts.holders().doubt();
                 alerts.add(new DepotStatus.Alert(
-                        "unknown-effect", agent.name, subject + " may or may not have acted on " + device + error));
+                        "unknown-effect",
+                        agent.name,
+                        subject + " may or may not have acted on " + device + error
+                                + (doubt == null ? "" : "; " + doubt)));
+            } else if (!effect.act().read() && Releases.overdue(agent, effect)) {
+                alerts.add(new DepotStatus.Alert(
+                        "failing-effect",
+                        agent.name,
+                        subject + " on " + device + " is overdue: the connector on " + agent.host
+                                + " has not ended its attempt. If it never does, restart that host"));
             } else if (!effect.act().read() && attempts.waitMicros() > FAILING_WAIT_MICROS) {
                 alerts.add(new DepotStatus.Alert(
                         "failing-effect",

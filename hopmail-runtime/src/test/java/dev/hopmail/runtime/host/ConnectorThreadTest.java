@@ -1,0 +1,53 @@
+package dev.hopmail.runtime.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.Connector;
+import dev.hopmail.api.Payload;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class ConnectorThreadTest {
+    private final CompletableFuture<Connector.Result> library = new CompletableFuture<>();
+    private final List<String> begun = new CopyOnWriteArrayList<>();
+
+    private final class Blocking implements Connector {
+        @Override
+        public boolean storesIds() {
+            return false;
+        }
+
+        @Override
+        public CompletableFuture<Result> perform(Command command) {
+            begun.add(command.id());
+            return CompletableFuture.completedFuture(library.join());
+        }
+    }
+
+    private static Connector.Command command(String id, Instant deadline) {
+        return new Connector.Command(id, "crew", 1, "breaker", Payload.EMPTY, "host-1", deadline, null);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aConnectorThatBlocksHoldsUpOnlyItsOwnAttemptsAndNoneBeginsLate() {
+        try (ConnectorThread connector = new ConnectorThread("yard", new Blocking())) {
+            var first = connector.perform(command("first", Instant.MAX));
+            var late = connector.perform(command("late", Instant.EPOCH));
+            var last = connector.perform(command("last", Instant.MAX));
+            assertThat(first).isNotDone();
+
+            library.complete(new Connector.Result(true, ""));
+
+            assertThat(last.join().confirmed()).isTrue();
+            assertThatThrownBy(late::join).hasCauseInstanceOf(AttemptException.class);
+            assertThat(begun).containsExactly("first", "last");
+        }
+    }
+}
