@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Something that waits in a mailbox. Its sender and number identify it there. */
 public sealed interface Entry {
     int LETTER = 1;
+    int RETURNED = 4;
 
     String sender();
 
@@ -70,7 +71,8 @@ public sealed interface Entry {
     @Tag(3)
     record EffectEnded(long seq, Outcome outcome) implements Notice {}
 
-    @Tag(4)
+    /** Its {@link #bytes} are none, since logs were written by that count. Leaders bound it by its footprint. */
+    @Tag(RETURNED)
     record Returned(long seq, Undeliverable undeliverable) implements Notice {
         @Override
         public long footprint() {

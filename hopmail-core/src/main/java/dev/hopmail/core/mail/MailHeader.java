@@ -26,6 +26,7 @@ public abstract class MailHeader {
     int mailboxSize;
     int mailboxBytes;
     long mailboxFootprint;
+    long returnedFootprint;
     long numbered;
     long taken;
     boolean closed;
@@ -36,6 +37,7 @@ public abstract class MailHeader {
     int queues;
 
     int outboxSize;
+    int backloggedQueues;
     long outboxFootprint;
     /** Survives hops, so that no number is ever used twice whatever the clocks do. */
     long issued;

@@ -7,6 +7,7 @@ import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.store.Arena;
 import dev.hopmail.core.store.Name;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,9 @@ public final class Mailbox {
         agent.mailboxSize += sign;
         agent.mailboxBytes += sign * entry.bytes();
         agent.mailboxFootprint += (long) sign * entry.footprint();
+        if (entry.isReturned()) {
+            agent.returnedFootprint += (long) sign * entry.footprint();
+        }
         agent.store.inMailboxes += sign;
         agent.store.grow((long) sign * entry.footprint());
     }
@@ -126,6 +130,23 @@ public final class Mailbox {
 
     public @Nullable StoredEntry oldestFrom(String sender) {
         return oldestFrom(Name.of(sender));
+    }
+
+    public @Nullable StoredEntry entry(Name sender, long seq) {
+        return firstFrom(sender, entry -> entry.seq() == seq);
+    }
+
+    public @Nullable StoredEntry nextUnsentFrom(Name sender) {
+        return firstFrom(sender, entry -> !entry.isSent());
+    }
+
+    private @Nullable StoredEntry firstFrom(Name sender, Predicate<StoredEntry> wanted) {
+        for (int address = agent.oldestEntry; address != NONE; address = StoredEntry.next(arena(agent), address)) {
+            if (StoredEntry.hasPeer(arena(agent), address, sender) && wanted.test(at(agent, address))) {
+                return at(agent, address);
+            }
+        }
+        return null;
     }
 
     /** The entry can be read until it is given to {@link #release}. */
@@ -272,5 +293,10 @@ public final class Mailbox {
 
     public long footprint() {
         return agent.mailboxFootprint;
+    }
+
+    /** The part of that which is returned mail. */
+    public long returnedFootprint() {
+        return agent.returnedFootprint;
     }
 }

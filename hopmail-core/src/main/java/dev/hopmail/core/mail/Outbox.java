@@ -275,10 +275,14 @@ public final class Outbox {
 
     /** All its letters are in these. */
     public Collection<ReceiverQueue> queues() {
+        enqueueAll();
+        return existingQueues();
+    }
+
+    private void enqueueAll() {
         while (agent.oldestListed != NONE) {
             enqueue(at(agent, agent.oldestListed));
         }
-        return existingQueues();
     }
 
     /** As {@link #settle}, if the letter with that number is listed. Says whether it was. */
@@ -369,6 +373,15 @@ public final class Outbox {
     /** False only if no queue is {@link ReceiverQueue#backlogged}. */
     public boolean mayBeBacklogged() {
         return size() >= ReceiverQueue.BACKLOG_MESSAGES || footprint() >= ReceiverQueue.BACKLOG_BYTES;
+    }
+
+    /** Whether any queue is. It looks at none of them, since an outbox may have one for each agent of a fleet. */
+    public boolean backlogged() {
+        if (!mayBeBacklogged()) {
+            return false;
+        }
+        enqueueAll();
+        return agent.backloggedQueues > 0;
     }
 
     public boolean isEmpty() {

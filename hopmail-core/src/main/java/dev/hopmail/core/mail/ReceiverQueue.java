@@ -47,6 +47,7 @@ public final class ReceiverQueue {
 
     /** Takes over a letter's block. */
     void add(int address, @Nullable Spawn spawn) {
+        boolean wasBacklogged = backlogged();
         if (end == addresses.length) {
             addresses = Arrays.copyOfRange(addresses, head, head + 2 * size() + 2);
             end -= head;
@@ -58,6 +59,7 @@ public final class ReceiverQueue {
         lowestSeq = Math.min(lowestSeq, highestSeq);
         bytes += letter.bytes();
         footprint += letter.footprint();
+        countBacklog(wasBacklogged);
         if (spawn != null) {
             spawns = spawns == null ? new HashMap<>() : spawns;
             spawns.put(highestSeq, spawn);
@@ -66,6 +68,7 @@ public final class ReceiverQueue {
 
     /** Removes the letters from one position until another. A long queue settles as cheaply as a short. */
     void remove(int from, int until) {
+        boolean wasBacklogged = backlogged();
         for (int index = from; index < until; index++) {
             StoredEntry letter = entry(index);
             bytes -= letter.bytes();
@@ -77,6 +80,11 @@ public final class ReceiverQueue {
         }
         System.arraycopy(addresses, head, addresses, head + until - from, from);
         head += until - from;
+        countBacklog(wasBacklogged);
+    }
+
+    private void countBacklog(boolean wasBacklogged) {
+        sender.backloggedQueues += Boolean.compare(backlogged(), wasBacklogged);
     }
 
     long footprint() {

@@ -160,6 +160,11 @@ public final class StoredEntry {
         return (array[at(FLAGS)] & NOTICE) == 0;
     }
 
+    /** Whether it is an {@link Entry.Returned}. */
+    public boolean isReturned() {
+        return !isLetter() && array[contentFrom()] == Entry.RETURNED;
+    }
+
     public boolean fromOutside() {
         return peerLength() > 0 && array[at(PEER)] == '@';
     }

@@ -43,4 +43,18 @@ class QueueLimitsTest {
         agent.outbox().settle(queue, 1);
         assertThat(queue.backlogged()).isFalse();
     }
+
+    @Test
+    void anOutboxCountsItsBackloggedQueuesAlsoAmongListedLetters() {
+        Outbox outbox = agent.outbox();
+        Content half = new Content(new Payload("", new byte[ReceiverQueue.BACKLOG_BYTES / 2]), null);
+        for (String receiver : new String[] {"first", "second", "first", "second"}) {
+            assertThat(outbox.backlogged()).isEqualTo(sent == 3);
+            outbox.add(Name.of(receiver), ++sent, 0, EncodedContent.of(half), null);
+        }
+        outbox.settle(Objects.requireNonNull(outbox.queueFor("first")), 1);
+        assertThat(outbox.backlogged()).isTrue();
+        outbox.recall(Objects.requireNonNull(outbox.queueFor("second")), 4, 4);
+        assertThat(outbox.backlogged()).isFalse();
+    }
 }

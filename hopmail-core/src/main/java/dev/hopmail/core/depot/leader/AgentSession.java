@@ -45,6 +45,8 @@ public final class AgentSession implements Resident.LeaderData {
     public int delivered;
 
     public long deliveredBytes;
+    /** How much returned mail its host is still to be sent ahead of its messages. */
+    public long returnsAhead;
     /** Its mail that cannot be sent yet. */
     public long waitingBytes;
     /** That mail has used up its share. */

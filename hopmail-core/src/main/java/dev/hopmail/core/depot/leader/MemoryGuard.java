@@ -35,6 +35,11 @@ public final class MemoryGuard {
         return left <= 0 ? 0 : Math.max(LEAST_ALLOWANCE, (left - headroom.budget() / 8) / 512);
     }
 
+    /** Whether that much may be had past an allowance. Three quarters of the reserve stay for the allowances. */
+    public boolean lends(long footprint) {
+        return headroom.left() - footprint >= headroom.budget() / 16 * 3;
+    }
+
     /** Whether a mailbox may grow by that much. */
     public boolean admits(Resident agent, long footprint) {
         return !isShort() || agent.mailbox().footprint() + footprint <= allowance();

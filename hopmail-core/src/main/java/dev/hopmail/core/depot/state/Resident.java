@@ -292,7 +292,7 @@ public final class Resident extends AgentHeader {
         if (mailbox().full() || !mailbox().halfFull()) {
             return mailbox().full();
         }
-        return !waitsFor(sender) && outbox().queues().stream().anyMatch(ReceiverQueue::backlogged);
+        return !waitsFor(sender) && outbox().backlogged();
     }
 
     /** Whether its own mail to that agent is backed up. */

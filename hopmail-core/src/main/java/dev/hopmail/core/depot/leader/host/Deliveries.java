@@ -8,9 +8,11 @@ import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameDraft;
 import dev.hopmail.core.route.EnvelopeBytes;
+import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.DepotFrame;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /** Feeds saved mail to one host's agents, within windows that bound what the host holds and what its link queues. */
 public final class Deliveries {
@@ -21,6 +23,7 @@ public final class Deliveries {
     private static final int HOST_BYTES_FOR_IDLE = 32 << 20;
 
     private static final int LINK_BYTES = 256 << 10;
+    private static final Name NO_SENDER = Name.of("");
 
     private final HostSession host;
     /** Shared with the other hosts'. */
@@ -79,15 +82,19 @@ public final class Deliveries {
         AgentSession stay = AgentSession.of(agent);
         agent.mailbox().markSent(entry);
         stay.delivered++;
-        stay.deliveredBytes += entry.bytes();
-        bytes += entry.bytes();
+        stay.deliveredBytes += bytes(entry);
+        bytes += bytes(entry);
+    }
+
+    private static int bytes(StoredEntry entry) {
+        return entry.isReturned() ? entry.footprint() : entry.bytes();
     }
 
     void consumed(Resident agent, StoredEntry entry) {
         AgentSession stay = AgentSession.of(agent);
         stay.delivered--;
-        stay.deliveredBytes -= entry.bytes();
-        bytes -= entry.bytes();
+        stay.deliveredBytes -= bytes(entry);
+        bytes -= bytes(entry);
         feed(agent);
         feedHungry();
     }
@@ -105,7 +112,7 @@ public final class Deliveries {
     void feed(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
         while (stay.delivered < AGENT_ENTRIES && stay.deliveredBytes < AGENT_BYTES) {
-            StoredEntry next = agent.mailbox().nextUnsent();
+            StoredEntry next = next(agent);
             if (next == null) {
                 return;
             }
@@ -113,13 +120,32 @@ public final class Deliveries {
                 // Its next commit brings it back here.
                 return;
             }
-            if (next.bytes() > Frame.FRAGMENT_BYTES && !hasRoomForIdle()) {
+            if (bytes(next) > Frame.FRAGMENT_BYTES && !hasRoomForIdle()) {
                 hungry.add(agent);
                 return;
             }
             sent(agent, next);
+            stay.returnsAhead -= stay.returnsAhead > 0 && next.isReturned() ? next.footprint() : 0;
             next.writeTo(beginDelivery(agent));
             host.send(delivery);
         }
+    }
+
+    /** Each sender's mail keeps its order, and so do notices. No other order is promised. */
+    private static @Nullable StoredEntry next(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        if (stay.returnsAhead > 0) {
+            StoredEntry notice = agent.mailbox().nextUnsentFrom(NO_SENDER);
+            if (notice != null) {
+                return notice;
+            }
+            stay.returnsAhead = 0;
+        }
+        return agent.mailbox().nextUnsent();
+    }
+
+    /** Whether the message that created it is surely handled, which nothing may pass. Each incarnation may have an arrival. */
+    public static boolean mayReorder(Resident agent) {
+        return agent.turns > agent.incarnation;
     }
 }

@@ -7,7 +7,9 @@ import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.EnvelopeBytes;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Input;
@@ -131,10 +133,7 @@ public final class EarlyDelivery {
 
     /** Proposes a turn. Only what this leader handed over may be consumed unsaved, whatever a host claims. */
     public void propose(Resident agent, TurnBytes turn) {
-        PooledEnvelope mail = turn.kind() == Input.Kind.ENTRY ? first(AgentSession.of(agent)) : null;
-        while (mail != null && !is(mail, turn.key(), turn.seq())) {
-            mail = after(mail);
-        }
+        PooledEnvelope mail = inputOf(agent, turn);
         DepotRecord previewed = mail == null ? EarlyPosts.recordFor(agent, turn) : null;
         if (mail != null) {
             markProposed(mail);
@@ -144,6 +143,22 @@ public final class EarlyDelivery {
         } else {
             CompactRecords.writeCommit(context.proposeInPlace(true), turn);
         }
+    }
+
+    private @Nullable PooledEnvelope inputOf(Resident agent, TurnBytes turn) {
+        PooledEnvelope mail = turn.kind() == Input.Kind.ENTRY ? first(AgentSession.of(agent)) : null;
+        while (mail != null && !is(mail, turn.key(), turn.seq())) {
+            mail = after(mail);
+        }
+        return mail;
+    }
+
+    /** The message that a turn ran on, if its host was sent that before it was saved. */
+    Entry.@Nullable Letter unsavedInput(Resident agent, TurnBytes turn) {
+        PooledEnvelope handed = inputOf(agent, turn);
+        return handed != null && handed.decode().body() instanceof Body.Mail mail
+                ? mail.letter()
+                : EarlyPosts.inputOf(agent, turn);
     }
 
     private static boolean is(PooledEnvelope mail, Name sender, long seq) {

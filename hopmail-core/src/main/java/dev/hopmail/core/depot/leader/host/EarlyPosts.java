@@ -87,9 +87,7 @@ public final class EarlyPosts {
 
     /** The record for a turn, if it ran on a preview. */
     static @Nullable DepotRecord recordFor(Resident agent, TurnBytes turn) {
-        Preview preview = turn.seq() < 0
-                ? find(agent, each -> !each.turned && turn.decode().input().is(each.letter))
-                : null;
+        Preview preview = previewOf(agent, turn);
         if (preview == null) {
             return null;
         }
@@ -97,6 +95,17 @@ public final class EarlyPosts {
         forgetIfDone(agent, preview);
         return new DepotRecord.CommitPreviewed(
                 turn.decode(), preview.post.epoch(), OutsideLane.digest(preview.post.payload()));
+    }
+
+    static Entry.@Nullable Letter inputOf(Resident agent, TurnBytes turn) {
+        Preview preview = previewOf(agent, turn);
+        return preview == null ? null : preview.letter;
+    }
+
+    private static @Nullable Preview previewOf(Resident agent, TurnBytes turn) {
+        return turn.seq() < 0
+                ? find(agent, each -> !each.turned && turn.decode().input().is(each.letter))
+                : null;
     }
 
     private static @Nullable Preview find(Resident agent, Predicate<Preview> wanted) {

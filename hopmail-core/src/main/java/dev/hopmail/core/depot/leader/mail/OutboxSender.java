@@ -549,6 +549,7 @@ public final class OutboxSender {
         }
         backstop.tick(channels, now, transmission -> proceed(transmission, false));
         waitlists.tick(now);
+        shares.tick();
     }
 
     /** Visits the senders whose mail has for some time found no agent of its receiver's name. */

@@ -6,6 +6,8 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.Headroom;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.uplink.DepotFrame;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 
 /**
  * Shares out the room for mail that cannot be sent yet. An agent that has used up its share has its timers held, so a
@@ -14,10 +16,11 @@ import dev.hopmail.core.uplink.DepotFrame;
 final class SenderShares {
     private static final long BYTES_IN_ALL = 128 << 20;
     private static final long MOST_BYTES = 8 << 20;
+    private static final int REVIEWS_PER_TICK = 512;
 
     private final Headroom headroom;
+    private final SequencedSet<Resident> held = new LinkedHashSet<>();
     private int sendersWaiting;
-    private int sendersHeld;
 
     SenderShares(Headroom headroom) {
         this.headroom = headroom;
@@ -36,13 +39,32 @@ final class SenderShares {
         stay.waitingBytes += bytes - transmission.waitingBytes;
         sendersWaiting += Long.signum(stay.waitingBytes);
         transmission.waitingBytes = bytes;
+        judge(transmission.sender);
+    }
 
+    /** A share grows as other senders' mail leaves, which is no event for those that are held. */
+    void tick() {
+        for (int left = Math.min(held.size(), REVIEWS_PER_TICK); left > 0; left--) {
+            Resident sender = held.removeFirst();
+            if (sender.session != null) {
+                held.add(sender);
+                judge(sender);
+            }
+        }
+    }
+
+    private void judge(Resident sender) {
+        AgentSession stay = AgentSession.of(sender);
         long share = Math.min(Math.min(BYTES_IN_ALL, headroom.budget() / 8) / Math.max(1, sendersWaiting), MOST_BYTES);
-        boolean held = stay.waitingBytes > (stay.timersHeld ? share / 2 : share);
-        if (held != stay.timersHeld) {
-            stay.timersHeld = held;
-            sendersHeld += held ? 1 : -1;
-            tell(transmission.sender);
+        boolean over = stay.waitingBytes > (stay.timersHeld ? share / 2 : share);
+        if (over != stay.timersHeld) {
+            stay.timersHeld = over;
+            if (over) {
+                held.add(sender);
+            } else {
+                held.remove(sender);
+            }
+            tell(sender);
         }
     }
 
@@ -54,6 +76,6 @@ final class SenderShares {
     }
 
     int sendersHeld() {
-        return sendersHeld;
+        return held.size();
     }
 }
