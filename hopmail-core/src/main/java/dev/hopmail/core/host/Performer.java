@@ -158,9 +158,12 @@ final class Performer {
         }
     }
 
-    /** The host that recorded it may have had a connector of that name which stores ids, and so have set none. */
+    /**
+     * The host that recorded it may have had a connector of that name which stores ids, and so have set none. An older
+     * format kept no time, so its command may be of any age, and expires.
+     */
     private static @Nullable Instant deadline(Action.Act effect, @Nullable Connector connector) {
-        return effect.deadline() == null && connector != null && !connector.storesIds() && !effect.predatesBinding()
+        return effect.deadline() == null && connector != null && !connector.storesIds()
                 ? Instant.EPOCH.plus(effect.recordedMicros(), ChronoUnit.MICROS).plus(Effect.PATIENCE)
                 : effect.deadline();
     }

@@ -90,6 +90,14 @@ public sealed interface Action {
         public static final String AMBIGUOUS = "(ambiguous)";
 
         public Act boundTo(String other) {
+            return with(other, recordedMicros);
+        }
+
+        public Act recordedAt(long micros) {
+            return with(host, micros);
+        }
+
+        private Act with(String other, long micros) {
             return new Act(
                     connector,
                     device,
@@ -101,7 +109,7 @@ public sealed interface Action {
                     read,
                     traceparent,
                     false,
-                    recordedMicros);
+                    micros);
         }
 
         /** Whether an older format stored it, with no host and no nonce. */

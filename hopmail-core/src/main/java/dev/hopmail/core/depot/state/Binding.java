@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 /** Which host an agent's effects belong to, and what that means for its moves. */
 public final class Binding {
     /** No host can have this name, so effects are refused until the agent chooses one. */
-    private static final String FORGOTTEN = "(not known)";
+    public static final String FORGOTTEN = "(not known)";
 
     /** Nor this one, with which format 3 marks an effect that named no host after its agent's hop had failed. */
     public static final String UNDECIDED = "(undecided)";
@@ -46,7 +46,7 @@ public final class Binding {
         return FORGOTTEN;
     }
 
-    private static boolean isChoice(AgentInfo.Hop hop) {
+    static boolean isChoice(AgentInfo.Hop hop) {
         return hop.cause() == Arrival.Cause.CREATED || hop.cause() == Arrival.Cause.HOPPED;
     }
 

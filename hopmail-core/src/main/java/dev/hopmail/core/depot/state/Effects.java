@@ -87,7 +87,14 @@ public final class Effects {
         public boolean uncertain() {
             // Older formats kept no record of attempts at an effect that could be retried for ever.
             return (!act.read() && attempts.reach() == Reach.UNCERTAIN)
-                    || (act.predatesBinding() && !act.atMostOnce() && act.deadlineMicros() == 0);
+                    || (act.predatesBinding()
+                            && !act.atMostOnce()
+                            && act.deadlineMicros() == 0
+                            && act.recordedMicros() == 0);
+        }
+
+        private Pending recordedAt(long micros) {
+            return new Pending(number, act.recordedAt(micros), released, unknown, attempts, behindBound);
         }
 
         Pending with(boolean nowReleased, Attempts changed) {
@@ -147,6 +154,18 @@ public final class Effects {
         queues.computeIfAbsent(Device.of(pending), _ -> new LinkedHashSet<>(2)).add(pending.number());
         replace(pending);
         footprint += footprint(pending);
+    }
+
+    /** Gives a time to those of an older format that wait behind another, which marks them as never tried. */
+    void dateUntried(long micros) {
+        // They are the oldest, and most agents have none.
+        byNumber.values().stream()
+                .takeWhile(effect -> effect.act().predatesBinding())
+                .filter(effect -> effect.act().recordedMicros() == 0
+                        && !effect.act().atMostOnce()
+                        && Objects.requireNonNull(queues.get(Device.of(effect))).getFirst() != effect.number())
+                .toList()
+                .forEach(effect -> replace(effect.recordedAt(micros)));
     }
 
     /** The oldest effect for each device. */

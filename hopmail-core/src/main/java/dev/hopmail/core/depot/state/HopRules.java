@@ -29,6 +29,7 @@ final class HopRules {
             return;
         }
         DepotRecord.Depart depart = diverts(agent, proposed) ? proposed.diverted() : proposed;
+        UnboundAgents.review(rules, agent);
         boolean outdated = depart.evensOut() && !Binding.freeToReturn(agent, depart.host());
         if (outdated
                 || !(depart.cause() == Arrival.Cause.HOPPED

@@ -74,6 +74,7 @@ public final class Rules {
 
     /** Fences any copy, and starts a new one from the committed state if the agent may run. */
     void reattach(Resident agent) {
+        UnboundAgents.review(this, agent);
         detach(agent);
         if (!agent.ended && !agent.health.isPaused()) {
             state.attach(agent);

@@ -39,6 +39,8 @@ public final class Releases {
     private static final long OVERDUE_AFTER_DEADLINE_MICROS = 5_000_000;
     private static final long OVERDUE_AFTER_START_MICROS = 60_000_000;
 
+    private static final String FORGOTTEN = "it names no host, and an earlier release did not keep which one its agent"
+            + " means; give it one with: hopmail move";
     private static final String AMBIGUOUS = "it names no host, and its handler looked at the one that its agent had"
             + " asked to leave, by a hop that waited or had failed; to mean that host, write at(turn.host())";
 
@@ -182,6 +184,9 @@ public final class Releases {
             return;
         } else if (host.equals(Binding.UNDECIDED)) {
             abandon(agent, effect, false, "it names no host, and its agent has chosen none since a hop failed");
+            return;
+        } else if (host.equals(Binding.FORGOTTEN)) {
+            abandon(agent, effect, false, FORGOTTEN);
             return;
         } else if (host.equals(Action.Act.AMBIGUOUS)) {
             abandon(agent, effect, false, AMBIGUOUS);
