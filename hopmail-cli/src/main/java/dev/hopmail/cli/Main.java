@@ -29,6 +29,7 @@ import dev.hopmail.cli.cluster.UpCommand;
 import dev.hopmail.cli.demo.DemoCommand;
 import dev.hopmail.cli.project.DeployCommand;
 import dev.hopmail.cli.project.NewCommand;
+import dev.hopmail.runtime.Jvm;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -90,6 +91,12 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        try {
+            Jvm.requireOneRelease();
+        } catch (IllegalArgumentException mixed) {
+            System.err.println("hopmail: " + mixed.getMessage());
+            System.exit(CommandLine.ExitCode.USAGE);
+        }
         System.exit(commandLine(args).execute(args));
     }
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,8 +42,27 @@ public final class Jvm {
         return Stream.concat(read("common.args"), read(name + ".args")).toList();
     }
 
+    /** Refuses a release that was unpacked over another, since its classes would come from either. */
+    public static void requireOneRelease() {
+        Path lib = lib();
+        String[] cores = lib == null ? null : lib.toFile().list((_, name) -> name.matches("hopmail-core-.*\\.jar"));
+        if (cores != null && cores.length > 1) {
+            throw new IllegalArgumentException(
+                    lib + " holds more than one release; replace the whole folder, and do not unpack over it");
+        }
+    }
+
+    /** The installed file if there is one, which may be a later release's than this process. */
+    private static InputStream open(String name) throws IOException {
+        Path lib = lib();
+        Path installed = lib == null ? null : lib.resolveSibling("jvm").resolve(name);
+        return installed != null && Files.exists(installed)
+                ? Files.newInputStream(installed)
+                : Objects.requireNonNull(Jvm.class.getResourceAsStream("jvm/" + name));
+    }
+
     private static Stream<String> read(String name) {
-        try (InputStream file = Objects.requireNonNull(Jvm.class.getResourceAsStream("jvm/" + name))) {
+        try (InputStream file = open(name)) {
             return new String(file.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
                     .filter(line -> !line.isBlank() && !line.startsWith("#"));
@@ -80,13 +100,21 @@ public final class Jvm {
         }
         Stream<Path> own = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
                 .map(Path::of)
-                .filter(entry -> !TestTools.include(entry));
+                .filter(entry -> !TestTools.include(entry))
+                .map(Jvm::asInstalled)
+                .distinct();
         String classPath = Stream.concat(own, extraClassPath.stream())
                 .map(Path::toString)
                 .collect(Collectors.joining(File.pathSeparator));
         command.addAll(List.of("-cp", classPath, mainClass));
         command.addAll(arguments);
         return command;
+    }
+
+    /** Jars' names change when a release is installed in this one's place, so a child lists the folder again. */
+    private static Path asInstalled(Path entry) {
+        Path lib = lib();
+        return lib != null && lib.equals(entry.getParent()) ? lib.resolve("*") : entry;
     }
 
     private static boolean namesCollector(String flag) {

@@ -12,6 +12,7 @@ import dev.hopmail.runtime.cluster.Kit;
 import dev.hopmail.runtime.cluster.MachinesFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -44,15 +45,19 @@ public final class InitCommand implements Callable<Integer> {
         if (!dryRun) {
             output.progress("Issuing credentials for " + map.servers().size() + " servers and "
                     + map.hosts().size() + " hosts");
-            ClusterFolder here = ClusterFolder.create(folder.folder().path(), map, file.connectors());
+            ClusterFolder here = ClusterFolder.begin(folder.folder().path(), map);
             output.progress("Writing each machine's folder");
             map.namesByMachine().entrySet().parallelStream().forEach(machine -> {
                 try {
-                    Kit.pack(here, file, machine.getValue()).unpack(ClusterFolder.open(kits.resolve(machine.getKey())));
+                    ClusterFolder kit = ClusterFolder.open(kits.resolve(machine.getKey()));
+                    // An interrupted attempt may have had another plan, which must not be merged with this one.
+                    Files.deleteIfExists(kit.clusterFile());
+                    Kit.pack(here, file, machine.getValue()).unpack(kit);
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
             });
+            here.write(file);
         }
         output.print(map, () -> describe(map, kits));
         return 0;

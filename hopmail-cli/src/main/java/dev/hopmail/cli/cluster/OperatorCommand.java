@@ -7,6 +7,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.operate.Operator;
+import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -52,11 +53,14 @@ abstract class OperatorCommand implements Callable<Integer> {
         }
     }
 
-    private boolean isOwnFolder(ClusterMap map) {
+    /** By its authority, since a server can be reached under many names. A folder without credentials has only those. */
+    final boolean isOwnFolder(ClusterMap map) throws IOException {
         ClusterFolder folder = connection.folder();
         return folder.exists()
                 && folder.map().cluster().equals(map.cluster())
-                && !Collections.disjoint(folder.map().seeds(), connection.seeds());
+                && folder.issuer()
+                        .map(Credentials.load(connection.credentials()).authority()::equals)
+                        .orElseGet(() -> !Collections.disjoint(folder.map().seeds(), map.seeds()));
     }
 
     /** Gives new servers or hosts of one machine their credentials, and says how to start them. */

@@ -31,7 +31,8 @@ public final class ServersCommand {
         @Parameters(
                 paramLabel = "NAME",
                 arity = "0..1",
-                description = "One that the cluster has never had. Default: the next number.")
+                description =
+                        "One that the cluster has never had. Default: the server at that address, or the next number.")
         private @Nullable String name;
 
         @Option(names = "--region", required = true, paramLabel = "NAME", description = "Its region.")
@@ -58,11 +59,7 @@ public final class ServersCommand {
             if (!map.trial() && (address == null || machine == null)) {
                 throw new IllegalArgumentException("give the server's --address and --machine");
             }
-            ClusterMap.Server server = new ClusterMap.Server(
-                    name == null ? Names.nextServer(map) : name,
-                    address == null ? Ports.free(1).getFirst() : address,
-                    region.strip(),
-                    machine == null ? map.servers().getFirst().machine() : machine);
+            ClusterMap.Server server = describedIn(map);
             connection.folder().requireOwnName(new Identity(Identity.Role.SERVER, server.name()));
             operator.addServer(server, spare);
             String next = enrol(operator.map(), Identity.Role.SERVER, List.of(server.name()), server.machine());
@@ -71,6 +68,28 @@ public final class ServersCommand {
                     "Added " + server.name() + " at " + server.address()
                             + (spare ? " as a spare. " : ". Once it runs, it takes its share of the groups. ") + next);
             return 0;
+        }
+
+        private ClusterMap.Server describedIn(ClusterMap map) throws IOException {
+            for (ClusterMap.Server known : map.servers()) {
+                if (isRepeatFor(known) && !map.retiring().contains(known.name())) {
+                    return known;
+                }
+            }
+            return new ClusterMap.Server(
+                    name == null ? Names.nextServer(map) : name,
+                    address == null ? Ports.free(1).getFirst() : address,
+                    region.strip(),
+                    machine == null ? map.servers().getFirst().machine() : machine);
+        }
+
+        /** Whether the command names that server or its address, and says nothing else of it. */
+        private boolean isRepeatFor(ClusterMap.Server known) {
+            return (name != null || address != null)
+                    && (name == null || name.equals(known.name()))
+                    && (address == null || address.equals(known.address()))
+                    && (machine == null || machine.equals(known.machine()))
+                    && region.strip().equals(known.region());
         }
     }
 

@@ -2,10 +2,12 @@ package dev.hopmail.cli.cluster;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.runtime.cluster.ClusterFile;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Kit;
 import dev.hopmail.runtime.operate.JoinToken;
 import dev.hopmail.runtime.operate.Operator;
+import dev.hopmail.runtime.tls.Authority;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -49,11 +51,16 @@ public final class TokenCommand extends OperatorCommand {
         if (wanted.isEmpty()) {
             throw new IllegalArgumentException("name whom the token is for, or a machine with --machine");
         }
-        refreshFolder(map);
         ClusterFolder folder = connection.folder();
+        Authority authority = folder.authority();
+        if (!isOwnFolder(map)) {
+            throw new IllegalArgumentException(folder.path() + " is not this cluster's folder; name that with --dir");
+        }
+        folder.refresh(map);
         Topology topology = new Topology(map);
         wanted.stream().map(name -> folder.identity(topology, name)).toList().forEach(folder::issue);
-        String token = JoinToken.issue(operator, folder.authority(), Kit.pack(folder, folder.read(), wanted), valid);
+        Kit kit = Kit.pack(folder, new ClusterFile(map, folder.read().connectors()), wanted);
+        String token = JoinToken.issue(operator, authority, kit, valid);
         output.print(Map.of("token", token, "names", wanted, "validSeconds", valid.toSeconds()), token);
         return 0;
     }

@@ -96,7 +96,11 @@ class OperationsTest {
             Run.in(folder, "hosts", "remove", "host-0").succeeded();
 
             Run.in(folder, "servers", "restart").succeeded();
-            Run.in(folder, "servers", "add", "--region", "region-1").succeeded();
+            String address = "--address=" + Ports.free(1).getFirst();
+            Run.in(folder, "servers", "add", "--region", "region-1", address, "--spare")
+                    .succeeded();
+            Run.in(folder, "servers", "add", "--region", "region-1", address).succeeded();
+            Run.in(folder, "servers", "add", "server-3", "--region", "region-1").succeeded();
             while (client.audit().join().stream()
                     .noneMatch(entry -> entry.action().equals("share taken"))) {
                 load.awaitMore(10);
@@ -140,9 +144,11 @@ class OperationsTest {
         assertThat(Run.in(operator, "hosts", "add", "risky", "--region", "north", "--machine", "a")
                         .failed())
                 .contains("unsafe placement");
-        Run.in(operator, "hosts", "add", "late", "--region", "north", "--machine", "edge-2")
+        String alias = "--seeds=localhost:"
+                + Names.portOf(ClusterFolder.open(operator).map().seeds().getFirst());
+        Run.in(operator, "hosts", "add", "late", "--region", "north", "--machine", "edge-2", alias)
                 .succeeded();
-        String token = Run.in(operator, "token", "--machine", "edge-2").succeeded();
+        String token = Run.in(operator, "token", "--machine", "edge-2", alias).succeeded();
         Path newcomer = temp.resolve("edge-2");
         assertThat(Run.in(newcomer, "join", token.substring(0, 500)).failed()).contains("cut short");
         Run.in(newcomer, "join", token).succeeded();

@@ -78,7 +78,15 @@ public record ClusterMap(
 
     /** The names of the servers that {@link #revoked} bars. */
     public List<String> revokedServers() {
-        String kind = revocationOf(new Identity(Identity.Role.SERVER, ""));
+        return revokedNames(Identity.Role.SERVER);
+    }
+
+    public List<String> removedHosts() {
+        return revokedNames(Identity.Role.HOST);
+    }
+
+    private List<String> revokedNames(Identity.Role role) {
+        String kind = revocationOf(new Identity(role, ""));
         return revoked.stream()
                 .filter(entry -> entry.startsWith(kind))
                 .map(entry -> entry.substring(kind.length()))

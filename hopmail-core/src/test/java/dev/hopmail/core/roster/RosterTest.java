@@ -304,6 +304,25 @@ class RosterTest {
     }
 
     @Test
+    void aHostsLimitOfDrainsHoldsForEveryMinute() {
+        leader.relay("host-1", new SupervisorRequest.Stopping(true));
+        leader.pass(58);
+        long before = leader.version();
+        for (int second = 0; second < 30; second++) {
+            for (int i = 0; i < 10; i++) {
+                leader.relay("host-0", new SupervisorRequest.Stopping(true));
+                leader.relay("host-0", new SupervisorRequest.Stopping(false));
+            }
+            leader.pass(1);
+        }
+        assertThat(leader.version() - before).isEqualTo(20);
+
+        leader.pass(31);
+        leader.relay("host-0", new SupervisorRequest.Stopping(true));
+        assertThat(draining("host-0")).isTrue();
+    }
+
+    @Test
     void aTokenWorksOnceAndExpires() {
         leader.ask(new RosterRequest.PutToken("join-1", "host-0", new byte[] {7}, 10));
         leader.ask(new RosterRequest.PutToken("join-2", "host-1", new byte[] {8}, 10));

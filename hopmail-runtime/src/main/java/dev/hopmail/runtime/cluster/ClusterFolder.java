@@ -18,6 +18,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -53,11 +54,17 @@ public final class ClusterFolder {
 
     /** Makes a new cluster's authority, and credentials for {@link #ADMIN} and for every server and host. */
     public static ClusterFolder create(Path path, ClusterMap map, Map<String, String> connectors) throws IOException {
+        ClusterFolder folder = begin(path, map);
+        folder.write(new ClusterFile(map, connectors));
+        return folder;
+    }
+
+    /** As {@link #create}, but it can be begun again until the caller {@linkplain #write writes} the cluster file. */
+    public static ClusterFolder begin(Path path, ClusterMap map) throws IOException {
         ClusterFolder folder = new ClusterFolder(path);
         if (folder.exists()) {
             throw new IllegalArgumentException(path + " holds a cluster already; choose another folder");
         }
-        ClusterFile file = new ClusterFile(map, connectors);
         PrivateFiles.folder(path);
         // An authority without a cluster file is what an interrupted attempt leaves.
         Authority authority =
@@ -68,7 +75,6 @@ public final class ClusterFolder {
         map.hosts().parallelStream()
                 .forEach(host -> folder.issue(authority, new Identity(Identity.Role.HOST, host.name()), List.of()));
         folder.issue(authority, new Identity(Identity.Role.ADMIN, ADMIN), List.of());
-        folder.write(file);
         return folder;
     }
 
@@ -136,10 +142,19 @@ public final class ClusterFolder {
         if (!hasCredentials(name)) {
             throw new IllegalArgumentException(path + " knows no server, host or client named " + name);
         }
-        Path file = credentials(name).resolve(Credentials.CERTIFICATE_FILE);
+        return Credentials.identityOf(certificate(credentials(name).resolve(Credentials.CERTIFICATE_FILE)));
+    }
+
+    /** The authority that signed the credentials here, which tells two clusters of one name apart. */
+    public Optional<X509Certificate> issuer() throws IOException {
+        return credentialNames().stream()
+                .findFirst()
+                .map(name -> certificate(credentials(name).resolve(Credentials.CA_FILE)));
+    }
+
+    private static X509Certificate certificate(Path file) {
         try (InputStream pem = Files.newInputStream(file)) {
-            return Credentials.identityOf(
-                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem));
+            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
         } catch (IOException | GeneralSecurityException e) {
             throw new IllegalArgumentException("cannot read " + file + ": " + e.getMessage(), e);
         }
@@ -188,7 +203,7 @@ public final class ClusterFolder {
     }
 
     public boolean hasAuthority() {
-        return Files.isDirectory(authorityPath());
+        return Authority.existsIn(authorityPath());
     }
 
     public Authority authority() {

@@ -19,8 +19,9 @@ import java.util.stream.Stream;
  * What another machine needs in its own cluster folder: the cluster file and some credentials, but never the authority.
  *
  * @param credentials by identity's name and then by file's name
+ * @param removedHosts since a host that the kit does not list may still exist
  */
-public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentials) {
+public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentials, List<String> removedHosts) {
     private static final List<String> FILES =
             List.of(Credentials.CA_FILE, Credentials.KEY_FILE, Credentials.CERTIFICATE_FILE);
 
@@ -37,16 +38,19 @@ public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentia
         ClusterMap map = file.map();
         // A server may have to found the roster, from the whole map.
         if (map.servers().stream().anyMatch(server -> credentials.containsKey(server.name()))) {
-            return new Kit(file.toToml(), credentials);
+            return new Kit(file.toToml(), credentials, map.removedHosts());
         }
         List<ClusterMap.Host> hosts = map.hosts().stream()
                 .filter(host -> credentials.containsKey(host.name()))
                 .toList();
         ClusterMap share = new ClusterMap(map.cluster(), 1, map.servers(), map.groups(), hosts, map.agentTypes(), 0);
-        return new Kit(new ClusterFile(share, hosts.isEmpty() ? Map.of() : file.connectors()).toToml(), credentials);
+        return new Kit(
+                new ClusterFile(share, hosts.isEmpty() ? Map.of() : file.connectors()).toToml(),
+                credentials,
+                map.removedHosts());
     }
 
-    /** Writes the kit into a folder, keeping the hosts and connector settings that it has already. */
+    /** Writes the kit into a folder, keeping its connector settings, and its hosts that have not been removed. */
     public void unpack(ClusterFolder into) throws IOException {
         ClusterFile file = ClusterFile.parse(into.clusterFile(), clusterFile);
         ClusterFile earlier = into.exists() ? into.read() : file;
@@ -61,6 +65,7 @@ public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentia
         Map<String, ClusterMap.Host> hosts = new LinkedHashMap<>();
         Stream.concat(earlier.map().hosts().stream(), map.hosts().stream())
                 .forEach(host -> hosts.put(host.name(), host));
+        removedHosts.forEach(hosts::remove);
         ClusterMap merged = new ClusterMap(
                 map.cluster(), 1, map.servers(), map.groups(), List.copyOf(hosts.values()), map.agentTypes(), 0);
         Map<String, String> connectors = new HashMap<>(file.connectors());

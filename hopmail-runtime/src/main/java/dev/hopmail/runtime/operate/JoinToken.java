@@ -99,7 +99,10 @@ public record JoinToken(List<String> seeds, byte[] authority, byte[] certificate
                 throw new IllegalArgumentException(
                         "this token expired at " + own.getNotAfter().toInstant() + "; ask for a new one");
             }
-            refuseOtherCluster(into, issuer);
+            if (!into.issuer().orElse(issuer).equals(issuer)) {
+                throw new IllegalArgumentException(
+                        into.path() + " holds another cluster; choose a new folder with --dir");
+            }
             Credentials.save(
                     pass, issuer, own, KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key)));
             Kit kit = Codec.of(Kit.class).decode(cipher(Cipher.DECRYPT_MODE).doFinal(fetch(pass, timeout)));
@@ -107,20 +110,11 @@ public record JoinToken(List<String> seeds, byte[] authority, byte[] certificate
             return kit;
         } catch (GeneralSecurityException e) {
             throw damaged(e);
+        } catch (MalformedException e) {
+            throw new IllegalArgumentException("this token was made by another release; ask for a new one", e);
         } finally {
             for (String file : List.of(Credentials.CA_FILE, Credentials.CERTIFICATE_FILE, Credentials.KEY_FILE, "")) {
                 Files.deleteIfExists(pass.resolve(file));
-            }
-        }
-    }
-
-    private static void refuseOtherCluster(ClusterFolder folder, X509Certificate issuer)
-            throws IOException, GeneralSecurityException {
-        for (String name : folder.credentialNames().stream().limit(1).toList()) {
-            if (!parseCertificate(Files.readAllBytes(folder.credentials(name).resolve(Credentials.CA_FILE)))
-                    .equals(issuer)) {
-                throw new IllegalArgumentException(
-                        folder.path() + " holds another cluster; choose a new folder with --dir");
             }
         }
     }

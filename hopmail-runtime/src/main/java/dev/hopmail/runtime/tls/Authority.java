@@ -59,7 +59,7 @@ public final class Authority {
 
     /** Makes a new authority and saves it. Refuses to replace one, which would lock every node out. */
     public static Authority create(Path folder, String cluster) {
-        if (Files.exists(folder.resolve(KEY_FILE))) {
+        if (existsIn(folder)) {
             throw new IllegalArgumentException(folder + " already holds a certificate authority");
         }
         KeyPair pair = Credentials.newKeyPair();
@@ -75,6 +75,11 @@ public final class Authority {
         } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException("cannot make a certificate authority", e);
         }
+    }
+
+    /** The key is written last, so an attempt that was interrupted does not count. */
+    public static boolean existsIn(Path folder) {
+        return Files.exists(folder.resolve(KEY_FILE));
     }
 
     public static Authority load(Path folder) {

@@ -9,6 +9,7 @@ import dev.hopmail.core.cluster.Planner;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Identity;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,5 +40,12 @@ class ClusterFolderTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> folder.identity(new Topology(withHosts(2)), "host-1"))
                 .withMessageContaining("--client");
+    }
+
+    @Test
+    void anAuthorityWhoseKeyWasNeverWrittenIsMadeAgain(@TempDir Path temp) throws IOException {
+        Files.writeString(Files.createDirectory(temp.resolve("authority")).resolve("ca.pem"), "");
+
+        assertThat(ClusterFolder.create(temp, withHosts(1)).credentialNames()).contains("host-0");
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Planner;
+import dev.hopmail.core.node.Identity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -54,5 +55,20 @@ class KitTest {
 
         assertThat(new KnownServers(at(7400).seeds(), machine.data("host-0").resolve("servers")).addresses())
                 .containsAll(at(7500).seeds());
+    }
+
+    @Test
+    void aHostThatWasRemovedLeavesItsFile() throws IOException {
+        ClusterMap old = office.map();
+        ClusterMap.Host gone = old.hosts().getFirst();
+        ClusterMap.Host heir = new ClusterMap.Host("heir", gone.region(), gone.machine(), gone.depot(), false);
+        List<String> revoked = List.of(ClusterMap.revocationOf(new Identity(Identity.Role.HOST, gone.name())));
+        ClusterMap now = new ClusterMap(
+                old.cluster(), 2, old.servers(), old.groups(), List.of(heir), List.of(), 0, List.of(), revoked, 0);
+        office.issue(new Identity(Identity.Role.HOST, "heir"));
+
+        Kit.pack(office, new ClusterFile(now, FLEETS), List.of("heir")).unpack(machine);
+
+        assertThat(machine.map().hosts()).containsExactly(heir);
     }
 }
