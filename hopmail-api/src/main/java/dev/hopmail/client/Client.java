@@ -38,7 +38,7 @@ public interface Client extends AutoCloseable {
     /** Waits until that message has been handled. Empty if its turn gave no reply, and fails if it was skipped. */
     CompletableFuture<Optional<Payload>> awaitReply(Lane lane, long number);
 
-    /** Forgets a lane. Its next opening starts from number 1 again. */
+    /** Closes a lane. Its next opening goes on from its last number, and so tells what was saved. */
     CompletableFuture<Void> closeLane(Lane lane);
 
     CompletableFuture<Location> locate(String agent);
@@ -62,8 +62,8 @@ public interface Client extends AutoCloseable {
     CompletableFuture<Void> resume(String agent);
 
     /**
-     * Resumes a paused agent, and completes once what it failed on has been handled. Fails with {@link Problem#CONFLICT}
-     * if it was not paused, or is paused again.
+     * Resumes a paused agent, and completes once what it failed on has been handled, or was a timer that other mail has
+     * cancelled or set again. Fails with {@link Problem#CONFLICT} if it was not paused, or is paused again.
      */
     CompletableFuture<Void> retry(String agent);
 

@@ -9,9 +9,13 @@ public interface Sender {
     /** Sends a message. The future never fails: the receipt says what happened. */
     CompletableFuture<Receipt> send(String agent, Object message);
 
-    /** Sends a message and waits for its turn to commit. Empty if the turn gave no reply. */
+    /**
+     * Sends a message and waits for its turn to commit. Empty if the turn gave no reply. A message that may be saved fails
+     * with {@code TIMEOUT}, and one that is saved also with {@code CONFLICT}, {@code SKIPPED} or {@code TOO_OLD}. Any
+     * other problem is a refusal.
+     */
     CompletableFuture<Optional<Payload>> ask(String agent, Object message);
 
-    /** Closes this sender's lanes, once their mail has its receipts. */
+    /** Closes this sender's lanes, once their mail has its receipts. A later send keeps its order, and its lane open. */
     CompletableFuture<Void> close();
 }
