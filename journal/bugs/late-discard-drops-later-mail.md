@@ -8,6 +8,6 @@
 
 **Fix.** The same, which covers every verb.
 
-**Test.** `LateOrderTest`.
+**Test.** `LateOrderTest`. The first script buried the discard under 39 others, which now wait for homes beyond the cut. Its replacement uses refused withdrawals, and fails on the old code as well.
 
 **Cost.** The same.

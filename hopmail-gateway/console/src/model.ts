@@ -132,7 +132,7 @@ export interface Diagnosis {
 
 export interface Retried {
   agent: string;
-  outcome: "passed" | "failed" | "unknown";
+  outcome: "passed" | "failed" | "unknown" | "resumed";
   detail: string;
 }
 

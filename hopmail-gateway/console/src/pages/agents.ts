@@ -92,6 +92,8 @@ function retrying({ prefix = "", type = "", host = "", phase = "" }: Record<stri
         "p",
         "",
         `${ended("passed")} passed, ${ended("failed")} failed again, ${ended("unknown")} did not answer.`,
+        retried.some((each) => each.outcome === "resumed") &&
+          ` ${ended("resumed")} resumed without the turn, whose timer was cancelled or set again.`,
       );
     },
   };

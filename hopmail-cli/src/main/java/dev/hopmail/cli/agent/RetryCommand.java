@@ -61,7 +61,11 @@ public final class RetryCommand extends ClientCommand {
     private void retryOne(ClientNode client, String name) {
         Failure failure = client.diagnose(name).join().failure();
         try {
-            client.retry(name).join();
+            if (!client.retryTurn(name).join()) {
+                output.print(
+                        new AgentCommand.Done(name, "resumed"), "Resumed " + name + ", but " + Retries.OVERTAKEN + ".");
+                return;
+            }
         } catch (CompletionException e) {
             Failure again =
                     Failures.unwrap(e) instanceof HopmailException refusal && refusal.problem() == Problem.CONFLICT

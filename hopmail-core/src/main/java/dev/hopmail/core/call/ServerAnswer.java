@@ -51,9 +51,9 @@ public sealed interface ServerAnswer extends Answer {
     @Tag(6)
     record Agents(List<AgentInfo> agents, List<String> departed) implements ServerAnswer {}
 
-    /** {@code departures} counts all the parcels that the group has ever sent. */
+    /** {@code departures} counts all the parcels that the group has ever sent, and {@code targets} are the depots that they went to. */
     @Tag(16)
-    record Parcels(List<String> agents, long departures) implements ServerAnswer {}
+    record Parcels(List<String> agents, long departures, List<Integer> targets) implements ServerAnswer {}
 
     @Tag(7)
     record Audit(List<AuditEntry> entries) implements ServerAnswer {}

@@ -180,7 +180,7 @@ public final class ClientNode implements Node, Client {
 
     /** One page of agents from all depots, in name order. */
     public CompletableFuture<List<AgentInfo>> agents(ServerRequest.ListAgents query) {
-        return topology().thenCompose(new Listing(this, query)::take);
+        return Listing.take(this, query);
     }
 
     /** Operators' latest actions, oldest first. */

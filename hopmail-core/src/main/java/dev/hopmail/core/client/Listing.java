@@ -1,6 +1,7 @@
 package dev.hopmail.core.client;
 
 import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
@@ -20,23 +21,58 @@ import java.util.stream.Stream;
 /**
  * One page of agents from all depots. Each depot is read at another moment, so an agent that moves could be in none.
  * Such an agent was in a parcel at the first round of calls, or left its depot between the first and the second. Both
- * are named in the answers, and are then asked for one by one.
+ * are named in the answers, and are then asked for one by one. Every agent reached its depot in a parcel, so the first round
+ * also shows whether the map lacks a depot that could have any.
  */
 final class Listing {
+    private static final int ATTEMPTS = 5;
+
     private final ClientNode client;
     private final ServerRequest.ListAgents query;
     private final TreeMap<String, AgentInfo> found = new TreeMap<>();
     private final Set<String> moving = new TreeSet<>();
+    private final Set<Integer> targets = new TreeSet<>();
     private final Map<Integer, Long> departures = new HashMap<>();
 
-    Listing(ClientNode client, ServerRequest.ListAgents query) {
+    private Listing(ClientNode client, ServerRequest.ListAgents query) {
         this.client = client;
         this.query = query;
     }
 
-    CompletableFuture<List<AgentInfo>> take(Topology topology) {
+    static CompletableFuture<List<AgentInfo>> take(ClientNode client, ServerRequest.ListAgents query) {
+        return take(client, query, 1);
+    }
+
+    /** Starts again if it took so long that a depot has forgotten who left it meanwhile. */
+    private static CompletableFuture<List<AgentInfo>> take(
+            ClientNode client, ServerRequest.ListAgents query, int attempt) {
+        return client.topology().thenCompose(new Listing(client, query)::read).exceptionallyCompose(thrown -> {
+            if (Calls.cause(thrown).problem() != Problem.TOO_OLD) {
+                return CompletableFuture.failedFuture(thrown);
+            }
+            return attempt < ATTEMPTS
+                    ? take(client, query, attempt + 1)
+                    : CompletableFuture.failedFuture(new HopmailException(
+                            Problem.TIMEOUT, String.valueOf(Calls.cause(thrown).getMessage())));
+        });
+    }
+
+    private CompletableFuture<List<AgentInfo>> read(Topology topology) {
         return all(Stream.concat(topology.depots().stream(), topology.homes().stream()), this::readParcels)
-                .thenCompose(_ -> all(topology.depots().stream(), this::readPage))
+                .thenCompose(_ -> topology.depots().containsAll(targets)
+                        ? readPages(topology)
+                        : client.confirmedTopology().thenCompose(current -> readAgain(topology, current)));
+    }
+
+    /** The roster's map has every depot that exists, so one that is no newer lacks none. */
+    private CompletableFuture<List<AgentInfo>> readAgain(Topology old, Topology current) {
+        return current.map().version() > old.map().version()
+                ? new Listing(client, query).read(current)
+                : readPages(old);
+    }
+
+    private CompletableFuture<List<AgentInfo>> readPages(Topology topology) {
+        return all(topology.depots().stream(), this::readPage)
                 .thenCompose(_ -> all(missed().stream(), this::look))
                 .thenApply(_ -> page());
     }
@@ -53,6 +89,7 @@ final class Listing {
     private synchronized void takeParcels(int group, Answer answer) {
         ServerAnswer.Parcels parcels = (ServerAnswer.Parcels) answer;
         departures.put(group, parcels.departures());
+        targets.addAll(parcels.targets());
         parcels.agents().stream().filter(query::covers).forEach(moving::add);
     }
 

@@ -92,8 +92,12 @@ final class HomeLeader {
                         refusal -> desk.answer(ticket, refusal, Place.UNKNOWN));
             }
             case ServerRequest.ListParcels _ ->
-                context.confirm(() -> link.send(
-                        CallFrame.Return.of(id, new ServerAnswer.Parcels(outbound.agents(), outbound.departures()))));
+                context.confirm(() -> link.send(CallFrame.Return.of(
+                        id,
+                        new ServerAnswer.Parcels(
+                                outbound.agents(),
+                                outbound.departures(),
+                                List.copyOf(outbound.issued().keySet())))));
             default ->
                 link.send(CallFrame.Return.of(
                         id, new ServerAnswer.Refused(Problem.INVALID, "a home takes no such request")));

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Retries the agents that failures have paused, a page at a time. Those that an operator paused stay paused. */
 public final class Retries {
+    public static final String OVERTAKEN =
+            "the failed turn did not run, since waiting mail first cancelled its timer or set it again";
+
     private static final int PAGE = 1_000;
 
     /** Each part may be empty, and then matches anything. {@code error} is text that the failure's message contains. */
@@ -21,7 +24,9 @@ public final class Retries {
         PASSED,
         FAILED,
         /** No answer came in time, as when the agent has no live host. */
-        UNKNOWN
+        UNKNOWN,
+        /** It runs again, but its failed turn did not. */
+        RESUMED
     }
 
     /** One agent's retry. */
@@ -42,16 +47,19 @@ public final class Retries {
         List<CompletableFuture<Retried>> retries = paused.stream()
                 .filter(agent ->
                         !Health.isOrder(agent.problem()) && agent.problem().contains(filter.error()))
-                .map(agent -> client.retry(agent.name()).handle((_, thrown) -> retried(agent.name(), thrown)))
+                .map(agent ->
+                        client.retryTurn(agent.name()).handle((ran, thrown) -> retried(agent.name(), ran, thrown)))
                 .toList();
         return new Page(
                 retries.stream().map(Operator::await).toList(),
                 paused.size() < PAGE ? null : paused.getLast().name());
     }
 
-    private static Retried retried(String agent, @Nullable Throwable thrown) {
+    private static Retried retried(String agent, @Nullable Boolean ran, @Nullable Throwable thrown) {
         if (thrown == null) {
-            return new Retried(agent, Outcome.PASSED, "");
+            return Boolean.TRUE.equals(ran)
+                    ? new Retried(agent, Outcome.PASSED, "")
+                    : new Retried(agent, Outcome.RESUMED, OVERTAKEN);
         }
         if (!(thrown.getCause() instanceof HopmailException refusal)) {
             throw new IllegalStateException(thrown);

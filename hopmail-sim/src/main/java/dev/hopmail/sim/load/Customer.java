@@ -1,15 +1,22 @@
 package dev.hopmail.sim.load;
 
 import dev.hopmail.client.Client;
+import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Sender;
 import dev.hopmail.sim.check.Ledger;
 import dev.hopmail.sim.check.Letter;
+import dev.hopmail.sim.world.World;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** One life of a client that sends through a {@link Sender}, asks, reads and moves agents. */
 final class Customer {
+    private static final Set<Problem> REFUSALS =
+            Set.of(Problem.OVERLOADED, Problem.OUT_OF_ORDER, Problem.RETIRED, Problem.FENCED, Problem.UNKNOWN_AGENT);
+
     private final Stage stage;
     private final Ledger ledger;
     private final Client client;
@@ -37,12 +44,20 @@ final class Customer {
                 for (int left = stage.dice.oneOf(1, 1, 2, 6); left > 0; left--) {
                     send(agent);
                 }
+                if (stage.extras.unruly() && stage.dice.chance(0.1)) {
+                    var _ = sender.close();
+                }
             }
         }
     }
 
     private void send(String agent) {
         Letter letter = ledger.outsideLetter(name, stream, agent);
+        if (stage.extras.unruly() && stage.dice.chance(0.5)) {
+            CompletableFuture<Receipt> unwanted = sender.send(agent, stage.payload(letter.id()));
+            stage.world.after(stage.dice.anyScale(World.MILLI, World.SECOND), () -> unwanted.cancel(false));
+            return;
+        }
         stage.call(
                 agent,
                 () -> sender.send(agent, stage.payload(letter.id())),
@@ -67,7 +82,11 @@ final class Customer {
                 false,
                 sender.ask(agent, stage.payload(letter.id())),
                 reply -> ledger.appliedOnce().answered(letter, reply),
-                _ -> {});
+                problem -> {
+                    if (REFUSALS.contains(problem)) {
+                        ledger.neverLost().refused(letter);
+                    }
+                });
     }
 
     private void read(String agent) {

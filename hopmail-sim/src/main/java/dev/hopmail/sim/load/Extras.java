@@ -10,9 +10,10 @@ import dev.hopmail.sim.world.Dice;
  * @param purge how likely the operator is to purge a paused agent before resuming it
  * @param memoryBytes one server's memory budget until the cluster heals, or 0 for an ample one
  * @param freeze how likely a host is to freeze between its last check of a command and its write
+ * @param unruly callers cancel their futures and close without waiting, and copies of orders come late
  */
-public record Extras(boolean recall, double stay, double purge, long memoryBytes, double freeze) {
-    public static final Extras NONE = new Extras(false, 0, 0, 0, 0);
+public record Extras(boolean recall, double stay, double purge, long memoryBytes, double freeze, boolean unruly) {
+    public static final Extras NONE = new Extras(false, 0, 0, 0, 0, false);
 
     /** From dice of their own, so that a new extra changes no seed that goes without it. */
     public static Extras draw(long seed) {
@@ -22,6 +23,7 @@ public record Extras(boolean recall, double stay, double purge, long memoryBytes
                 dice.chance(0.25) ? 0.05 : 0,
                 dice.chance(0.15) ? 0.5 : 0,
                 dice.chance(0.15) ? dice.anyScale(24 << 10, 256 << 10) : 0,
-                dice.chance(0.25) ? 0.02 : 0);
+                dice.chance(0.25) ? 0.02 : 0,
+                dice.chance(0.25));
     }
 }

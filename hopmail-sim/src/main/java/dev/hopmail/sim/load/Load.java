@@ -53,6 +53,9 @@ public final class Load {
             world.repeat(300 * World.MILLI, stage::busy, operator::recall);
             world.repeat(5 * World.SECOND, () -> true, operator::createMissing);
         }
+        if (stage.extras.unruly()) {
+            new LateOrders(stage, cluster.network(), console).round();
+        }
         for (int left = stage.dice.between(1, 3); left > 0; left--) {
             runClient(cluster.addClientMachine());
         }

@@ -3,10 +3,20 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.sim.world.Network;
 import dev.hopmail.sim.world.World;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A listing has every agent, wherever it is at that moment. */
@@ -42,6 +52,65 @@ class ListingTest {
         rig.await(rig.client.create("new", Rig.TYPE, "host-3", null));
 
         assertThat(list("", 10, "host-3")).containsExactly("new");
+    }
+
+    @Test
+    void aServerWithAnOldMapHidesNoDistrict() {
+        rig.create("a", "host-1");
+        RosterDesk roster = new RosterDesk(rig);
+        ServerAnswer old = new ServerAnswer.CurrentMap(roster.current().map());
+        roster.ask(new RosterRequest.AddHosts(List.of(new ClusterMap.Host("host-7", "far", "host-7", 0, false)), true));
+        rig.runSeconds(3);
+        rig.await(rig.client.create("b", Rig.TYPE, "host-7", null));
+        rig.await(rig.client.pause("b"));
+        rig.runSeconds(0.2);
+        int depot = roster.current().host("host-7").depot();
+        Set<Long> ofSupervisors = new HashSet<>();
+        rig.network.forge((_, frame) -> {
+            if (frame instanceof CallFrame.Call call && call.request() instanceof ServerRequest.GetMap) {
+                ofSupervisors.add(call.id());
+            }
+            return frame instanceof CallFrame.Return answer
+                            && answer.answer() instanceof ServerAnswer.CurrentMap
+                            && ofSupervisors.remove(answer.id())
+                    ? CallFrame.Return.of(answer.id(), old)
+                    : frame;
+        });
+
+        List<AgentInfo> listed =
+                rig.await(rig.newClient().agents(new ServerRequest.ListAgents("", 10, "", "", "", null)));
+
+        assertThat(listed).map(AgentInfo::name).containsExactly("a", "b");
+        assertThat(listed.getLast().location().depot()).isEqualTo(depot);
+        assertThat(rig.await(rig.newClient().events()))
+                .anyMatch(event -> event.subject().equals("depot " + depot));
+    }
+
+    @Test
+    void aListingThatOutlastsAPointerStillHasItsAgent() {
+        Rig brisk = Rig.brisk();
+        brisk.create("a", "host-1");
+        // Its depot's page is late, and the others are read before the agent moves.
+        AtomicBoolean stalled = new AtomicBoolean(true);
+        Network.Tap oneDepotStalls = (_, to, frame, _) -> !(stalled.get()
+                && to.equals(brisk.cluster
+                        .leadingServer(brisk.depotOf("host-1"))
+                        .orElseThrow()
+                        .machine())
+                && frame instanceof CallFrame.Call call
+                && call.request() instanceof ServerRequest.ListResidents);
+        String target = Stream.of("host-3", "host-5")
+                .filter(host -> !brisk.leaderOf(brisk.depotOf(host)).equals(brisk.leaderOf(brisk.depotOf("host-1"))))
+                .findFirst()
+                .orElseThrow();
+        brisk.network.tap(oneDepotStalls);
+        var listed = brisk.newClient().agents(new ServerRequest.ListAgents("", 10, "", "", "", null));
+        brisk.runSeconds(1);
+        brisk.move("a", target);
+        brisk.until(() -> brisk.sum(DepotStatus::pointers) == 0);
+        stalled.set(false);
+
+        assertThat(brisk.await(listed)).map(AgentInfo::name).containsExactly("a");
     }
 
     @Test

@@ -203,11 +203,19 @@ public final class DepotLeader implements DepotEvents {
                 context.confirm(() -> rounds.walk(
                         () -> page.noteDeparted(state, list.departures()),
                         page::offer,
-                        () -> link.send(CallFrame.Return.of(id, page.answer(context.group())))));
+                        () -> link.send(CallFrame.Return.of(
+                                id,
+                                reports.remembersSince(list.departures())
+                                        ? page.answer(context.group())
+                                        : Census.Page.TOO_LATE))));
             }
             case ServerRequest.ListParcels _ ->
                 context.confirm(() -> link.send(CallFrame.Return.of(
-                        id, new ServerAnswer.Parcels(state.outbound.agents(), state.outbound.departures()))));
+                        id,
+                        new ServerAnswer.Parcels(
+                                state.outbound.agents(),
+                                state.outbound.departures(),
+                                List.copyOf(state.outbound.issued().keySet())))));
             case ServerRequest.ReadPage page -> link.send(CallFrame.Return.of(id, copies.page(page)));
             case ServerRequest.GetAudit _ ->
                 context.confirm(

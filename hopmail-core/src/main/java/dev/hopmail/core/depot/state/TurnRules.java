@@ -74,6 +74,8 @@ final class TurnRules {
         if (!queued) {
             agent.lanes().advance(key, turn.seq);
         }
+        RetriedTimer retried =
+                rules.format < 4 || agent.health.fine() ? null : RetriedTimer.before(agent, turn.input());
         Payload reply = performAll(agent, turn);
         boolean fromOutside = consumed != null && consumed.fromOutside();
         if (fromOutside) {
@@ -82,6 +84,9 @@ final class TurnRules {
         boolean ailing = !agent.health.fine();
         if (ailing) {
             recover(agent, turn.input());
+        }
+        if (retried != null) {
+            retried.after(agent);
         }
         if (context.elected()) {
             context.observer().turnCommitted(agent.name, agent.incarnation, agent.turns, agent.host, note(turn));

@@ -43,10 +43,13 @@ public final class Reports {
 
     /** Unacknowledged, one for each agent, in the order of their retries. */
     private final Map<String, Sent> sent = new LinkedHashMap<>();
+    // The newest departure whose pointer may have expired. An earlier leader may have let any go.
+    private long forgottenThrough;
 
     public Reports(GroupContext<DepotRecord> context, DepotState state) {
         this.context = context;
         this.state = state;
+        this.forgottenThrough = state.outbound.departures();
         this.inheritedDue = context.env().nanos() + context.tuning().restMillis() * 1_000_000L;
     }
 
@@ -100,6 +103,11 @@ public final class Reports {
         }
     }
 
+    /** Whether pointers still name every agent that has left since that count of departures, and has not come back. */
+    public boolean remembersSince(long departures) {
+        return forgottenThrough <= departures;
+    }
+
     public void retired(Resident agent) {
         List<Lane> lanes = new ArrayList<>();
         agent.outside.forEach((sender, lane) -> lanes.add(new Lane(sender, agent.name, lane.epoch(), lane.last())));
@@ -116,6 +124,7 @@ public final class Reports {
         DepotItem.Pointer pointer = state.pointers.get(name);
         if (pointer != null && pointer.next().incarnation() <= recorded.incarnation() && expired(pointer)) {
             context.count(Counter.POINTERS_EXPIRED);
+            forgottenThrough = Math.max(forgottenThrough, pointer.departure());
             context.proposeLazily(new DepotRecord.Expire(name, pointer.next().incarnation()));
         }
         Resident agent = state.agent(name);

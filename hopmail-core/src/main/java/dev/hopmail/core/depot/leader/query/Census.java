@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.leader.query;
 
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Location;
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
@@ -112,6 +113,9 @@ public final class Census {
 
     /** One page of a listing, as it is gathered. */
     public static final class Page {
+        public static final ServerAnswer TOO_LATE = new ServerAnswer.Refused(
+                Problem.TOO_OLD, "a depot no longer knows who has left it since the listing began; list again");
+
         private final ServerRequest.ListAgents query;
         private final int limit;
         private final TreeMap<String, Resident> page = new TreeMap<>();
