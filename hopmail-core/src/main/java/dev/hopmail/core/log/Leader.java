@@ -84,12 +84,13 @@ final class Leader implements Role {
         callRoll(log.roll().voters(), log.roll().learners(), aimVersion);
     }
 
-    /** Appends a roll that names every boot that this leader knows of. */
+    /** Appends a roll that names each member's last known boot, even one that is silent, for {@link Lineage}'s sake. */
     private void callRoll(List<String> voters, List<String> learners, long aimVersion) {
         admit(voters, learners);
         Map<String, Long> boots = new LinkedHashMap<>();
         boots.put(replica.self, replica.boot);
-        peers.forEach((name, peer) -> boots.put(name, peer.boot()));
+        peers.forEach(
+                (name, peer) -> boots.put(name, peer.boot() == 0 ? log.roll().bootOf(name) : peer.boot()));
         if (aimVersion > 0) {
             boots.put(MembershipEntry.AIM, aimVersion);
         }
@@ -125,7 +126,9 @@ final class Leader implements Role {
         if (peer.match() > matched) {
             peer.spare = overtaken(peer);
         }
-        if (!peer.verified() && peer.boot() != 0 && !log.roll().names(member, peer.boot())) {
+        if (peer.boot() != 0
+                && (!peer.verified() || log.roll().bootOf(member) != 0)
+                && !log.roll().names(member, peer.boot())) {
             callRoll();
         }
         commit();

@@ -129,6 +129,11 @@ final class LocalLog {
                         .allMatch(each -> !later.test(each.getKey()) || test.test(each.getValue()));
     }
 
+    /** Those that its rolls have named. */
+    List<Long> bootsOf(String member) {
+        return rolls.values().stream().map(each -> each.bootOf(member)).toList();
+    }
+
     long termAt(long index) {
         return index == last
                 ? lastTerm

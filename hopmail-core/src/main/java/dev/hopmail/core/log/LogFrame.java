@@ -109,6 +109,14 @@ public sealed interface LogFrame extends Frame {
     @Tag(15)
     record ResumeAnswer(long term, long boot, boolean verified) implements LogFrame, Control {}
 
+    /** The member's {@code boot} calls itself verified, but the sender's roll has {@code named} another. */
+    @Tag(16)
+    record Challenge(long term, long boot, long named) implements LogFrame, Control {}
+
+    /** That boot has taken over from the named one, by restart evidence or an operator's word. */
+    @Tag(17)
+    record Succeeds(long term, long boot, long named) implements LogFrame, Control {}
+
     /** Tells a deposed leader of a later term. */
     @Tag(11)
     record LaterTerm(long term) implements LogFrame, Control {}

@@ -29,6 +29,11 @@ public record MembershipEntry(List<String> voters, List<String> learners, Map<St
         return boots.getOrDefault(AIM, 0L);
     }
 
+    /** 0 if no leader has known one. */
+    long bootOf(String member) {
+        return boots.getOrDefault(member, 0L);
+    }
+
     boolean names(String member, long boot) {
         Long named = boots.get(member);
         return named != null && named == boot;

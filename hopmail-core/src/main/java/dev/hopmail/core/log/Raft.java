@@ -146,6 +146,7 @@ public final class Raft implements ReplicatedLog {
     @Override
     public void trustDisk() {
         replica().verified = true;
+        replica().lineage.trusted();
     }
 
     @Override

@@ -21,13 +21,14 @@ final class Replica {
     final LogTuning tuning;
     final String self;
     final List<String> founders;
-    final long boot;
     final String damage;
     final LocalLog log;
     final Applier applier;
     final Snapshots snapshots;
     final Resumption resumption;
     final Patience patience;
+    final Lineage lineage = new Lineage(this);
+    long boot;
 
     MembershipGoal aim;
     boolean slow;
@@ -54,7 +55,7 @@ final class Replica {
         self = setup.self();
         founders = setup.founders();
         this.aim = aim;
-        boot = env.random().nextLong() | 1;
+        boot = newBoot();
         damage = disk.damage();
         lastTickNanos = env.nanos();
         log = new LocalLog(storage, disk, founders, () -> role().synced());
@@ -63,6 +64,20 @@ final class Replica {
         resumption = new Resumption(this);
         copied = storage.copied() || (damage.isEmpty() && resumption.rolledBack());
         role = Candidate.after(this, rank(self) == 0 ? 0 : tuning.heartbeatMillis());
+    }
+
+    private long newBoot() {
+        return env.random().nextLong() | 1;
+    }
+
+    /** Counts from here as a restart with an old disk. A new id, since committed rolls name the last. */
+    void bootAnew() {
+        boot = newBoot();
+        verified = false;
+        resumption.abandon();
+        if (!(role instanceof Follower)) {
+            become(Candidate.afterSilence(this));
+        }
     }
 
     /** Milliseconds that this boot has run. A pause of its own hardly counts, or it would blame its peers for it. */
@@ -140,6 +155,7 @@ final class Replica {
         lastTickNanos += TimeUnit.MILLISECONDS.toNanos(passed);
         now += Math.min(passed, tuning.heartbeatMillis());
         patience.paused(passed, now);
+        lineage.checkRoll();
         resumption.tick();
         role.tick();
         applier.advance();
@@ -158,7 +174,14 @@ final class Replica {
         if (!storage.fault().isEmpty() || member.equals(self)) {
             return;
         }
-        if (frame instanceof Poll poll) {
+        lineage.checkRoll();
+        if (frame instanceof LogFrame.Challenge challenge) {
+            lineage.answer(member, challenge);
+            return;
+        } else if (frame instanceof LogFrame.Succeeds claim) {
+            lineage.answered(member, claim);
+            return;
+        } else if (frame instanceof Poll poll) {
             voter.answer(member, poll);
             return;
         } else if (frame instanceof LogFrame.ResumeRequest request) {
@@ -177,6 +200,10 @@ final class Replica {
             if (!(role instanceof Candidate candidate && candidate.polling())) {
                 become(Candidate.afterSilence(this));
             }
+        }
+        boolean current = frame.term() == term() || frame instanceof LogFrame.PollAnswer;
+        if (current && !(role instanceof Follower) && !lineage.admits(member, frame)) {
+            return;
         }
         if (frame instanceof LogFrame.PollAnswer) {
             role.receive(member, frame);
@@ -197,6 +224,7 @@ final class Replica {
 
     /** The restart rule: a boot is verified once it holds a committed entry that names it. Precedes each promise. */
     void verifyIfNamed() {
+        lineage.checkRoll();
         if ((!verified || copied)
                 && log.rollAt(Math.min(log.commit(), log.synced())).names(self, boot)) {
             verified = true;

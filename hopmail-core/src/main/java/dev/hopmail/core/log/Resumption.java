@@ -19,7 +19,7 @@ final class Resumption {
     private final LocalLog log;
     private final Set<String> witnesses = new HashSet<>();
     private final Set<String> verifiedWitnesses = new HashSet<>();
-    private final @Nullable ResumeRequest request;
+    private @Nullable ResumeRequest request;
     private final boolean rolledBack;
     private @Nullable RestartEvidence left;
     private Ballot durableBallot;
@@ -63,7 +63,7 @@ final class Resumption {
     private boolean knowsOfNoOtherBoot(String member, ResumeRequest asked) {
         RestartEvidence evidence = asked.evidence();
         return log.allRollsAfter(evidence.index(), evidence.term(), roll -> {
-            long named = roll.boots().getOrDefault(member, 0L);
+            long named = roll.bootOf(member);
             return roll.voters().equals(asked.voters())
                     && (named == 0 || named == evidence.boot() || named == asked.boot());
         });
@@ -96,7 +96,15 @@ final class Resumption {
         }
         // If this disk is old it is one of the minority that may be, so of all voters but one some are sure to know.
         int voters = request.voters().size();
-        replica.verified |= verifiedWitnesses.size() >= voters / 2 || witnesses.size() >= voters - 2;
+        if (!replica.verified && (verifiedWitnesses.size() >= voters / 2 || witnesses.size() >= voters - 2)) {
+            replica.verified = true;
+            replica.lineage.resumed(request.evidence().boot());
+        }
+    }
+
+    /** Its evidence is of a boot that has been superseded. */
+    void abandon() {
+        request = null;
     }
 
     void voted(Ballot durable) {

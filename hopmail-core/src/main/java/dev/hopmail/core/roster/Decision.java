@@ -1,11 +1,14 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Consistency;
 import dev.hopmail.core.cluster.Placement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One request being decided against committed state: who asked, and the records that it leads to. A request that has
@@ -17,7 +20,11 @@ final class Decision {
     final long micros;
     final List<RosterRecord> records = new ArrayList<>();
 
-    Decision(RosterState state, String caller, long micros) {
+    private final Set<Integer> formed;
+
+    /** {@code formed} has the groups that are known to have a log. */
+    Decision(RosterState state, Set<Integer> formed, String caller, long micros) {
+        this.formed = formed;
         this.state = state;
         this.caller = caller;
         this.micros = micros;
@@ -28,7 +35,22 @@ final class Decision {
         ClusterMap next = RosterState.edited(state.map(), edit);
         Consistency.check(next);
         Placement.check(next, edit.groups(), state.map().groups());
+        for (ClusterMap.Group group : state.map().groups()) {
+            boolean moves = edit.groups().stream().anyMatch(changed -> changed.id() == group.id());
+            if (moves && !canMove(group, formed)) {
+                throw new HopmailException(
+                        Problem.CONFLICT,
+                        "no running server has the log of " + group.label()
+                                + ", so it cannot move. A new group forms once " + String.join(", ", group.members())
+                                + " have all run together, on any machines at their addresses");
+            }
+        }
         records.add(edit);
+    }
+
+    /** Once its members have changed, nobody with an empty log may found a group. */
+    static boolean canMove(ClusterMap.Group group, Set<Integer> formed) {
+        return formed.contains(group.id()) || !group.leaving().isEmpty();
     }
 
     void audit(String action, String subject, String detail) {

@@ -24,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -129,23 +130,35 @@ public final class Roster implements Service<RosterRecord> {
                 reply);
         Request change = request instanceof RosterRequest.Order order ? order.change() : request;
         if (change instanceof RosterRequest.RemoveServer || change instanceof RosterRequest.AddHosts) {
-            String heir = change instanceof RosterRequest.RemoveServer remove ? remove.heir() : "";
-            enqueueOnceHeard(task, heir, context.term(), context.env().nanos());
+            long askedNanos = context.env().nanos();
+            BooleanSupplier heard = change instanceof RosterRequest.RemoveServer remove
+                    ? () -> hasHeard(remove.heir()) && hasHeardGroupsOf(remove.name(), askedNanos)
+                    : () -> hasHeard("");
+            enqueueOnceHeard(task, heard, context.term(), askedNanos);
         } else {
             enqueue(task);
         }
     }
 
     /** Placing a group needs to know who is up, and after a start or an election a server takes a moment to be heard. */
-    private void enqueueOnceHeard(Task task, String heir, long term, long sinceNanos) {
+    private void enqueueOnceHeard(Task task, BooleanSupplier heard, long term, long sinceNanos) {
         if (!context.leading() || context.term() != term) {
             return;
         }
-        if ((state.founded() && hasHeard(heir)) || context.env().nanos() - sinceNanos > HEARING_NANOS) {
+        if ((state.founded() && heard.getAsBoolean()) || context.env().nanos() - sinceNanos > HEARING_NANOS) {
             enqueue(task);
         } else {
-            context.env().schedule(GroupContext.TICK_NANOS, () -> enqueueOnceHeard(task, heir, term, sinceNanos));
+            context.env().schedule(GroupContext.TICK_NANOS, () -> enqueueOnceHeard(task, heard, term, sinceNanos));
         }
+    }
+
+    /** A group that has only just formed takes two heartbeats to be reported. */
+    private boolean hasHeardGroupsOf(String server, long askedNanos) {
+        boolean waited = watchers.complete() && context.env().nanos() - askedNanos > 5 * RosterLink.BEAT_NANOS;
+        return waited
+                || state.map().groups().stream()
+                        .allMatch(
+                                group -> !group.members().contains(server) || Decision.canMove(group, watchers.formed));
     }
 
     /** Whether that server has been heard, or without a name, all that are likely to be. */
@@ -271,7 +284,8 @@ public final class Roster implements Service<RosterRecord> {
             return;
         }
         deciding = true;
-        Decision decision = new Decision(state, task.caller(), context.env().micros());
+        Decision decision = new Decision(
+                state, watchers.formed, task.caller(), context.env().micros());
         Supplier<Answer> answer = decideOrRefuse(task, decision);
         Runnable finish = () -> {
             task.reply().accept(answer.get());
@@ -375,6 +389,7 @@ public final class Roster implements Service<RosterRecord> {
             return;
         }
         watchers.heard(link, watch.have());
+        watchers.formed.addAll(watch.formed());
         link.send(new RosterFrame.Pulse(true, state.version(), null));
         if (!watch.settled().isEmpty()) {
             decideAlone(decision -> {

@@ -14,9 +14,10 @@ public sealed interface RosterFrame extends Frame {
      *
      * @param have the version of its map
      * @param settled groups that it leads, and whose logs have committed exactly the members in that map
+     * @param formed groups of which it has any log
      */
     @Tag(110)
-    record Watch(long have, List<Integer> settled) implements RosterFrame, Control {}
+    record Watch(long have, List<Integer> settled, List<Integer> formed) implements RosterFrame, Control {}
 
     /**
      * The answer to a heartbeat, which the roster's leader also sends unasked when the map changes.

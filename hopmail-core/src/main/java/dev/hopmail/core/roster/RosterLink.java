@@ -34,7 +34,7 @@ final class RosterLink {
         this.server = server;
     }
 
-    void beat(Topology topology, List<Integer> settled) {
+    void beat(Topology topology, List<Integer> settled, List<Integer> formed) {
         if (link != null && env.nanos() - heardNanos > patienceNanos) {
             drop(link);
             patienceNanos = Math.min(2 * patienceNanos, MOST_PATIENCE_NANOS);
@@ -46,7 +46,7 @@ final class RosterLink {
         // Until the peer is known to lead, each heartbeat could be answered with a whole map.
         if (leads || !awaitingPulse) {
             awaitingPulse = true;
-            link.send(new RosterFrame.Watch(topology.map().version(), settled));
+            link.send(new RosterFrame.Watch(topology.map().version(), settled, formed));
         }
     }
 
@@ -81,7 +81,7 @@ final class RosterLink {
             drop(from);
             // A whole round of the roster's members needs no pause.
             if (attempt % (topology.members(ClusterMap.ROSTER).size() + 1) != 0) {
-                beat(topology, List.of());
+                beat(topology, List.of(), List.of());
             }
         }
     }

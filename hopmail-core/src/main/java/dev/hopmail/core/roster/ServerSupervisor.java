@@ -37,6 +37,7 @@ public final class ServerSupervisor implements Node {
     private final Set<Integer> running = new TreeSet<>();
     private final RosterLink roster;
     private final Settling settling;
+    private final FormedGroups formed;
     private final Relays relays;
     private final LineMonitor lines;
     private final long boot;
@@ -61,6 +62,7 @@ public final class ServerSupervisor implements Node {
         topology = new Topology(saved != null && saved.version() >= seed.version() ? saved : seed);
         roster = new RosterLink(env, server);
         settling = new Settling(env, server, members);
+        formed = new FormedGroups(env, members);
         relays = new Relays(env, roster);
         lines = new LineMonitor(env, server, members);
         boot = env.random().nextLong();
@@ -96,11 +98,11 @@ public final class ServerSupervisor implements Node {
     }
 
     private void askForMap(Link link) {
-        link.send(new RosterFrame.Watch(topology.map().version(), List.of()));
+        link.send(new RosterFrame.Watch(topology.map().version(), List.of(), List.of()));
     }
 
     private void beat() {
-        roster.beat(topology, settling.poll(topology));
+        roster.beat(topology, settling.poll(topology), formed.poll(running));
         relays.expire();
         lines.beat(running);
     }

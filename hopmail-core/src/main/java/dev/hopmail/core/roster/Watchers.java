@@ -20,6 +20,9 @@ final class Watchers {
     private final long sinceNanos;
     private final Map<String, Watcher> byServer = new TreeMap<>();
     private final Set<String> down = new HashSet<>();
+    /** The groups of which some supervisor has reported a log. */
+    final Set<Integer> formed = new HashSet<>();
+
     private long pushedNanos;
 
     private static final class Watcher {

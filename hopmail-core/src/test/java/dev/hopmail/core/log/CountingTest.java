@@ -50,6 +50,9 @@ class CountingTest {
         tell("s1", new LaterTerm(2));
         group.run(1_000);
         tell("s1", new PollAnswer(2, BOOT, true, true));
+        LogFrame.Challenge challenge = (LogFrame.Challenge) group.lastSent.get(LogFrame.Challenge.class);
+        tell("s1", new LogFrame.Succeeds(2, BOOT, challenge.named()));
+        tell("s1", new PollAnswer(2, BOOT, true, true));
         tell("s1", new Vote(3, request().candidateBoot(), BOOT, true, true, DiskOrigin.OWN));
         ack("s1", true, index);
         assertThat(group.history).hasSize(1);

@@ -324,6 +324,38 @@ class RaftTest {
         group.awaitAgreement();
     }
 
+    /** The first machine is only cut off, and its process stays verified. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aProcessWhoseServerWasRebuiltElsewhereCountsNoLonger(boolean electionSince) {
+        TestGroup group = TestGroup.running(1, 3);
+        TestMember woken = group.member(2);
+        woken.pause(60_000 * MILLI);
+        TestMember rebuilt = group.add("s2");
+        rebuilt.start();
+        group.awaitAgreement();
+        if (electionSince) {
+            group.isolate("s2");
+            group.member(0).act(log -> log.transferTo("s1"));
+            group.await("a new term", () -> group.member(1).leading);
+            group.run(500);
+            group.heal();
+        }
+        group.member(0).kill();
+        group.commit();
+        group.member(1).kill();
+        rebuilt.kill();
+        group.members.put("s2", woken);
+        woken.pause(0);
+        group.member(0).start();
+
+        assertThat(group.runUntil(10_000, () -> group.leader() != null)).isFalse();
+
+        group.member(1).start();
+        group.commit();
+        group.awaitAgreement();
+    }
+
     @Test
     void aLoneMemberWithDamageWaitsForAnOperator() {
         TestGroup group = TestGroup.running(1, 1);

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** A roster's leader whose records commit at once, on a clock that the test moves. */
 final class LoneLeader implements GroupContext<RosterRecord>, Env {
@@ -36,6 +37,7 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
     private final Map<String, Wire> stewards = new TreeMap<>();
     private final ArrayDeque<Runnable> due = new ArrayDeque<>();
     private final List<Runnable> timers = new ArrayList<>();
+    private final List<Integer> formed = IntStream.range(0, 100).boxed().toList();
     private long nanos;
 
     /** A link that keeps what is sent over it. */
@@ -88,7 +90,7 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
     }
 
     void beat(String server, List<Integer> settled, long have) {
-        roster.receive(stewards.get(server), new RosterFrame.Watch(have, settled));
+        roster.receive(stewards.get(server), new RosterFrame.Watch(have, settled, formed));
         commit();
     }
 

@@ -22,10 +22,11 @@ final class CopyMarks {
     private final Path note;
 
     /** Marks those groups if the folder is a copy. One without a note, from an earlier release, is taken not to be. */
-    CopyMarks(Path root, Set<Integer> groups) throws IOException {
-        this.root = root;
+    CopyMarks(DataFolder folder, Set<Integer> groups) throws IOException {
+        root = folder.root();
         anchors = PrivateFiles.folder(root.resolve("anchors"));
-        note = root.resolve("last-start");
+        // With the log, so that even a copy of only the files that seem to matter has it.
+        note = folder.wal().resolve("last-start");
         if (Files.exists(note) && !anchored()) {
             for (int group : groups) {
                 Files.write(mark(group), new byte[0]);

@@ -59,7 +59,7 @@ public final class FileStorage implements Closeable {
             LOG.info("Read {} log files in {} ms", recovery.used().size(), millis);
         }
         damage = recovery.damage();
-        copyMarks = new CopyMarks(folder.root(), recovery.holdings().keySet());
+        copyMarks = new CopyMarks(folder, recovery.holdings().keySet());
         segments = new Segments(folder.wal(), disk, tuning.segmentBytes(), recovery);
         reader = new WalReader(disk, segments);
         writer = new WalWriter(disk, segments, housekeeper, tuning.segmentBytes(), recovery);

@@ -528,12 +528,12 @@ class FileStorageTest {
                     .forEach(group ->
                             new TestLog(files, group).nextTerm().append(3).sync());
         }
-        copy(folder, saved);
+        copy(folder.resolve("wal"), saved);
         faults.reboot();
         try (FileStorage files = FileStorage.open(folder, owner(), faults, SMALL)) {
             assertThat(files.group(1).copied()).isFalse();
         }
-        copy(saved, folder);
+        copy(saved, folder.resolve("wal"));
         try (FileStorage files = open()) {
             assertThat(files.group(1).copied()).isTrue();
             files.group(1).forgetCopy();

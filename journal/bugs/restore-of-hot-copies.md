@@ -1,0 +1,13 @@
+# Copies of running servers restored as healthy
+
+**Found by** a model, as tester of the operator's tools, in the second wave.
+
+**How it showed.** Folders were copied file by file under load. After the restore agents were gone, or disagreed about their mail, and `status` was healthy.
+
+**Cause.** Each group ended at another moment, even within one folder, and nothing compared them.
+
+**Fix.** [The hold and its step](restore-of-copies-made-in-turn.md), which compares groups and not servers. The note of the last start lies with the log, since this backup took only `format`, `map`, `wal` and `snapshots`. As there, the step lets such copies pass if no agent was created or changed district between their moments, and mail between depots may then be lost or repeated. That part is not fixed: the manual says to stop all servers.
+
+**Test.** `RestoreTest.copiesFromBeforeAndAfterAHopAreRefused`, whose folders each hold two moments.
+
+**Cost.** None more.
