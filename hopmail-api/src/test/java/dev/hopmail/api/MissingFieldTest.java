@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -99,6 +100,46 @@ class MissingFieldTest {
                 .isEqualTo(new Loose(null, Optional.empty(), 0));
         assertThat(StateKey.of("tap", Tap.class).decode(bytes("{'position':3}")).steps)
                 .isEqualTo(16);
+    }
+
+    static final class Grown {
+        @JsonSetter(nulls = Nulls.AS_EMPTY)
+        private boolean closed;
+
+        private int trips;
+
+        public boolean isClosed() {
+            return closed;
+        }
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY)
+        public void setTrips(int trips) {
+            this.trips = trips;
+        }
+    }
+
+    record Shown(
+            int amps,
+
+            @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+            int scratch) {}
+
+    @Test
+    void aDefaultCountsOnWhicheverMemberDeclaresIt() {
+        assertThat(read("{}", Grown.class)).matches(grown -> !grown.isClosed() && grown.trips == 0);
+        assertThat(Payload.of(new Shown(1, 0)).as(Shown.class)).isEqualTo(new Shown(1, 0));
+    }
+
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    static final class Pair {
+        int amps;
+        boolean closed;
+    }
+
+    @Test
+    void anArrayThatStandsForAnObjectMustBeWhole() {
+        assertRefused("[1]", Pair.class, "closed");
+        assertThat(read("[0,false]", Pair.class)).matches(pair -> pair.amps == 0 && !pair.closed);
     }
 
     @JsonDeserialize(builder = Switch.Builder.class)

@@ -15,17 +15,21 @@ import tools.jackson.databind.introspect.AnnotatedParameter;
 final class RequiredFields {
     private RequiredFields() {}
 
-    /** A primitive, unless its annotations say that it is not always written or that it has a default. */
     static boolean isRequired(AnnotatedMember member) {
+        return member.getRawType().isPrimitive() && member.getRawType() != void.class && !isOptional(member);
+    }
+
+    /** Whether its annotations say that its property is not always written and read, or has a default. */
+    static boolean isOptional(AnnotatedMember member) {
         JsonSetter setter = member.getAnnotation(JsonSetter.class);
         JsonProperty property = member.getAnnotation(JsonProperty.class);
-        return member.getRawType().isPrimitive()
-                && member.getRawType() != void.class
-                && !member.hasAnnotation(JsonIgnore.class)
-                && (setter == null || setter.nulls() != Nulls.AS_EMPTY)
-                && (property == null || property.access() != JsonProperty.Access.WRITE_ONLY)
-                && !omitsDefault(member.getAnnotation(JsonInclude.class))
-                && !omitsDefaults(member.getDeclaringClass());
+        JsonProperty.Access access = property == null ? JsonProperty.Access.AUTO : property.access();
+        return member.hasAnnotation(JsonIgnore.class)
+                || (setter != null && setter.nulls() == Nulls.AS_EMPTY)
+                || access == JsonProperty.Access.WRITE_ONLY
+                || access == JsonProperty.Access.READ_ONLY
+                || omitsDefault(member.getAnnotation(JsonInclude.class))
+                || omitsDefaults(member.getDeclaringClass());
     }
 
     /** Whether a constructor's parameter of that name stands for a field that is never written. */

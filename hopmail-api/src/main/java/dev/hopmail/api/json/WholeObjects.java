@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -19,6 +20,7 @@ import tools.jackson.databind.deser.BeanDeserializerBuilder;
 import tools.jackson.databind.deser.DeserializationProblemHandler;
 import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.deser.bean.BeanAsArrayDeserializer;
 import tools.jackson.databind.deser.bean.BeanDeserializerBase;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.exc.MismatchedInputException;
@@ -66,7 +68,8 @@ final class WholeObjects extends ValueDeserializerModifier {
                 .filter(field -> !field.hasConstructorParameter()
                         && field.couldDeserialize()
                         && field.getRawPrimaryType().isPrimitive()
-                        && (field.getAccessor() == null || RequiredFields.isRequired(field.getAccessor())))
+                        && Stream.of(field.getField(), field.getGetter(), field.getSetter())
+                                .allMatch(member -> member == null || !RequiredFields.isOptional(member)))
                 .toList();
     }
 
@@ -184,10 +187,11 @@ final class WholeObjects extends ValueDeserializerModifier {
 
         @Override
         public @Nullable Object deserialize(JsonParser parser, DeserializationContext context) {
-            // A scalar or an array is read by the class's own factory.
+            // Anything else is read by the class's own factory.
             boolean fromFields = parser.isExpectedStartObjectToken()
                     || parser.hasToken(JsonToken.PROPERTY_NAME)
-                    || parser.hasToken(JsonToken.END_OBJECT);
+                    || parser.hasToken(JsonToken.END_OBJECT)
+                    || _delegatee instanceof BeanAsArrayDeserializer;
             Object outer = context.getAttribute(Given.class);
             Given given = new Given(type, helpers);
             context.setAttribute(Given.class, given);
