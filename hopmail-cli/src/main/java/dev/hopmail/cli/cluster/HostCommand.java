@@ -10,9 +10,11 @@ import dev.hopmail.runtime.bundle.BundleCode;
 import dev.hopmail.runtime.cluster.ClusterFile;
 import dev.hopmail.runtime.cluster.KnownServers;
 import dev.hopmail.runtime.host.BuiltInCode;
+import dev.hopmail.runtime.host.HostLock;
 import dev.hopmail.runtime.host.HostProcess;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.operate.ShutdownDrain;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -60,7 +62,7 @@ public final class HostCommand implements Callable<Integer> {
     private Duration drainTimeout = Duration.ofSeconds(30);
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         Map<String, String> settings = new HashMap<>();
         List<String> servers =
                 seeds.stream().map(seed -> Names.checkAddress(seed.strip())).toList();
@@ -74,6 +76,14 @@ public final class HostCommand implements Callable<Integer> {
         Map<String, Connector> devices = Connectors.open(settings);
         HostProfile profile = HostProfile.of(labels, devices.values());
         Network network = process.network(Identity.Role.HOST);
+        try (var _ = HostLock.take(process.folder.folder().data(process.name))) {
+            return serve(network, servers, devices, profile, tuning);
+        }
+    }
+
+    private int serve(
+            Network network, List<String> servers, Map<String, Connector> devices, HostProfile profile, Tuning tuning)
+            throws InterruptedException {
         KnownServers known = new KnownServers(servers, process.folder.folder().knownServers(process.name));
         known.followFile();
         BundleCode code = BundleCode.over(new BuiltInCode(), network, known.addresses());
@@ -85,9 +95,7 @@ public final class HostCommand implements Callable<Integer> {
         });
         ShutdownDrain drain = new ShutdownDrain(network, known.addresses(), host::agents);
         drain.undoEarlier();
-        if (drainTimeout.isPositive()) {
-            drain.onSignal(drainTimeout);
-        }
+        drain.onShutdown(drainTimeout, host::blameForExit);
         var _ = code.firstRunaway()
                 .thenAccept(agent -> drain.restart(
                         "a handler of " + agent + " ignores its interrupt and keeps a thread", drainTimeout));

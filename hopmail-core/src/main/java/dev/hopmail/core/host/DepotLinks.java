@@ -47,6 +47,7 @@ final class DepotLinks {
     private Consumer<District> onDistrict = _ -> {};
     private @Nullable District district;
     private @Nullable Link seed;
+    private long boot;
     private int seedBeats;
     private int lonelyBeats;
     private long codeRequests;
@@ -62,7 +63,9 @@ final class DepotLinks {
         this.onCodeReady = onCodeReady;
     }
 
-    void start() {
+    /** {@code boot} is as in {@link HostFrame.Beat}. */
+    void start(long boot) {
+        this.boot = boot;
         askSeed();
     }
 
@@ -164,7 +167,7 @@ final class DepotLinks {
         if (line.link == null && district != null && lines.contains(line)) {
             line.silentBeats = 0;
             line.link = env.connect(line.server.name(), line.server.address(), district.depot());
-            line.link.send(new HostFrame.Beat(env.micros(), district.version(), env.certificateExpiry(), 0));
+            line.link.send(new HostFrame.Beat(env.micros(), district.version(), env.certificateExpiry(), 0, boot));
         }
     }
 
@@ -201,7 +204,7 @@ final class DepotLinks {
                 redial(line);
             } else if (line.link != null && district != null) {
                 line.link.send(new HostFrame.Beat(
-                        env.micros(), district.version(), env.certificateExpiry(), timersHeldMicros));
+                        env.micros(), district.version(), env.certificateExpiry(), timersHeldMicros, boot));
             }
         }
         // The depot may have moved to other servers while this host was cut off.

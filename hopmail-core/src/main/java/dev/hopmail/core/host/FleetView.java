@@ -73,6 +73,13 @@ final class FleetView {
         proceed();
     }
 
+    /** Fetches those that are ageing again, unless a fetch is under way. */
+    void renew(Collection<HostFilter> filters) {
+        if (!fetching) {
+            fetch(filters, () -> {});
+        }
+    }
+
     private void proceed() {
         List<Waiter> served =
                 waiters.stream().filter(waiter -> waiter.missing().isEmpty()).toList();

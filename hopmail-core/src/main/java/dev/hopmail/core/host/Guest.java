@@ -3,6 +3,7 @@ package dev.hopmail.core.host;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Caution;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.Memory;
 import dev.hopmail.core.uplink.WorkingCopy;
@@ -29,6 +30,8 @@ final class Guest {
     long turns;
     String goal;
     boolean hopAsked;
+    /** The last turn of this copy that asked for a hop, or 0. */
+    long hopTurn;
 
     @Nullable
     Arrival arrival;
@@ -54,15 +57,22 @@ final class Guest {
     /** Evicted or failed: nothing that it runs will count. */
     volatile boolean dropped;
 
-    boolean careful;
+    /** Its depot has committed this many turns, and not moved it. */
+    volatile long turnsStayed;
+
+    Caution caution;
     /** It has a job, or waits before repeating one. */
     boolean busy;
 
     boolean queued;
+    /** As {@link Lodging} last measured it. */
+    long heapBytes;
+
     /** Of its last turn here, which is taken to foretell the next. */
     long lastWeight;
 
     boolean timersHeld;
+    boolean timerPassedOver;
     TimerState timer = TimerState.ARMED;
     long firedMicros = Long.MIN_VALUE;
     /** Its timer was due again as soon as the last had fired. */
@@ -83,7 +93,7 @@ final class Guest {
         effects = copy.effects();
         unfinishedEffects = copy.unfinishedEffects();
         retiring = copy.retiring();
-        careful = copy.careful();
+        caution = copy.caution();
         findNextTimer();
     }
 
@@ -94,8 +104,21 @@ final class Guest {
                 && inbox == null
                 && arrival == null
                 && instance != null
-                && !careful
+                && !careful()
+                && !awaitsHop()
                 && !TurnWindow.isHeavy(lastWeight);
+    }
+
+    boolean careful() {
+        return caution != Caution.NONE;
+    }
+
+    /**
+     * Whether it has asked for a hop that may be under way. Its next turns would then be fenced, and one that ended this
+     * host would be held against nobody.
+     */
+    boolean awaitsHop() {
+        return hopTurn > turnsStayed;
     }
 
     void file(Step mail) {
@@ -114,6 +137,7 @@ final class Guest {
             if (step.entry != null) {
                 file(step);
             }
+            timerPassedOver |= step.timer != null;
         }
         while (later != null && !later.isEmpty()) {
             file(later.remove());

@@ -18,4 +18,14 @@ public interface Handlers extends Executor {
     default boolean tryHere(Task task) {
         return false;
     }
+
+    /** How long that handler's thread has been ready to run while others had the cores, since some fixed time. */
+    default long nanosWithoutCore(Thread thread) {
+        return 0;
+    }
+
+    /** The heap that the host and its agents share. */
+    default long heapBytes() {
+        return Long.MAX_VALUE;
+    }
 }

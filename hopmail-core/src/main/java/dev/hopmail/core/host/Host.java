@@ -3,10 +3,6 @@ package dev.hopmail.core.host;
 import dev.hopmail.api.Connector;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.HostProfile;
-import dev.hopmail.core.codec.Codec;
-import dev.hopmail.core.codec.Out;
-import dev.hopmail.core.codec.Slice;
-import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Invariant;
@@ -15,7 +11,6 @@ import dev.hopmail.core.node.Node;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
-import dev.hopmail.core.uplink.WorkingCopy;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -40,10 +35,14 @@ public final class Host implements Node {
     private final Env env;
     private final DepotLinks depotLinks;
     private final FleetView fleet;
+    private final Workshop workshop;
     private final Scheduler scheduler;
     private final Performer performer;
     private final Long2ObjectHashMap<Guest> guests = new Long2ObjectHashMap<>();
-    private final Map<Long, Out> loading = new HashMap<>();
+    private final Lodging lodging;
+    /** By attachment, those who wait to hear that a turn's failure has committed. */
+    private final Map<Long, CompletableFuture<Boolean>> blamed = new HashMap<>();
+
     private final TurnWindow window;
     /** In the order of the unanswered offer. One that was busy stands there as attachment 0, which nobody has. */
     private List<Guest> offered = List.of();
@@ -76,8 +75,9 @@ public final class Host implements Node {
         this.env = env;
         this.window = new TurnWindow(env);
         this.fleet = new FleetView(env, seeds);
-        this.scheduler = new Scheduler(
-                new Workshop(env, name, code, connectors, fleet), handlers, guests, new Front(), window, tuning);
+        this.workshop = new Workshop(env, name, code, connectors, fleet);
+        this.scheduler = new Scheduler(workshop, handlers, guests, new Front(), window, tuning);
+        this.lodging = new Lodging(env, handlers, this::send, this::loaded);
         this.depotLinks = new DepotLinks(env, seeds, code, this::lost, this::codeReady);
         this.performer = new Performer(env, name, connectors, this::send);
     }
@@ -99,6 +99,23 @@ public final class Host implements Node {
         return done;
     }
 
+    /**
+     * Has the agent paused whose handler, on that thread, is ending this process. Gives true once that has committed, and
+     * false at once if no handler runs there. From any thread.
+     */
+    public CompletableFuture<Boolean> blameForExit(Thread thread) {
+        CompletableFuture<Boolean> done = new CompletableFuture<>();
+        env.execute(() -> {
+            long attachment = scheduler.blame(thread, "it called System.exit");
+            if (attachment == 0) {
+                done.complete(false);
+            } else {
+                blamed.put(attachment, done);
+            }
+        });
+        return done;
+    }
+
     /** Whether it is in session with its depot's leader. From any thread. */
     public boolean inSession() {
         return inSession;
@@ -111,7 +128,7 @@ public final class Host implements Node {
 
     @Override
     public void start() {
-        depotLinks.start();
+        depotLinks.start(workshop.salt());
         // One wake-up serves both. From a random phase, so that a fleet that starts together does not beat together.
         env.schedule(
                 env.random().nextLong(HostFrame.Beat.INTERVAL_NANOS),
@@ -131,9 +148,9 @@ public final class Host implements Node {
 
     @Override
     public void receive(Link link, Frame frame) {
-        if (frame instanceof DepotFrame.Deliver(long attachment, Entry entry) && link.equals(uplink)) {
+        if (frame instanceof DepotFrame.Deliver mail && link.equals(uplink)) {
             heardUplink = true;
-            scheduler.deliver(attachment, entry);
+            deliver(mail);
             return;
         }
         depotLinks.heard(link, frame);
@@ -146,13 +163,19 @@ public final class Host implements Node {
         }
     }
 
+    private void deliver(DepotFrame.Deliver mail) {
+        if (!lodging.defers(mail.attachment(), mail)) {
+            scheduler.deliver(mail.attachment(), mail.entry());
+        }
+    }
+
     /** Stops every agent and offers the copies at rest. The leader keeps those whose every turn committed. */
     private void offer(Link link, long newTerm) {
         uplink = link;
         term = newTerm;
         inSession = false;
         window.reset();
-        loading.clear();
+        lodging.evictAll();
         scheduler.forgetMail();
         offered = new ArrayList<>(guests.values());
         long[] pairs = new long[2 * offered.size()];
@@ -164,6 +187,7 @@ public final class Host implements Node {
                 guest.inbox = null;
                 guest.backlogs = Map.of();
                 guest.timersHeld = false;
+                guest.turnsStayed = guest.turns;
                 pairs[2 * i] = guest.attachment;
                 pairs[2 * i + 1] = guest.turns;
             }
@@ -180,32 +204,43 @@ public final class Host implements Node {
                 }
             }
             case DepotFrame.HoldTimers(long attachment, boolean hold) -> {
-                Guest guest = guests.get(attachment);
+                Guest guest = guestFor(attachment, frame);
                 if (guest != null) {
                     guest.timersHeld = hold;
                     scheduler.wake(guest);
                 }
             }
             case DepotFrame.Keep keep -> keep(BitSet.valueOf(keep.bits()));
-            case DepotFrame.Load load -> load(load);
+            case DepotFrame.Load load -> lodging.take(load);
             case DepotFrame.Evict(long attachment) -> {
-                loading.remove(attachment);
+                lodging.evict(attachment);
+                CompletableFuture<Boolean> blame = blamed.remove(attachment);
+                if (blame != null) {
+                    blame.complete(true);
+                }
                 Guest guest = guests.get(attachment);
                 if (guest != null) {
                     drop(guest);
                 }
             }
             case DepotFrame.Backlog backlog -> {
-                Guest guest = guests.get(backlog.attachment());
+                Guest guest = guestFor(backlog.attachment(), frame);
                 if (guest != null) {
                     guest.noteBacklog(backlog);
                     scheduler.backlogChanged(guest);
                 }
             }
+            case DepotFrame.HopWaits(long attachment, long turns) -> {
+                Guest guest = guests.get(attachment);
+                if (guest != null) {
+                    scheduler.hopWaits(guest, turns);
+                }
+            }
+            case DepotFrame.Deliver mail -> deliver(mail);
             case DepotFrame.Go go -> scheduler.go(go);
             case DepotFrame.Perform order -> performer.perform(order);
             case DepotFrame.AskAttempts question -> performer.answer(question);
-            case DepotFrame.Deliver _, DepotFrame.Welcome _, DepotFrame.Redistricted _ -> {}
+            case DepotFrame.Welcome _, DepotFrame.Redistricted _ -> {}
         }
     }
 
@@ -222,26 +257,15 @@ public final class Host implements Node {
         ready.complete(null);
     }
 
-    private void load(DepotFrame.Load load) {
-        Slice whole = load.piece().length() == load.wholeBytes() ? load.piece() : join(load);
-        if (whole == null) {
-            send(new HostFrame.TookPiece(load.attachment()));
-            return;
-        }
-        Guest guest = new Guest(load.attachment(), Codec.of(WorkingCopy.class).decode(whole, Codec.FORMAT));
-        Invariant.check(guests.put(guest.attachment, guest) == null, "an attachment is loaded at most once");
-        scheduler.wake(guest);
+    /** Null if there is none, or none yet, in which case the frame is obeyed once there is. */
+    private @Nullable Guest guestFor(long attachment, DepotFrame frame) {
+        return lodging.defers(attachment, frame) ? null : guests.get(attachment);
     }
 
-    /** Null until the last piece. */
-    private @Nullable Slice join(DepotFrame.Load load) {
-        Out joined = loading.computeIfAbsent(load.attachment(), _ -> new Out(load.wholeBytes()));
-        joined.writeRaw(load.piece().array(), load.piece().from(), load.piece().length());
-        if (joined.size() < load.wholeBytes()) {
-            return null;
-        }
-        loading.remove(load.attachment());
-        return Slice.of(joined.array());
+    private void loaded(Guest guest, List<DepotFrame> deferred) {
+        Invariant.check(guests.put(guest.attachment, guest) == null, "an attachment is loaded at most once");
+        scheduler.wake(guest);
+        deferred.forEach(this::obey);
     }
 
     private void codeReady() {
@@ -253,6 +277,7 @@ public final class Host implements Node {
         guest.dropped = true;
         guest.inbox = null;
         guests.remove(guest.attachment);
+        lodging.left(guest);
         scheduler.dropped(guest);
     }
 
@@ -317,6 +342,11 @@ public final class Host implements Node {
         @Override
         public void drop(Guest guest) {
             Host.this.drop(guest);
+        }
+
+        @Override
+        public void rested(Guest guest) {
+            lodging.measure(guest);
         }
     }
 }

@@ -65,6 +65,7 @@ final class Job implements Handlers.Task {
     private @Nullable Thread thread;
     private @Nullable Step lastSeen;
     private long seenAt;
+    private long withoutCoreThen;
 
     Job(Guest guest, Steps steps, Workshop workshop, Listener listener) {
         this.guest = guest;
@@ -126,7 +127,7 @@ final class Job implements Handlers.Task {
     }
 
     private boolean hasTurn() {
-        return !steps.isEmpty() && mishap == null && weight <= MOST_WEIGHT && !guest.dropped;
+        return !steps.isEmpty() && mishap == null && weight <= MOST_WEIGHT && !guest.dropped && !guest.awaitsHop();
     }
 
     private void begin(Actions.Draft next) {
@@ -202,8 +203,16 @@ final class Job implements Handlers.Task {
         return guest.instance;
     }
 
-    private synchronized @Nullable Step running() {
+    synchronized @Nullable Step running() {
         return running;
+    }
+
+    synchronized @Nullable Step runningOn(Thread which) {
+        return which.equals(thread) ? running : null;
+    }
+
+    private synchronized long nanosWithoutCore(Handlers handlers) {
+        return handlers.nanosWithoutCore(Objects.requireNonNull(thread));
     }
 
     /** Interrupts the handler, if one is running. */
@@ -226,16 +235,22 @@ final class Job implements Handlers.Task {
         }
     }
 
-    /** Called now and then on the host's thread. Gives the step that has run for over the limit, which ends the job. */
+    /**
+     * Called now and then on the host's thread. Gives the step that has run for over the limit, which ends the job. Time
+     * in which others had the cores is not its fault, and does not count.
+     */
     @Nullable
     @SuppressWarnings("ReferenceEquality") // The very same step, not an equal one.
-    Step hung(long now, long limitNanos) {
+    Step hung(long now, long limitNanos, Handlers handlers) {
         Step step = running();
         if (step != lastSeen) {
             lastSeen = step;
             seenAt = now;
+            withoutCoreThen = step == null ? 0 : nanosWithoutCore(handlers);
         }
-        if (step == null || now - seenAt <= limitNanos) {
+        if (step == null
+                || now - seenAt <= limitNanos
+                || now - seenAt - (nanosWithoutCore(handlers) - withoutCoreThen) <= limitNanos) {
             return null;
         }
         // By then the agent has had its other two attempts, so one restart frees all three threads.

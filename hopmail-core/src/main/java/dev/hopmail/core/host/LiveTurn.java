@@ -109,6 +109,7 @@ final class LiveTurn implements Turn {
             actions.add(new Action.Hop(hop));
             guest.goal = hop;
             guest.hopAsked = true;
+            guest.hopTurn = guest.turns + 1;
         }
         if (timersChanged || retire) {
             guest.findNextTimer();

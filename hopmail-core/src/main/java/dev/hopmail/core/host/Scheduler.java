@@ -1,6 +1,7 @@
 package dev.hopmail.core.host;
 
 import dev.hopmail.api.HostFilter;
+import dev.hopmail.api.Limits;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -22,6 +23,8 @@ final class Scheduler implements Job.Listener {
     // Then the host writes and reads its links, so that its depot works on these turns while it runs the next.
     private static final int QUEUED_TURNS_AT_ONCE = 256;
     private static final int RERUNS_PER_CHECK = 8;
+    // Each run of a suspect is a moment in which a power cut would count against it.
+    private static final int CHECKS_PER_SUSPECT_RERUN = 64;
 
     /** The scheduler's view of its host. */
     interface Desk {
@@ -30,6 +33,9 @@ final class Scheduler implements Job.Listener {
         boolean uplinkBusy();
 
         void drop(Guest guest);
+
+        /** A job of that guest has ended, and may have changed its size. */
+        void rested(Guest guest);
     }
 
     private final Workshop workshop;
@@ -48,14 +54,15 @@ final class Scheduler implements Job.Listener {
     private final SequencedSet<Guest> awaitingRoom = new LinkedHashSet<>();
     private final ReadAhead readAhead = new ReadAhead();
     private final RunningJobs jobs = new RunningJobs();
-    // Suspected killers take turns, so that a host's death points at one of them. The first has been announced.
-    private final ArrayDeque<Job> careful = new ArrayDeque<>();
+    private final Suspects suspects = new Suspects(this::announce);
+    private final Reruns reruns;
     // What this burst has brought. Most of it runs at once, and never enters an inbox.
     private Steps mail = new Steps();
     // Whether the last dispatch left guests waiting, whom new mail must not pass.
     private boolean behind;
     // As of the last dispatch.
     private long micros;
+    private long checks;
 
     Scheduler(
             Workshop workshop,
@@ -71,6 +78,7 @@ final class Scheduler implements Job.Listener {
         this.host = host;
         this.handlerNanos = tuning.handlerMillis() * 1_000_000L;
         this.alarms = new Alarms(workshop.env(), guests);
+        this.reruns = new Reruns(workshop.env(), workshop.fleet());
     }
 
     void deliver(long attachment, Entry entry) {
@@ -186,7 +194,7 @@ final class Scheduler implements Job.Listener {
     /** Gives the number of turns that it planned. */
     private int serve(Guest guest, boolean codePending) {
         guest.queued = false;
-        if (guest.dropped) {
+        if (guest.dropped || guest.awaitsHop()) {
             return 0;
         }
         if (codePending && guest.instance == null) {
@@ -208,70 +216,91 @@ final class Scheduler implements Job.Listener {
 
     private Steps plan(Guest guest) {
         Steps steps = new Steps();
-        int limit = guest.careful ? 1 : JOB_STEPS;
+        int limit = guest.careful() ? 1 : JOB_STEPS;
         if (guest.arrival != null) {
             steps.add(Step.arrive(guest.attachment));
         }
-        // Mail goes before the timer. Turns behind a hop are fenced, so an agent that is always due to hop would handle
-        // none.
+        // Mail goes before the timer, or an agent that is always due to hop would handle none. But a timer that mail
+        // has
+        // crowded out of one job opens the next.
+        boolean timerReady = timerReady(guest);
+        boolean timerFirst = timerReady && guest.timerPassedOver && steps.size() < limit;
+        if (timerFirst) {
+            steps.add(fire(guest));
+        }
         while (steps.size() < limit && guest.inbox != null) {
             steps.add(guest.inbox.remove());
             if (guest.inbox.isEmpty()) {
                 guest.inbox = null;
             }
         }
+        if (timerReady && !timerFirst) {
+            if (!guest.careful() || steps.isEmpty()) {
+                steps.add(fire(guest));
+            } else {
+                guest.timerPassedOver = true;
+            }
+        }
+        return steps;
+    }
+
+    /** If its next timer cannot fire yet, sees to it that the guest is woken when it can. */
+    private boolean timerReady(Guest guest) {
         if (guest.dueMicros > micros) {
             alarms.set(guest, guest.dueMicros);
+            guest.timerPassedOver = false;
             if (guest.timer == Guest.TimerState.ADMITTED) {
                 guest.timer = Guest.TimerState.ARMED;
             }
-        } else if (guest.timer != Guest.TimerState.ADMITTED) {
-            timerDue(guest);
-        } else if (guest.backlogs.isEmpty() && !guest.timersHeld && (!guest.careful || steps.isEmpty())) {
-            guest.timer = Guest.TimerState.ARMED;
-            guest.firedMicros = micros;
-            steps.add(Step.fire(guest.attachment, Objects.requireNonNull(guest.memory.nextTimer())));
+            return false;
         }
-        return steps;
+        timerDue(guest);
+        return guest.timer == Guest.TimerState.ADMITTED && guest.backlogs.isEmpty() && !guest.timersHeld;
+    }
+
+    private Step fire(Guest guest) {
+        guest.timer = Guest.TimerState.ARMED;
+        guest.timerPassedOver = false;
+        guest.firedMicros = micros;
+        return Step.fire(guest.attachment, Objects.requireNonNull(guest.memory.nextTimer()));
     }
 
     private void start(Guest guest, Steps steps) {
         guest.busy = true;
         Job job = new Job(guest, steps, workshop, this);
-        if (!guest.careful) {
+        if (guest.careful()) {
+            suspects.add(job);
+        } else {
             jobs.add(job);
             job.start(handlers);
-        } else if (careful.add(job) && careful.size() == 1) {
-            announce();
         }
     }
 
-    private void announce() {
-        while (!careful.isEmpty() && careful.getFirst().guest.dropped) {
-            careful.remove();
-        }
-        Job job = careful.peek();
-        if (job != null) {
-            host.send(new HostFrame.Starting(
-                    job.guest.attachment, job.steps.first().input()));
-        }
+    private void announce(Job job) {
+        host.send(new HostFrame.Starting(job.guest.attachment, job.steps.first().input()));
     }
 
     void go(DepotFrame.Go go) {
-        Job job = careful.peek();
-        if (job != null && job.guest.attachment == go.attachment() && !jobs.contains(job)) {
-            job.guest.careful = go.careful();
+        Job job = suspects.announced(go.attachment());
+        if (job != null && !jobs.contains(job)) {
+            job.guest.caution = go.caution();
             jobs.add(job);
             job.startApart(handlers);
         }
     }
 
+    /** Its depot has not moved it, so it runs on here. */
+    void hopWaits(Guest guest, long turns) {
+        guest.turnsStayed = turns;
+        wake(guest);
+    }
+
     void dropped(Guest guest) {
         awaitingCode.remove(guest);
         awaitingRoom.remove(guest);
-        Job job = careful.peek();
-        if (job != null && job.guest == guest && !jobs.contains(job)) {
-            announce();
+        Job job = suspects.announced(guest.attachment);
+        if (job != null && !jobs.contains(job)) {
+            suspects.end(job);
         }
     }
 
@@ -282,6 +311,7 @@ final class Scheduler implements Job.Listener {
         if (turn.input().kind() == Input.Kind.TIMER && !TurnWindow.isHeavy(weight)) {
             due.fired(guest, weight);
         }
+        reruns.ended(guest, turn.input());
         if (!guest.dropped) {
             host.send(turn);
         }
@@ -290,7 +320,13 @@ final class Scheduler implements Job.Listener {
     @Override
     public void finished(Job job, boolean outboxFull) {
         Guest guest = job.guest;
+        if (outboxFull && suspects.announced(guest.attachment) != null) {
+            abandon(guest);
+        }
         end(job);
+        if (!guest.dropped) {
+            host.rested(guest);
+        }
         if (!job.steps.isEmpty() && !guest.dropped) {
             guest.putBack(job.steps);
         }
@@ -304,6 +340,12 @@ final class Scheduler implements Job.Listener {
 
     @Override
     public void awaitsHosts(Job job, Collection<HostFilter> filters, boolean intact) {
+        Input input = job.steps.first().input();
+        if (!reruns.add(job.guest, input, filters)) {
+            failed(job, input, "its runs asked for over " + Limits.HOST_FILTERS + " different lists of hosts");
+            return;
+        }
+        abandon(job.guest);
         end(job);
         workshop.fleet().fetch(filters, () -> {
             if (intact) {
@@ -316,6 +358,12 @@ final class Scheduler implements Job.Listener {
         });
     }
 
+    private void abandon(Guest guest) {
+        if (!guest.dropped) {
+            host.send(new HostFrame.Abandoned(guest.attachment));
+        }
+    }
+
     void backlogChanged(Guest guest) {
         if (awaitingRoom.remove(guest)) {
             guest.busy = false;
@@ -325,8 +373,13 @@ final class Scheduler implements Job.Listener {
 
     @Override
     public void failed(Job job, Input input, String error) {
+        fail(job, new HostFrame.Failed(job.guest.attachment, input, error, false));
+    }
+
+    private void fail(Job job, HostFrame.Failed failure) {
+        reruns.ended(job.guest, failure.input());
         if (!job.guest.dropped) {
-            host.send(new HostFrame.Failed(job.guest.attachment, input, error));
+            host.send(failure);
             host.drop(job.guest);
         }
         end(job);
@@ -334,25 +387,42 @@ final class Scheduler implements Job.Listener {
 
     private void end(Job job) {
         jobs.remove(job);
-        if (careful.peek() == job) {
-            careful.remove();
-            announce();
+        suspects.end(job);
+    }
+
+    /** Fails the turn that runs on that thread for good. Gives its attachment, or 0 if there is none to blame. */
+    long blame(Thread thread, String error) {
+        for (Job job : jobs.copy()) {
+            Step step = job.runningOn(thread);
+            if (step != null && !job.guest.dropped) {
+                fail(job, new HostFrame.Failed(job.guest.attachment, step.input(), error, true));
+                return job.guest.attachment;
+            }
         }
+        return 0;
     }
 
     /** Fails the turns of handlers that hang, and interrupts them. */
     void checkHandlers() {
         // With newer code, or at a later time, a handler may do without the full outbox.
-        for (int i = 0; i < RERUNS_PER_CHECK && !awaitingRoom.isEmpty(); i++) {
-            backlogChanged(awaitingRoom.getFirst());
-        }
+        boolean suspectsToo = ++checks % CHECKS_PER_SUSPECT_RERUN == 0;
+        awaitingRoom.stream()
+                .filter(guest -> suspectsToo || !guest.careful())
+                .limit(RERUNS_PER_CHECK)
+                .toList()
+                .forEach(this::backlogChanged);
         long now = workshop.env().nanos();
         for (Job job : jobs.copy()) {
-            Step step = job.hung(now, handlerNanos);
+            Step running = job.running();
+            if (running != null) {
+                reruns.running(job.guest, running.input());
+            }
+            Step step = job.hung(now, handlerNanos, handlers);
             if (step != null) {
                 failed(job, step.input(), "the handler ran for over " + handlerNanos / 1_000_000 + " ms");
                 job.interrupt();
             }
         }
+        reruns.renew();
     }
 }

@@ -70,9 +70,18 @@ public sealed interface DepotFrame extends Frame {
         }
     }
 
-    /** The announced turn may run. {@code careful} says whether the next must be announced too. */
+    /** The announced turn may run. {@code caution} is for the next. */
     @Tag(87)
-    record Go(long attachment, boolean careful) implements DepotFrame {
+    record Go(long attachment, Caution caution) implements DepotFrame {
+        @Override
+        public long orderKey() {
+            return attachment;
+        }
+    }
+
+    /** That many turns have committed, and the agent is not leaving yet. So it may run on behind a hop among them. */
+    @Tag(103)
+    record HopWaits(long attachment, long turns) implements DepotFrame {
         @Override
         public long orderKey() {
             return attachment;

@@ -2,6 +2,7 @@ package dev.hopmail.core.uplink;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Frame;
 import java.util.List;
@@ -15,9 +16,10 @@ public sealed interface HostFrame extends Frame {
      * A sign of life, to every member, with the host's clock, the version of its map and its certificate's end.
      *
      * @param timersHeldMicros how late its timers are while it holds them back, and otherwise 0
+     * @param boot drawn at each start, which tells two processes of one name apart
      */
     @Tag(70)
-    record Beat(long micros, long version, long certificateExpiry, long timersHeldMicros)
+    record Beat(long micros, long version, long certificateExpiry, long timersHeldMicros, long boot)
             implements HostFrame, Control {
         public static final long INTERVAL_NANOS = 400_000_000;
     }
@@ -64,13 +66,17 @@ public sealed interface HostFrame extends Frame {
 
         /** The failure that stands in for it if it breaks a limit. */
         public Failed refused(IllegalArgumentException breach) {
-            return new Failed(attachment, input, "its depot refused the turn: " + breach.getMessage());
+            return new Failed(attachment, input, "its depot refused the turn: " + breach.getMessage(), false);
         }
     }
 
-    /** A handler threw or hung. The host has dropped its copy. */
+    /** A handler threw, hung or, if {@code fatal}, is ending its host. The host has dropped its copy. */
     @Tag(73)
-    record Failed(long attachment, Input input, String error) implements HostFrame {
+    record Failed(
+            long attachment,
+            Input input,
+            String error,
+            @Since(4) boolean fatal) implements HostFrame {
         @Override
         public long orderKey() {
             return attachment;
@@ -137,6 +143,19 @@ public sealed interface HostFrame extends Frame {
             return attachment;
         }
     }
+
+    /** A turn was given up through no fault of its agent, and will run again. */
+    @Tag(101)
+    record Abandoned(long attachment) implements HostFrame {
+        @Override
+        public long orderKey() {
+            return attachment;
+        }
+    }
+
+    /** A working copy does not fit in the host's heap, and has not been loaded. */
+    @Tag(102)
+    record NoRoom(long attachment) implements HostFrame, Control {}
 
     /** A piece of a working copy has come, and was not the last. The next may follow at once. */
     @Tag(77)

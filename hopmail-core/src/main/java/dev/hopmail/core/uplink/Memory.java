@@ -140,6 +140,11 @@ public final class Memory implements MemorySizes {
         }
     }
 
+    /** About how many values and timers it has. */
+    public int items() {
+        return otherValues.size() + timerCount;
+    }
+
     /** Brings its fields into the cache. The result means nothing. */
     public long peekHeader() {
         return bytes + (latest == null ? 0 : 1);

@@ -1,6 +1,9 @@
 package dev.hopmail.core.uplink;
 
 import dev.hopmail.api.Arrival;
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.In;
+import dev.hopmail.core.codec.Slice;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param effects how many it has ever recorded
  * @param goal where its effects on local connectors are bound, unless they name a host
  * @param hopAsked it has asked to hop to that host, and has not arrived
- * @param careful it may have killed hosts, so each turn must be announced and run alone
  */
 public record WorkingCopy(
         String name,
@@ -21,6 +23,16 @@ public record WorkingCopy(
         long effects,
         int unfinishedEffects,
         boolean retiring,
-        boolean careful,
+        Caution caution,
         String goal,
-        boolean hopAsked) {}
+        boolean hopAsked) {
+    /** How an encoded copy begins. */
+    public record Head(String name, String type, long incarnation, long turns, int values) {}
+
+    /** How many values an encoded copy has, without decoding them. */
+    public static int valueCount(Slice encoded) {
+        return Codec.of(Head.class)
+                .read(new In(encoded.array(), encoded.from(), encoded.length()))
+                .values();
+    }
+}

@@ -28,6 +28,7 @@ public final class HandlerPool implements Handlers, AutoCloseable {
     private final NodeLoop loop;
     private final LongSupplier bundle;
     private final Reputation reputation = new Reputation();
+    private final CoreWaits coreWaits = new CoreWaits();
     // Touched on the loop's thread only.
     private final ArrayDeque<Runnable> staged = new ArrayDeque<>();
     private boolean inJob;
@@ -37,6 +38,7 @@ public final class HandlerPool implements Handlers, AutoCloseable {
     private int dearInARow;
     private boolean watching;
     private long loopBundle;
+    private @Nullable Thread loopThread;
 
     // Guarded by this pool. Each worker is draining, idle, or else stuck in one job.
     private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
@@ -74,6 +76,10 @@ public final class HandlerPool implements Handlers, AutoCloseable {
         if (worthAWorker || !reputation.good(lastEnd) || loopBundle != bundle.getAsLong()) {
             return false;
         }
+        if (!Thread.currentThread().equals(loopThread)) {
+            loopThread = Thread.currentThread();
+            coreWaits.enrol();
+        }
         inJob = true;
         boolean relieved = true;
         try {
@@ -91,6 +97,16 @@ public final class HandlerPool implements Handlers, AutoCloseable {
         dearInARow = end - lastEnd > DEAR_NANOS ? dearInARow + 1 : 0;
         lastEnd = end;
         return true;
+    }
+
+    @Override
+    public long nanosWithoutCore(Thread thread) {
+        return coreWaits.nanos(thread);
+    }
+
+    @Override
+    public long heapBytes() {
+        return Runtime.getRuntime().maxMemory();
     }
 
     private void noticeHandover() {
@@ -125,6 +141,7 @@ public final class HandlerPool implements Handlers, AutoCloseable {
             synchronized (this) {
                 idle.forEach(worker -> LockSupport.unpark(worker.thread));
             }
+            loopThread = null;
             loop.renewThread();
         }
     }
@@ -249,6 +266,7 @@ public final class HandlerPool implements Handlers, AutoCloseable {
             try {
                 startOne();
                 startOne();
+                coreWaits.enrol();
                 do {
                     for (Runnable job = next(this); job != null; job = next(this)) {
                         job.run();

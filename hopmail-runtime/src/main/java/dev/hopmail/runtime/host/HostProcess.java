@@ -84,6 +84,11 @@ public final class HostProcess implements AutoCloseable {
         var _ = host.describe(profile);
     }
 
+    /** As {@link Host#blameForExit}. */
+    public CompletableFuture<Boolean> blameForExit(Thread thread) {
+        return host.blameForExit(thread);
+    }
+
     /** How many agents it runs now. */
     public int agents() {
         return host.agents();

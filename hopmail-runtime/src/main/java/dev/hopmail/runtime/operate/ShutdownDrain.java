@@ -8,9 +8,12 @@ import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +24,8 @@ public final class ShutdownDrain {
     private static final Duration POLL = Duration.ofMillis(50);
     /** Stopping without a drain only delays agents, so an absent roster is not waited for long. */
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final long BLAME_SECONDS = 5;
 
     private final Network network;
     private final List<String> seeds;
@@ -66,21 +71,37 @@ public final class ShutdownDrain {
         return caller.call(new SupervisorRequest.Stopping(stopping), timeout).whenComplete((_, _) -> loop.close());
     }
 
-    /** Drains when a signal stops the process. */
-    public void onSignal(Duration timeout) {
-        Runtime.getRuntime()
-                .addShutdownHook(new Thread(
-                        () -> {
-                            // A drain would hand a handler that calls System.exit to the next host, and so on through
-                            // the fleet. Its
-                            // depot counts a sudden end against it.
-                            if (signalled()) {
-                                drain(timeout);
-                            } else {
-                                Halt.because(new IllegalStateException("code on this host called System.exit"));
-                            }
-                        },
-                        "drain"));
+    /**
+     * Drains when a signal stops the process, unless the timeout is zero.
+     *
+     * @param blame has the agent whose handler runs on that thread paused, and says whether there was one
+     */
+    public void onShutdown(Duration timeout, Function<Thread, CompletableFuture<Boolean>> blame) {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(timeout, blame), "drain"));
+    }
+
+    private void shutDown(Duration timeout, Function<Thread, CompletableFuture<Boolean>> blame) {
+        if (signalled()) {
+            if (timeout.isPositive()) {
+                drain(timeout);
+            }
+            return;
+        }
+        List<CompletableFuture<Boolean>> reports = Thread.getAllStackTraces().entrySet().stream()
+                .filter(each -> Arrays.stream(each.getValue()).anyMatch(ShutdownDrain::isExit))
+                .map(each -> blame.apply(each.getKey()).completeOnTimeout(true, BLAME_SECONDS, TimeUnit.SECONDS))
+                .toList();
+        boolean byHandler = reports.stream().map(CompletableFuture::join).reduce(false, Boolean::logicalOr);
+        // A drain would hand an agent that was not found to the next host, and so on through the fleet. Its depot
+        // counts a sudden end against it.
+        if (byHandler || timeout.isPositive()) {
+            Halt.because(new IllegalStateException("code on this host called System.exit"));
+        }
+    }
+
+    private static boolean isExit(StackTraceElement call) {
+        return call.getClassName().equals(Runtime.class.getName())
+                && call.getMethodName().equals("exit");
     }
 
     private static boolean signalled() {

@@ -23,6 +23,8 @@ public final class SimHost {
     private final Software software;
     private final SimMachine machine;
     private boolean blockingAllowed;
+    private int coreSharers = 1;
+    private long heapBytes = Long.MAX_VALUE;
     private @Nullable Host host;
     private @Nullable CompletableFuture<Void> described;
 
@@ -48,6 +50,32 @@ public final class SimHost {
     /** Runs handlers as {@link Fiber}s, which is slower but lets them sleep. */
     public void allowBlocking(boolean allowed) {
         blockingAllowed = allowed;
+    }
+
+    /** Its handlers have a core for one part of the time in so many. */
+    public void shareCores(int sharers) {
+        coreSharers = sharers;
+    }
+
+    /** From now on it refuses agents that would not fit in that heap. */
+    public void limitHeap(long bytes) {
+        heapBytes = bytes;
+    }
+
+    /** What a real host does when the handler on this thread calls {@code System.exit}. */
+    public void exit() {
+        var _ = Objects.requireNonNull(host)
+                .blameForExit(Thread.currentThread())
+                .thenRun(machine::kill);
+        Fiber.sleep(3_600 * World.SECOND);
+    }
+
+    /** Starts another process under its name, on another machine. */
+    public SimHost duplicate() {
+        SimHost second =
+                new SimHost(cluster, Objects.requireNonNull(cluster.founding().host(machine.name())), software);
+        second.start();
+        return second;
     }
 
     void start() {
@@ -87,6 +115,16 @@ public final class SimHost {
                 task.run();
             }
             return here;
+        }
+
+        @Override
+        public long nanosWithoutCore(Thread thread) {
+            return world.now() - world.now() / coreSharers;
+        }
+
+        @Override
+        public long heapBytes() {
+            return heapBytes;
         }
     }
 

@@ -17,8 +17,10 @@ import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.Test;
 /** Who belongs to the cluster, and what each may do there. */
 class MembershipScenariosTest {
     private final Rig rig = new Rig();
+    private final Map<String, Long> boots = new HashMap<>();
 
     @Test
     void addedServersTakeTheirSharesWhileMailFlows() {
@@ -104,6 +107,13 @@ class MembershipScenariosTest {
 
     @Test
     void aHostCommitsTurnsOnlyForTheAgentsSeatedOnIt() {
+        rig.network.tap((from, _, frame, _) -> {
+            if (frame instanceof HostFrame.Beat beat) {
+                boots.put(from.name(), beat.boot());
+            }
+            return true;
+        });
+        rig.runSeconds(1);
         rig.create("a", "host-1");
         List<Frame> turns = new ArrayList<>();
         Runnable mend = rig.drop(frame -> frame instanceof HostFrame.Turned && turns.add(frame));
@@ -119,6 +129,7 @@ class MembershipScenariosTest {
         assertThat(rig.diary("a")).containsExactly("trip");
     }
 
+    /** As that host's own process, since another would not be heard at all. */
     private void sendAs(String host, Frame frame) {
         int depot = rig.depotOf(host);
         ClusterMap.Server leader =
@@ -131,7 +142,7 @@ class MembershipScenariosTest {
             @Override
             public void start() {
                 Link link = thread.connect(leader.name(), leader.address(), depot);
-                link.send(new HostFrame.Beat(thread.micros(), 1, thread.certificateExpiry(), 0));
+                link.send(new HostFrame.Beat(thread.micros(), 1, thread.certificateExpiry(), 0, boots.get(host)));
                 link.send(frame);
             }
 

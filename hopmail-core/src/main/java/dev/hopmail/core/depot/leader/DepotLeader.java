@@ -351,6 +351,19 @@ public final class DepotLeader implements DepotEvents {
                     context.propose(new DepotRecord.Attach(agent.name, agent.incarnation, attachment, false));
                 }
             }
+            case HostFrame.Abandoned(long attachment) -> {
+                Resident agent = hosts.seatedAt(session, attachment);
+                if (agent != null) {
+                    AgentSession.of(agent).hopDelay.abandoned(context.env().nanos());
+                    stopAnnounced(agent);
+                }
+            }
+            case HostFrame.NoRoom(long attachment) -> {
+                Resident agent = hosts.seatedAt(session, attachment);
+                if (agent != null) {
+                    rescue.refused(agent);
+                }
+            }
             case HostFrame.TookPiece(long attachment) -> hosts.tookPiece(session, attachment);
             case HostFrame.Starting starting -> {
                 if (hosts.seatedAt(session, starting.attachment()) != null) {
@@ -382,9 +395,18 @@ public final class DepotLeader implements DepotEvents {
         } else if (heldTurns.admit(agent, turn)) {
             earlyDelivery.propose(agent, turn);
             departures.turnProposed(agent, turn);
+        } else {
+            stopAnnounced(agent);
         }
         if (session.ready) {
             admission.turnReceived(session, turn.weight());
+        }
+    }
+
+    /** Or the host's next death would count against a turn that is not running. */
+    private void stopAnnounced(Resident agent) {
+        if (agent.health.starting() != null) {
+            context.propose(new DepotRecord.Stop(agent.attachment));
         }
     }
 
@@ -467,6 +489,8 @@ public final class DepotLeader implements DepotEvents {
     private DepotStatus status(Census.Alerts ofAgents) {
         List<DepotStatus.Alert> heldBack = new ArrayList<>();
         admission.addAlerts(heldBack);
+        rescue.addAlerts(heldBack);
+        uplinks.addAlerts(heldBack);
         outboxes.addAlerts(heldBack);
         return Census.status(context, state, hosts, distributions, rescue.returnsDue(), ofAgents, heldBack);
     }
@@ -588,7 +612,15 @@ public final class DepotLeader implements DepotEvents {
         AgentSession.of(agent).leaving = false;
         releases.review(agent);
         departures.review(agent);
+        letRunOn(agent);
         inquiries.review(agent);
+    }
+
+    /** A host runs nothing behind a turn that hops until it hears this. */
+    private static void letRunOn(Resident agent) {
+        if (!AgentSession.of(agent).leaving) {
+            HostSessions.tell(agent, new DepotFrame.HopWaits(agent.attachment, agent.turns));
+        }
     }
 
     @Override
@@ -607,6 +639,9 @@ public final class DepotLeader implements DepotEvents {
             mailroom.savedByTurn(agent, handed);
         }
         departures.review(agent);
+        if (!agent.wantedHost.isEmpty()) {
+            letRunOn(agent);
+        }
         inquiries.review(agent);
     }
 
@@ -639,7 +674,7 @@ public final class DepotLeader implements DepotEvents {
 
     @Override
     public void started(Resident agent) {
-        HostSessions.tell(agent, new DepotFrame.Go(agent.attachment, agent.health.careful()));
+        HostSessions.tell(agent, new DepotFrame.Go(agent.attachment, agent.health.caution()));
     }
 
     @Override

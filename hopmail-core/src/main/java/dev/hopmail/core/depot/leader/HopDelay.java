@@ -23,7 +23,11 @@ public final class HopDelay {
     private static final long STARVED_MICROS = 1_000_000;
     private static final long OVERDUE_NANOS = 10_000_000_000L;
 
+    private long incarnation = -1;
     private long loadedNanos;
+    /** When it was loaded or, if later, when a turn was abandoned and had to begin again. */
+    private long begunNanos;
+
     private long mailFrom;
     private long mailThrough;
     private long effectsThrough;
@@ -36,9 +40,14 @@ public final class HopDelay {
     private @Nullable Long wakeNanos;
     private boolean overdue;
 
-    /** Its host has just been sent it. */
+    /** Its host has just been sent it. A reload does not release a hop that is waiting. */
     public void count(Resident agent, long now) {
+        if (ownHopWaits(agent)) {
+            return;
+        }
+        incarnation = agent.incarnation;
         loadedNanos = now;
+        begunNanos = now;
         mailFrom = agent.mailbox().taken();
         mailThrough = mailFrom + agent.mailbox().size();
         effectsThrough = agent.effects.recorded();
@@ -49,6 +58,15 @@ public final class HopDelay {
         askedBy = null;
     }
 
+    private boolean ownHopWaits(Resident agent) {
+        return incarnation == agent.incarnation && askedBy != null && !agent.wantedHost.isEmpty();
+    }
+
+    /** A turn was abandoned through no fault of its own, and gets a handler's whole time again. */
+    public void abandoned(long now) {
+        begunNanos = now;
+    }
+
     /** A turn that asks for a hop has itself made headway with the mail or the timers, unless it is the arrival. */
     public void asked(Input.Kind by) {
         askedBy = askedBy == Input.Kind.ARRIVAL ? askedBy : by;
@@ -56,7 +74,7 @@ public final class HopDelay {
 
     /** {@code handlerNanos} is how long one handler may run. */
     public boolean holdBack(Resident agent, long now, long handlerNanos) {
-        if (!AgentSession.of(agent).loaded) {
+        if (!AgentSession.of(agent).loaded && !reloading(agent)) {
             return false;
         }
         boolean patient = now - loadedNanos < PATIENCE_NANOS;
@@ -73,7 +91,7 @@ public final class HopDelay {
             return true;
         }
         // By then a handler has finished or failed, so whatever is left waits for something else.
-        if (askedBy == null || now - loadedNanos > handlerNanos + 2 * PATIENCE_NANOS) {
+        if (askedBy == null || now - begunNanos > handlerNanos + 2 * PATIENCE_NANOS) {
             return false;
         }
         boolean mailStarved =
@@ -84,6 +102,11 @@ public final class HopDelay {
                 && firstTimer.equals(agent.memory().timer(firstTimer.name()))
                 && wasDue(agent, firstTimer, askedBy == Input.Kind.ARRIVAL ? 0 : STARVED_MICROS);
         return (mailStarved || timerStarved) && agent.outbox().queues().stream().noneMatch(ReceiverQueue::backlogged);
+    }
+
+    private boolean reloading(Resident agent) {
+        HostSession host = AgentSession.of(agent).host;
+        return ownHopWaits(agent) && agent.attachment != 0 && host != null && host.inSession();
     }
 
     /** Whether the timer had been due for that long when the agent arrived, by its host's clock. */
@@ -102,7 +125,7 @@ public final class HopDelay {
         overdue = now - heldNanos > OVERDUE_NANOS;
         OptionalLong next = LongStream.of(
                         loadedNanos + PATIENCE_NANOS,
-                        loadedNanos + handlerNanos + 2 * PATIENCE_NANOS,
+                        begunNanos + handlerNanos + 2 * PATIENCE_NANOS,
                         heldNanos + OVERDUE_NANOS)
                 .map(time -> time - now + 1)
                 .filter(nanos -> nanos > 0)

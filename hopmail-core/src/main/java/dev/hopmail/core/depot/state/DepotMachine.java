@@ -58,6 +58,7 @@ public final class DepotMachine {
             case DepotRecord.Accept accept -> mail.accept(accept.envelope());
             case DepotRecord.Fail fail -> turns.fail(fail.failure());
             case DepotRecord.Start start -> turns.start(start.starting());
+            case DepotRecord.Stop stop -> turns.stop(stop);
             case DepotRecord.Detach detach -> turns.detach(detach);
             case DepotRecord.Attach attach -> turns.attach(attach);
             case DepotRecord.Depart depart -> hops.depart(depart);

@@ -99,6 +99,10 @@ public sealed interface DepotRecord {
     @Tag(50)
     record CloseAttempts(String agent, long effect, String host, boolean acted) implements DepotRecord {}
 
+    /** The announced turn has stopped, and did not commit. */
+    @Tag(33)
+    record Stop(long attachment) implements DepotRecord {}
+
     /** Fences a copy and starts no other. */
     @Tag(24)
     record Detach(long attachment) implements DepotRecord {}

@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.codec.Since;
+import dev.hopmail.core.uplink.Caution;
 import dev.hopmail.core.uplink.Input;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param losses hosts that died under it since it last made headway
  * @param starting the announced turn that is running now
  * @param strikes hosts that died during such a turn
+ * @param suspicion what has to pass for that headway
  */
 public record Health(
         String paused,
@@ -18,8 +21,9 @@ public record Health(
         @Nullable Input failed,
         int losses,
         @Nullable Input starting,
-        int strikes) {
-    static final Health FINE = new Health("", 0, null, 0, null, 0);
+        int strikes,
+        @Since(4) @Nullable Suspicion suspicion) {
+    static final Health FINE = new Health("", 0, null, 0, null, 0, null);
 
     private static final String ORDER = "paused by ";
     private static final int MAX_ATTEMPTS = 3;
@@ -51,13 +55,23 @@ public record Health(
         return losses >= SUSPECT_LOSSES;
     }
 
+    /** One that the next death would pause runs alone. */
+    public Caution caution() {
+        return !careful() ? Caution.NONE : strikes == 0 ? Caution.ANNOUNCED : Caution.ALONE;
+    }
+
+    Health suspecting(@Nullable Suspicion inputs) {
+        return new Health(paused, attempts, failed, losses, starting, strikes, inputs);
+    }
+
     /** {@code headway} means that whatever might have killed a host has now been handled. */
     Health afterTurn(Input input, boolean headway) {
         boolean cured = failed == null || input.equals(failed);
         if (cured && headway) {
             return FINE;
         }
-        return new Health(paused, cured ? 0 : attempts, cured ? null : failed, losses, null, cured ? 0 : strikes);
+        return new Health(
+                paused, cured ? 0 : attempts, cured ? null : failed, losses, null, cured ? 0 : strikes, suspicion);
     }
 
     Health afterFailure(Input input, String error) {
@@ -65,34 +79,41 @@ public record Health(
         int count = attempts + 1;
         String why =
                 count < MAX_ATTEMPTS ? "" : "failed " + count + " times, last on " + input.describe() + ": " + error;
-        return new Health(why, count, input, losses, null, strikes);
+        return new Health(why, count, input, losses, null, strikes, suspicion);
     }
 
-    Health afterStarting(Input input) {
-        return new Health(paused, attempts, failed, losses, input, strikes);
+    /** Another attempt would end another host. */
+    Health afterEndingHost(Input input, String error) {
+        String why = "ended its host while it handled " + input.describe() + ": " + error;
+        return new Health(why, attempts + 1, input, losses, null, strikes, suspicion);
+    }
+
+    /** Null when the announced turn no longer runs. */
+    Health afterStarting(@Nullable Input input) {
+        return new Health(paused, attempts, failed, losses, input, strikes, suspicion);
     }
 
     Health afterHostLoss() {
         if (starting == null) {
-            return new Health(paused, attempts, failed, losses + 1, null, strikes);
+            return new Health(paused, attempts, failed, losses + 1, null, strikes, suspicion);
         }
         String why = strikes + 1 < MAX_STRIKES
                 ? paused
                 : "its host died " + (strikes + 1) + " times while it handled " + starting.describe();
-        return new Health(why, attempts, starting, losses + 1, null, strikes + 1);
+        return new Health(why, attempts, starting, losses + 1, null, strikes + 1, suspicion);
     }
 
     Health pausedBy(String operator) {
-        return isPaused() ? this : new Health(ORDER + operator, attempts, failed, losses, null, strikes);
+        return isPaused() ? this : new Health(ORDER + operator, attempts, failed, losses, null, strikes, suspicion);
     }
 
     /** A suspected killer stays suspected, so that resuming it risks as few hosts as possible. */
     Health resumed() {
-        return new Health("", 0, null, losses, null, 0);
+        return new Health("", 0, null, losses, null, 0, suspicion);
     }
 
     /** As {@link #resumed}, but {@code failed} stays until its turn has passed, which is how a retry knows. */
     Health retried() {
-        return new Health("", 0, failed, losses, null, 0);
+        return new Health("", 0, failed, losses, null, 0, suspicion);
     }
 }

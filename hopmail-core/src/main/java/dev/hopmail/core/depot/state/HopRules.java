@@ -38,6 +38,9 @@ final class HopRules {
             rules.events.stayed(agent);
             return;
         }
+        if (proposed.cause() == Arrival.Cause.RECOVERED) {
+            BlameRules.hostLost(rules, agent);
+        }
         rules.detach(agent);
         rules.events.unseating(agent);
         String from = agent.host;
@@ -89,9 +92,6 @@ final class HopRules {
         // An agent must hear of its creation, wherever it first runs.
         if (agent.arrival == null || agent.arrival.cause() != Arrival.Cause.CREATED) {
             agent.arrival = new Arrival(depart.cause(), agent.host);
-        }
-        if (depart.cause() == Arrival.Cause.RECOVERED) {
-            agent.health = agent.health.afterHostLoss();
         }
         agent.incarnation++;
         agent.host = depart.host().intern();

@@ -261,7 +261,7 @@ public final class Resident extends AgentHeader {
                 effects.recorded(),
                 unfinishedEffects(),
                 mailbox().closed(),
-                health.careful(),
+                health.caution(),
                 Binding.goal(this),
                 hopRequest != null);
     }

@@ -67,6 +67,9 @@ public final class Rules {
     /** Fences whatever copy a host has. */
     void detach(Resident agent) {
         if (agent.attachment != 0) {
+            if (format >= 4) {
+                BlameRules.turnStopped(state, agent);
+            }
             events.detaching(agent);
             state.detach(agent);
         }

@@ -83,7 +83,7 @@ final class TurnRules {
         }
         boolean ailing = !agent.health.fine();
         if (ailing) {
-            recover(agent, turn.input());
+            BlameRules.turnPassed(rules, agent, turn.input());
         }
         if (retried != null) {
             retried.after(agent);
@@ -160,14 +160,6 @@ final class TurnRules {
             }
         }
         return NO_NOTE;
-    }
-
-    /** A turn has passed, of an agent that has failed or lost a host. */
-    private static void recover(Resident agent, Input input) {
-        boolean idle = agent.mailbox().size() == 0
-                && (input.kind() == Input.Kind.TIMER || agent.memory().timerCount() == 0);
-        agent.health = agent.health.afterTurn(input, input.kind() == Input.Kind.ENTRY || idle);
-        forgetFailureIfGone(agent);
     }
 
     /** Gives the turn's reply so far. */
@@ -269,14 +261,6 @@ final class TurnRules {
                 && agent.lanes().judge(sender, turn.seq, turn.prev, turn.vouched) == Lanes.Verdict.NEXT;
     }
 
-    /** A timer that failed may since have been cancelled by another turn. */
-    private static void forgetFailureIfGone(Resident agent) {
-        Input failed = agent.health.failed();
-        if (failed != null && !agent.has(failed)) {
-            agent.health = agent.health.resumed();
-        }
-    }
-
     private void send(Resident sender, Name to, EncodedContent content, @Nullable Spawn spawn) {
         long seq = sender.outbox().issue(rules.micros);
         Resident receiver = spawn == null ? state.agent(to) : null;
@@ -302,7 +286,9 @@ final class TurnRules {
         Resident agent = state.attached(failure.attachment());
         if (agent != null) {
             state.edit(agent);
-            agent.health = agent.health.afterFailure(failure.input(), failure.error());
+            agent.health = failure.fatal()
+                    ? agent.health.afterEndingHost(failure.input(), failure.error())
+                    : agent.health.afterFailure(failure.input(), failure.error());
             state.recount(agent);
             rules.detach(agent);
             rules.events.failed(agent);
@@ -326,11 +312,19 @@ final class TurnRules {
         }
     }
 
+    void stop(DepotRecord.Stop stop) {
+        Resident agent = state.attached(stop.attachment());
+        if (agent != null) {
+            state.edit(agent);
+            BlameRules.turnStopped(state, agent);
+        }
+    }
+
     void attach(DepotRecord.Attach attach) {
         Resident agent = state.edit(attach.agent(), attach.incarnation());
         if (agent != null && agent.attachment == attach.replaces()) {
             if (attach.hostLost()) {
-                agent.health = agent.health.afterHostLoss();
+                BlameRules.hostLost(rules, agent);
                 state.recount(agent);
             }
             rules.reattach(agent);

@@ -97,7 +97,7 @@ final class Destinations {
     }
 
     /** The less busy of two fit hosts of the fleet. One whose depot is behind is the last resort. */
-    private ClusterMap.@Nullable Host anywhere(Resident agent) {
+    ClusterMap.@Nullable Host anywhere(Resident agent) {
         List<ClusterMap.Host> fleet = context.topology().map().hosts();
         ClusterMap.Host first = null;
         ClusterMap.Host lastResort = null;

@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.leader.hop;
 
 import dev.hopmail.api.Arrival;
 import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSession;
@@ -38,6 +39,7 @@ public final class Rescue {
     private final Evacuation drains;
     private final Evacuation diversions;
     private final Returns returns;
+    private final Crowding crowding;
     private final Outage outage = new Outage();
     private List<String> hostsDown = List.of();
     private long ticks;
@@ -63,6 +65,16 @@ public final class Rescue {
                 (agent, session) -> session.missing && justHopped(agent) && needsHelp(agent),
                 this::move);
         returns = new Returns(context, departures, destinations);
+        crowding = new Crowding(context, departures, destinations);
+    }
+
+    /** Its host has no room for it. */
+    public void refused(Resident agent) {
+        crowding.refused(agent);
+    }
+
+    public void addAlerts(List<DepotStatus.Alert> alerts) {
+        crowding.addAlerts(alerts);
     }
 
     public void seated(Resident agent) {
@@ -130,6 +142,7 @@ public final class Rescue {
         diversions.tick(missing);
         drains.tick(draining);
         returns.tick();
+        crowding.tick();
     }
 
     private void noteDrain(HostSession session) {

@@ -24,7 +24,8 @@ public final class HostFrameGuard {
             case HostFrame.Starting starting -> possible(starting.input()) ? frame : null;
             case HostFrame.Failed failure ->
                 possible(failure.input())
-                        ? new HostFrame.Failed(failure.attachment(), failure.input(), clip(failure.error()))
+                        ? new HostFrame.Failed(
+                                failure.attachment(), failure.input(), clip(failure.error()), failure.fatal())
                         : null;
             case HostFrame.Performed attempt when !fits(attempt.value()) -> null;
             case HostFrame.Performed attempt ->

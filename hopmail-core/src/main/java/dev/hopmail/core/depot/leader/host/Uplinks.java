@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.host;
 
+import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.depot.state.DepotRecord;
@@ -10,6 +11,7 @@ import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,8 @@ public final class Uplinks {
     private static final int HEARD_TICKS = (int) (2 * HostFrame.Beat.INTERVAL_NANOS / GroupContext.TICK_NANOS);
     // Each answer wakes the host. It gives a link up after seven unanswered beats, so one answer may still be lost.
     private static final int BEATS_PER_ANSWER = 3;
+    // Several times the longest wait of a host that dials again.
+    private static final int RIVAL_TICKS = 300;
 
     /** One host's link, kept after it has closed. */
     public static final class Uplink {
@@ -37,11 +41,17 @@ public final class Uplinks {
 
         long timersHeldMicros;
 
+        private final long boot;
         private long beats;
+        /** When another process was last refused under its name. */
+        private long rivalTick = Integer.MIN_VALUE;
+        /** It has been heard since, so the other is not merely its successor. */
+        private boolean outlivedRival;
 
-        private Uplink(String host, Link link) {
+        private Uplink(String host, Link link, long boot) {
             this.host = host;
             this.link = link;
+            this.boot = boot;
         }
 
         /** Whether a follower should answer the beat just heard. */
@@ -70,19 +80,26 @@ public final class Uplinks {
         Uplink uplink = byHost.get(name);
         if (uplink == null || !uplink.link.equals(link)) {
             ClusterMap.Host host = context.topology().host(name);
-            if (host == null || host.depot() != context.group() || !(frame instanceof HostFrame.Beat)) {
+            if (host == null || host.depot() != context.group() || !(frame instanceof HostFrame.Beat first)) {
+                link.close();
+                return null;
+            }
+            if (uplink != null && uplink.boot != first.boot() && isHeard(uplink)) {
+                // Two processes that took the session from each other would fence every turn.
+                uplink.rivalTick = ticks;
                 link.close();
                 return null;
             }
             if (uplink != null) {
                 close(uplink);
             }
-            uplink = new Uplink(name, link);
+            uplink = new Uplink(name, link, first.boot());
             byHost.put(name, uplink);
         }
         uplink.heard();
         if (frame instanceof HostFrame.Beat beat) {
             uplink.beats++;
+            uplink.outlivedRival = ticks - uplink.rivalTick < RIVAL_TICKS;
             uplink.longestSilence = Math.max(0, uplink.longestSilence - 1);
             uplink.certificateExpiry = beat.certificateExpiry();
             uplink.timersHeldMicros = beat.timersHeldMicros();
@@ -160,8 +177,21 @@ public final class Uplinks {
     }
 
     public int heardLately() {
-        return (int) byHost.values().stream()
-                .filter(uplink -> uplink.open && uplink.silentTicks <= HEARD_TICKS)
-                .count();
+        return (int) byHost.values().stream().filter(Uplinks::isHeard).count();
+    }
+
+    private static boolean isHeard(Uplink uplink) {
+        return uplink.open && uplink.silentTicks <= HEARD_TICKS;
+    }
+
+    public void addAlerts(List<DepotStatus.Alert> alerts) {
+        for (Uplink uplink : byHost.values()) {
+            if (uplink.outlivedRival && isHeard(uplink)) {
+                alerts.add(new DepotStatus.Alert(
+                        "duplicate-host",
+                        uplink.host,
+                        "a second process runs under this name, and is refused while the first is heard; stop one"));
+            }
+        }
     }
 }

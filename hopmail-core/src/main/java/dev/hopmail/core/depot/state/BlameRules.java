@@ -1,0 +1,46 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.core.uplink.Input;
+
+/** Which deaths of hosts count against an agent, and what clears it. */
+final class BlameRules {
+    private BlameRules() {}
+
+    /** Before its copy is fenced, and before it is given a new arrival. */
+    static void hostLost(Rules rules, Resident agent) {
+        if (rules.format < 4) {
+            agent.health = agent.health.afterHostLoss();
+            return;
+        }
+        Suspicion suspicion = agent.attachment == 0 ? null : Suspicion.of(agent, rules.micros);
+        if (suspicion != null) {
+            agent.health = agent.health.afterHostLoss().suspecting(suspicion);
+        }
+    }
+
+    /** Its announced turn, if it has one, no longer runs. */
+    static void turnStopped(DepotState state, Resident agent) {
+        if (agent.health.starting() != null) {
+            agent.health = agent.health.afterStarting(null);
+            state.recount(agent);
+        }
+    }
+
+    /** A turn has passed, of an agent that has failed or lost a host. */
+    static void turnPassed(Rules rules, Resident agent, Input input) {
+        if (rules.format < 4) {
+            boolean idle = agent.mailbox().size() == 0
+                    && (input.kind() == Input.Kind.TIMER || agent.memory().timerCount() == 0);
+            agent.health = agent.health.afterTurn(input, input.kind() == Input.Kind.ENTRY || idle);
+        } else {
+            Suspicion before = agent.health.suspicion();
+            Suspicion left = before == null ? null : before.afterTurn(agent, input, rules.micros);
+            agent.health = agent.health.suspecting(left).afterTurn(input, left == null);
+        }
+        // A timer that failed may since have been cancelled by another turn.
+        Input failed = agent.health.failed();
+        if (failed != null && !agent.has(failed)) {
+            agent.health = agent.health.resumed();
+        }
+    }
+}

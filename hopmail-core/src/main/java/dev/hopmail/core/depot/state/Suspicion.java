@@ -1,0 +1,53 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Input;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The inputs that may have been running when an agent's host died, and have not passed since. Only their passing clears
+ * the agent, so that harmless mail does not cover for a deadly timer.
+ *
+ * @param micros when the host was lost
+ * @param entries how many from the head of the mailbox
+ * @param timers the names of those that were due
+ */
+public record Suspicion(long micros, int entries, List<String> timers) {
+    /** A host is sent no more than this ahead. */
+    private static final int MOST_ENTRIES = 256;
+
+    private static final int MOST_TIMERS = 64;
+    /** A timer that mail keeps putting off, or has cancelled, may never run. */
+    private static final long LAPSE_MICROS = 600_000_000;
+
+    /** Null if the agent had nothing to run. */
+    static @Nullable Suspicion of(Resident agent, long micros) {
+        Stream<String> due = agent.memory().timers().stream()
+                .filter(timer -> timer.dueMicros() <= micros)
+                .sorted(Comparator.comparingLong(Action.SetTimer::dueMicros))
+                .map(Action.SetTimer::name);
+        List<String> timers = due.limit(MOST_TIMERS).toList();
+        int entries = Math.min(agent.mailbox().size(), MOST_ENTRIES);
+        return entries == 0 && timers.isEmpty() && agent.arrival == null && agent.health.starting() == null
+                ? null
+                : new Suspicion(micros, entries, timers);
+    }
+
+    /** What is left once a turn on that input has committed. Null if nothing is. */
+    @Nullable
+    Suspicion afterTurn(Resident agent, Input input, long nowMicros) {
+        int entriesLeft = Math.min(
+                Math.max(0, entries - (input.kind() == Input.Kind.ENTRY ? 1 : 0)),
+                agent.mailbox().size());
+        List<String> timersLeft = input.kind() == Input.Kind.TIMER
+                ? timers.stream().filter(name -> !name.equals(input.key())).toList()
+                : timers;
+        boolean timersCleared = timersLeft.isEmpty() || nowMicros - micros > LAPSE_MICROS;
+        return entriesLeft == 0 && timersCleared && agent.arrival == null
+                ? null
+                : new Suspicion(micros, entriesLeft, timersLeft);
+    }
+}

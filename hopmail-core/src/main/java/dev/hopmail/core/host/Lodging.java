@@ -1,0 +1,163 @@
+package dev.hopmail.core.host;
+
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.codec.Slice;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.WorkingCopy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes guests of the working copies that a host is sent, if its heap has room for them. A large one is decoded apart,
+ * since that could keep the host's thread from its heartbeats until the host was declared down.
+ */
+final class Lodging {
+    private static final long HOST_BYTES = 8 << 20;
+    private static final int GUEST_BYTES = 600;
+    // A key's string, its value's header and their entry in a map.
+    private static final int ITEM_BYTES = 100;
+
+    /** A copy that is on its way, or has been refused and not yet evicted. */
+    private static final class Incoming {
+        /** Null once it is whole or refused. */
+        @Nullable
+        Out joined;
+
+        long reserved;
+        final List<DepotFrame> deferred = new ArrayList<>();
+    }
+
+    private final Executor hostThread;
+    private final Handlers handlers;
+    private final Consumer<HostFrame> depot;
+    private final BiConsumer<Guest, List<DepotFrame>> onLoaded;
+    private final Long2ObjectHashMap<Incoming> incoming = new Long2ObjectHashMap<>();
+    private long usedBytes;
+
+    /** {@code onLoaded} gets each guest, with the frames that came for it while it was decoded. */
+    Lodging(
+            Executor hostThread,
+            Handlers handlers,
+            Consumer<HostFrame> depot,
+            BiConsumer<Guest, List<DepotFrame>> onLoaded) {
+        this.hostThread = hostThread;
+        this.handlers = handlers;
+        this.depot = depot;
+        this.onLoaded = onLoaded;
+    }
+
+    void take(DepotFrame.Load load) {
+        long attachment = load.attachment();
+        Slice piece = load.piece();
+        if (piece.length() == load.wholeBytes()) {
+            if (fits(peakBytes(piece))) {
+                lodge(decode(attachment, piece), List.of());
+            } else {
+                depot.accept(new HostFrame.NoRoom(attachment));
+            }
+            return;
+        }
+        Incoming copy = incoming.get(attachment);
+        if (copy == null) {
+            copy = new Incoming();
+            incoming.put(attachment, copy);
+            copy.joined = reserve(attachment, copy, 2L * load.wholeBytes()) ? new Out(load.wholeBytes()) : null;
+        }
+        Out joined = copy.joined;
+        if (joined == null) {
+            return;
+        }
+        joined.writeRaw(piece.array(), piece.from(), piece.length());
+        if (joined.size() < load.wholeBytes()) {
+            depot.accept(new HostFrame.TookPiece(attachment));
+            return;
+        }
+        copy.joined = null;
+        Slice whole = Slice.of(joined.array());
+        if (reserve(attachment, copy, peakBytes(whole))) {
+            decodeApart(attachment, copy, whole);
+        }
+    }
+
+    private void decodeApart(long attachment, Incoming copy, Slice whole) {
+        // From here an eviction does not free it.
+        long reserved = copy.reserved;
+        copy.reserved = 0;
+        handlers.execute(() -> {
+            Guest guest = decode(attachment, whole);
+            hostThread.execute(() -> {
+                usedBytes -= reserved;
+                if (incoming.remove(attachment, copy)) {
+                    lodge(guest, copy.deferred);
+                }
+            });
+        });
+    }
+
+    private static Guest decode(long attachment, Slice whole) {
+        return new Guest(attachment, Codec.of(WorkingCopy.class).decode(whole, Codec.FORMAT));
+    }
+
+    /** While it is decoded, everything is there twice. */
+    private static long peakBytes(Slice whole) {
+        return GUEST_BYTES + 2 * (whole.length() + (long) ITEM_BYTES * WorkingCopy.valueCount(whole));
+    }
+
+    /** Replaces what is reserved for that copy, or refuses the copy. */
+    private boolean reserve(long attachment, Incoming copy, long bytes) {
+        usedBytes -= copy.reserved;
+        boolean fits = fits(bytes);
+        copy.reserved = fits ? bytes : 0;
+        usedBytes += copy.reserved;
+        if (!fits) {
+            depot.accept(new HostFrame.NoRoom(attachment));
+        }
+        return fits;
+    }
+
+    /** An eighth is left for mail, handlers and the collector. */
+    private boolean fits(long bytes) {
+        return usedBytes + bytes <= handlers.heapBytes() / 8 * 7 - HOST_BYTES;
+    }
+
+    private void lodge(Guest guest, List<DepotFrame> deferred) {
+        measure(guest);
+        onLoaded.accept(guest, deferred);
+    }
+
+    /** Only while it has no job. */
+    void measure(Guest guest) {
+        long bytes = GUEST_BYTES + guest.memory.bytes() + (long) ITEM_BYTES * guest.memory.items();
+        usedBytes += bytes - guest.heapBytes;
+        guest.heapBytes = bytes;
+    }
+
+    void left(Guest guest) {
+        usedBytes -= guest.heapBytes;
+        guest.heapBytes = 0;
+    }
+
+    /** Keeps a frame for an attachment that is not a guest yet, and says whether it did. */
+    boolean defers(long attachment, DepotFrame frame) {
+        Incoming copy = incoming.isEmpty() ? null : incoming.get(attachment);
+        return copy != null && copy.deferred.add(frame);
+    }
+
+    void evict(long attachment) {
+        Incoming copy = incoming.remove(attachment);
+        usedBytes -= copy == null ? 0 : copy.reserved;
+    }
+
+    /** A new session sends everything again. */
+    void evictAll() {
+        incoming.values().forEach(copy -> usedBytes -= copy.reserved);
+        incoming.clear();
+    }
+}

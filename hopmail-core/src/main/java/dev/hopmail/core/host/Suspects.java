@@ -1,0 +1,55 @@
+package dev.hopmail.core.host;
+
+import dev.hopmail.core.uplink.Caution;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The jobs of guests that may have killed hosts. Each is announced before it runs. They run side by side, except that one
+ * which the next death would pause runs alone among them, so that this death points at it.
+ */
+final class Suspects {
+    private final Consumer<Job> announce;
+    private final ArrayDeque<Job> waiting = new ArrayDeque<>();
+    // By attachment, until they end.
+    private final Map<Long, Job> announced = new LinkedHashMap<>();
+    // Whether what is announced is a job that runs alone.
+    private boolean alone;
+
+    Suspects(Consumer<Job> announce) {
+        this.announce = announce;
+    }
+
+    void add(Job job) {
+        waiting.add(job);
+        proceed();
+    }
+
+    @Nullable
+    Job announced(long attachment) {
+        return announced.get(attachment);
+    }
+
+    void end(Job job) {
+        if (!announced.isEmpty() && announced.remove(job.guest.attachment, job)) {
+            proceed();
+        }
+    }
+
+    private void proceed() {
+        for (Job job = waiting.peek(); job != null; job = waiting.peek()) {
+            if (!job.guest.dropped) {
+                if (!announced.isEmpty() && (alone || job.guest.caution == Caution.ALONE)) {
+                    return;
+                }
+                alone = job.guest.caution == Caution.ALONE;
+                announced.put(job.guest.attachment, job);
+                announce.accept(job);
+            }
+            waiting.remove();
+        }
+    }
+}

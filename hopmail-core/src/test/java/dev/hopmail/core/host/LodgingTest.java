@@ -1,0 +1,79 @@
+package dev.hopmail.core.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.core.codec.Slice;
+import dev.hopmail.core.parcel.Pieces;
+import dev.hopmail.core.uplink.Caution;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.Memory;
+import dev.hopmail.core.uplink.WorkingCopy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class LodgingTest {
+    private final List<Runnable> apart = new ArrayList<>();
+    private final List<HostFrame> sent = new ArrayList<>();
+    private final Map<Long, List<DepotFrame>> loaded = new HashMap<>();
+    private final Handlers handlers = new Handlers() {
+        @Override
+        public void execute(Runnable task) {
+            apart.add(task);
+        }
+
+        @Override
+        public long heapBytes() {
+            return 16 << 20;
+        }
+    };
+    private final Lodging lodging =
+            new Lodging(Runnable::run, handlers, sent::add, (guest, frames) -> loaded.put(guest.attachment, frames));
+
+    private void load(long attachment, int keys) {
+        Map<String, Slice> values = new HashMap<>();
+        for (int i = 0; i < keys; i++) {
+            values.put("meter-" + i, Slice.of(new byte[1]));
+        }
+        Memory.Parts memory = new Memory.Parts(values, List.of());
+        WorkingCopy copy = new WorkingCopy("a", "A", 1, 0, memory, null, 0, 0, false, Caution.NONE, "host", false);
+        Pieces pieces = new Pieces(WorkingCopy.class, copy, 0, 128 << 10);
+        for (int i = 0; i < pieces.count(); i++) {
+            lodging.take(new DepotFrame.Load(attachment, pieces.bytes(), pieces.slice(i)));
+        }
+    }
+
+    @Test
+    void aLargeCopyIsDecodedApartAndItsFramesWait() {
+        load(1, 20_000);
+        DepotFrame hold = new DepotFrame.HoldTimers(1, true);
+
+        assertThat(loaded).isEmpty();
+        assertThat(lodging.defers(1, hold)).isTrue();
+
+        apart.removeFirst().run();
+        assertThat(loaded).containsEntry(1L, List.of(hold));
+    }
+
+    @Test
+    void oneThatIsEvictedMeanwhileIsNoGuestAndTakesNoRoom() {
+        load(1, 20_000);
+        lodging.evict(1);
+        apart.removeFirst().run();
+        load(2, 20_000);
+        apart.removeFirst().run();
+
+        assertThat(loaded).containsOnlyKeys(2L);
+    }
+
+    @Test
+    void itsKeysCountTowardItsSize() {
+        load(1, 50_000);
+
+        assertThat(sent).containsOnlyOnce(new HostFrame.NoRoom(1));
+        assertThat(apart).isEmpty();
+    }
+}

@@ -1,0 +1,167 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.world.Fiber;
+import dev.hopmail.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A host's death counts against the input that caused it, and against no other. */
+class BlameTest {
+    private final Rig rig = new Rig(8, 4, Tuning.DEFAULT);
+    private final List<String> killed = new ArrayList<>();
+
+    private void kill(SimHost host) {
+        killed.add(host.machine().name());
+        host.machine().kill();
+        rig.world.after(World.SECOND, () -> rig.cluster.restart(host.machine()));
+    }
+
+    private boolean paused(String agent) {
+        return rig.inspect(agent).phase() == AgentInfo.Phase.PAUSED;
+    }
+
+    private void restartHost(int times) {
+        for (int i = 0; i < times; i++) {
+            rig.runSeconds(1.1);
+            kill(rig.cluster.host("host-1"));
+            rig.runSeconds(1.1);
+            rig.until(rig.cluster.host("host-1")::ready);
+        }
+        rig.runSeconds(1);
+    }
+
+    private void createToStay(String agent) {
+        rig.on("arrival", (turn, _) -> turn.stay());
+        rig.create(agent, "host-1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTimerThatKillsHostsIsPausedThoughMailKeepsComing(boolean mailPutsItOff) {
+        rig.allowBlocking();
+        rig.create("bad", "host-1");
+        rig.on("begin", (turn, _) -> turn.setTimer("report", Duration.ofMillis(10)));
+        rig.on("reading", (turn, _) -> {
+            if (mailPutsItOff) {
+                turn.setTimer("report", Duration.ofMillis(10));
+            }
+        });
+        rig.on("timer report", (_, host) -> {
+            Fiber.sleep(200 * World.MILLI);
+            kill(host);
+        });
+        rig.send("bad", "begin");
+
+        rig.until(() -> {
+            rig.send("bad", "reading");
+            return paused("bad") || killed.size() > 8;
+        });
+
+        assertThat(killed).hasSizeLessThanOrEqualTo(4);
+        assertThat(rig.inspect("bad").problem()).contains("the timer report");
+    }
+
+    @Test
+    void aHandlerThatCallsExitEndsOneHost() {
+        rig.allowBlocking();
+        List.of("good", "bad").forEach(agent -> rig.create(agent, "host-1"));
+        rig.on("quit", (_, host) -> {
+            killed.add(host.machine().name());
+            host.exit();
+        });
+        rig.send("bad", "quit");
+
+        rig.runSeconds(10);
+
+        assertThat(killed).containsExactly("host-1");
+        assertThat(rig.machine("host-1").up()).isFalse();
+        assertThat(rig.inspect("bad").problem()).contains("System.exit");
+        assertThat(rig.alerts()).containsOnlyOnce("paused bad").doesNotContain("paused good");
+    }
+
+    @Test
+    void aMessageThatWaitsBehindHopsRunsOnlyWhereTheyEnd() {
+        rig.create("crew", "host-1");
+        rig.await(rig.client.pause("crew"));
+        List<String> ranOn = new ArrayList<>();
+        for (int i = 2; i <= 8; i++) {
+            String next = "host-" + i;
+            rig.on(next, (turn, _) -> turn.hop(next));
+            rig.send("crew", next);
+        }
+        rig.on("last", (_, host) -> ranOn.add(host.machine().name()));
+        rig.send("crew", "last");
+
+        rig.await(rig.client.resume("crew"));
+
+        assertThat(rig.awaitDiary("crew", 8)).hasSize(8);
+        assertThat(ranOn).containsExactly("host-8");
+    }
+
+    @Test
+    void restartsDoNotPauseAnAgentThatWaitsForRoom() {
+        createToStay("writer");
+        rig.on("fill", (turn, _) -> {
+            for (int i = 0; i < Limits.OUTBOX_MESSAGES; i++) {
+                turn.send("later", "line");
+            }
+        });
+        rig.on("one more", (turn, _) -> turn.send("later", "line"));
+        rig.await(rig.sender.ask("writer", "fill"));
+        rig.send("writer", "one more");
+
+        restartHost(6);
+
+        assertThat(paused("writer")).isFalse();
+        assertThat(rig.diary("writer")).containsExactly("fill");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartsMakeNoAgentWaitForItsNeighbour(boolean busyMeanwhile) {
+        rig.allowBlocking();
+        List.of("slow", "quick").forEach(this::createToStay);
+        rig.on("long", (_, _) -> Fiber.sleep(20 * World.SECOND));
+        rig.on("short", (_, _) -> Fiber.sleep(4 * World.SECOND));
+        if (busyMeanwhile) {
+            rig.send("slow", "long");
+            rig.send("quick", "short");
+        }
+        restartHost(2);
+        rig.send("slow", "long");
+        rig.runSeconds(0.1);
+
+        long began = rig.world.now();
+        rig.await(rig.sender.ask("quick", "now"));
+
+        assertThat(rig.world.now() - began).isLessThan(5 * World.SECOND);
+    }
+
+    @Test
+    void aSlowNeighbourOfAKillerIsNotPausedWithIt() {
+        rig.allowBlocking();
+        List.of("good", "bad").forEach(this::createToStay);
+        rig.on("work", (_, _) -> Fiber.sleep(5 * World.SECOND));
+        rig.on("poison", (_, host) -> {
+            Fiber.sleep(World.SECOND);
+            kill(host);
+        });
+        rig.send("good", "work");
+        rig.send("bad", "poison");
+
+        rig.until(() -> paused("bad"));
+
+        assertThat(rig.awaitDiary("good", 1)).containsExactly("work");
+        assertThat(killed).hasSize(4);
+    }
+}

@@ -1,0 +1,32 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.sim.world.Fiber;
+import dev.hopmail.sim.world.World;
+import org.junit.jupiter.api.Test;
+
+/** Two processes under one host's name. */
+class DuplicateHostTest {
+    private final Rig rig = new Rig();
+
+    @Test
+    void theSecondIsRefusedWithAnAlertAndTakesOverWhenTheFirstFallsSilent() {
+        rig.allowBlocking();
+        rig.on("arrival", (turn, _) -> turn.stay());
+        rig.on("slow", (_, _) -> Fiber.sleep(300 * World.MILLI));
+        rig.create("a", "host-1");
+        rig.cluster.host("host-1").duplicate().allowBlocking(true);
+        rig.runSeconds(2);
+
+        rig.send("a", "slow");
+
+        assertThat(rig.awaitDiary("a", 1)).containsExactly("slow");
+        assertThat(rig.alerts()).containsExactly("duplicate-host host-1");
+
+        rig.machine("host-1").cutPower();
+        rig.send("a", "slow");
+        assertThat(rig.awaitDiary("a", 2)).hasSize(2);
+        assertThat(rig.alerts()).isEmpty();
+    }
+}
