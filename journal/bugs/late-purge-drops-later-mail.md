@@ -10,4 +10,4 @@
 
 **Test.** `LateOrderTest`, with frames held for minutes. In a quarter of the simulator's seeds, `LateOrders` holds copies back until the agent has forgotten them.
 
-**Cost.** Two commits for each order, where it took one. Of many orders at once for one agent, one wins each round, so their cost grows with the square of their number. Not measured. The count is new in format 4.
+**Cost.** A round trip more for each order. At first the count was committed too, which `ReturnTest` noticed. Of many orders at once for one agent, one wins each round, so their cost grows with the square of their number. Not measured. The count is new in format 4.

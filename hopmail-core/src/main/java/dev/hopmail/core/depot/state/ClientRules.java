@@ -178,7 +178,11 @@ public final class ClientRules {
                         Problem.TIMEOUT,
                         "too many other orders for " + agent.name
                                 + " came in between: this one may or may not have taken effect, and will take none later")
-                : new AgentAnswer.Count(agent.ordersJudged);
+                : count(agent);
+    }
+
+    public static Answer count(Resident agent) {
+        return new AgentAnswer.Count(agent.ordersJudged);
     }
 
     /** Whether another order, such as a script's retry or a second tab's, has done this very thing. */

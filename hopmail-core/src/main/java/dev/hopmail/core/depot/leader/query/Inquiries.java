@@ -87,6 +87,9 @@ public final class Inquiries {
         Answer refusal = refusal(agent, query.op());
         if (refusal != null) {
             answer(agent, envelope, refusal);
+        } else if (query.op() instanceof AgentRequest.Command order && !order.counted()) {
+            // An old count is harmless: the order that names it is told a newer one.
+            answer(agent, envelope, ClientRules.count(agent));
         } else if (query.op() instanceof AgentRequest.Offer offer) {
             // Behind what is proposed, so that a message that is only slow to commit is not asked for again.
             context.afterCommit(() -> answer(agent, envelope, offered(agent, offer)));
