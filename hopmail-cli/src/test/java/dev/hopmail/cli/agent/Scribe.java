@@ -6,6 +6,7 @@ import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Turn;
+import tools.jackson.databind.JsonNode;
 
 /** Keeps what it is told, fails when told to, and operates a device. */
 public final class Scribe implements Agent {
@@ -15,7 +16,7 @@ public final class Scribe implements Agent {
 
     @Override
     public void onMessage(Turn turn, Message message) {
-        String text = message.as(Say.class).text();
+        String text = message.as(JsonNode.class).get("text").asString();
         switch (message.payload().kind()) {
             case "Fail" -> throw new IllegalStateException(text);
             case "Operate" -> turn.effect(Effect.of("hook", text, true));
