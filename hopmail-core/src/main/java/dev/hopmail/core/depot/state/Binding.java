@@ -74,7 +74,8 @@ public final class Binding {
     }
 
     static Stream<Effects.Pending> holdingHop(Resident agent, String target) {
-        return agent.effects.heads().stream()
+        return agent.effects
+                .headStream()
                 .filter(effect -> needsThisHost(agent, effect)
                         || (awaitsOtherHost(agent, effect)
                                 && !hostOf(agent, effect).equals(target)));

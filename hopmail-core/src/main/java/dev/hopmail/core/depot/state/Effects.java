@@ -4,7 +4,6 @@ import dev.hopmail.api.AttemptException.Reach;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.uplink.Action;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -126,6 +124,7 @@ public final class Effects {
     // Most agents have no effect under way, and then share these empty collections.
     private Map<Long, Pending> byNumber = Map.of();
     private Map<Device, SequencedSet<Long>> queues = Map.of();
+    private Map<String, Integer> countsByHost = Map.of();
     private SortedSet<Pending> expiring = Collections.emptySortedSet();
 
     private long recorded;
@@ -149,9 +148,11 @@ public final class Effects {
         if (size++ == 0) {
             byNumber = new LinkedHashMap<>();
             queues = new LinkedHashMap<>();
+            countsByHost = new LinkedHashMap<>();
             expiring = new TreeSet<>(BY_DEADLINE);
         }
         queues.computeIfAbsent(Device.of(pending), _ -> new LinkedHashSet<>(2)).add(pending.number());
+        countsByHost.merge(pending.act().host(), 1, Integer::sum);
         replace(pending);
         footprint += footprint(pending);
     }
@@ -170,24 +171,27 @@ public final class Effects {
 
     /** The oldest effect for each device. */
     public List<Pending> heads() {
-        if (size == 0) {
-            return List.of();
-        }
-        List<Pending> heads = new ArrayList<>(queues.size());
-        Set<String> hosts = new LinkedHashSet<>();
-        queues.keySet().forEach(device -> hosts.add(device.host()));
-        queues.forEach((device, queue) -> {
-            Pending oldest = Objects.requireNonNull(get(queue.getFirst()));
-            // A connector's settings can change, so an older effect with a host or without may be for this very device.
-            boolean atAnyHost = device.host().isEmpty() && oldest.behindBound();
-            boolean waits = atAnyHost
-                    ? hosts.stream().anyMatch(host -> waitsFor(host, device, oldest.number()))
-                    : (waitsFor("", device, oldest.number()) || waitsFor(device.host(), device, oldest.number()));
-            if (!waits) {
-                heads.add(oldest);
-            }
-        });
-        return heads;
+        return size == 0 ? List.of() : headStream().toList();
+    }
+
+    /** The same, for a search that may end early. */
+    public Stream<Pending> headStream() {
+        return queues.values().stream()
+                .map(queue -> Objects.requireNonNull(get(queue.getFirst())))
+                .filter(oldest -> !waits(oldest));
+    }
+
+    /** A connector's settings can change, so an older effect with a host or without may be for this very device. */
+    private boolean waits(Pending oldest) {
+        Device device = Device.of(oldest);
+        return (device.host().isEmpty() && oldest.behindBound())
+                ? countsByHost.keySet().stream().anyMatch(host -> waitsFor(host, device, oldest.number()))
+                : (waitsFor("", device, oldest.number()) || waitsFor(device.host(), device, oldest.number()));
+    }
+
+    /** At least the number of its {@link #heads}. */
+    public int devices() {
+        return queues.size();
     }
 
     /**
@@ -237,6 +241,7 @@ public final class Effects {
         expiring.remove(effect);
         queues.computeIfPresent(
                 Device.of(effect), (_, queue) -> queue.remove(effect.number()) && queue.isEmpty() ? null : queue);
+        countsByHost.computeIfPresent(effect.act().host(), (_, count) -> count == 1 ? null : count - 1);
         size--;
         footprint -= footprint(effect);
     }

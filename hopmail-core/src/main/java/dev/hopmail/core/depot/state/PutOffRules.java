@@ -44,7 +44,8 @@ final class PutOffRules {
         return !actions.isEmpty()
                 && actions.getLast() instanceof Action.Hop(String host)
                 && !host.equals(agent.wantedHost)
-                && agent.effects.heads().stream()
+                && agent.effects
+                        .headStream()
                         .anyMatch(effect -> Binding.awaitsOtherHost(agent, effect)
                                 && Binding.hostOf(agent, effect).equals(agent.wantedHost));
     }
@@ -52,11 +53,9 @@ final class PutOffRules {
     /** Whether it records yet another effect, when only those from after the request still hold the hop. */
     private static boolean prolongsWait(Resident agent, List<Action> actions) {
         return actions.stream().anyMatch(Action.Act.class::isInstance)
+                && Binding.holdsHop(agent, agent.wantedHost)
                 && Binding.holdingHop(agent, agent.wantedHost)
-                                .mapToLong(Effects.Pending::number)
-                                .min()
-                                .orElse(0)
-                        > agent.effectsBeforeHop;
+                        .allMatch(effect -> effect.number() > agent.effectsBeforeHop);
     }
 
     /** A turn on that input commits. */

@@ -7,6 +7,7 @@ import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.HopDelay;
+import dev.hopmail.core.depot.leader.ReviewPace;
 import dev.hopmail.core.depot.leader.hop.WaitingHops.Kind;
 import dev.hopmail.core.depot.leader.hop.WaitingHops.Reason;
 import dev.hopmail.core.depot.leader.host.HostSessions;
@@ -33,6 +34,7 @@ public final class Departures {
     private final Reports reports;
     private final Shipper shipper;
     private final MapCheck mapCheck;
+    private final ReviewPace pace;
     /** Those whose hops would fail by this member's map, while that is being checked. */
     private final Set<Resident> doubted = new HashSet<>();
 
@@ -49,12 +51,13 @@ public final class Departures {
         this.hosts = hosts;
         this.reports = reports;
         this.shipper = shipper;
+        this.pace = new ReviewPace(context.env(), this::reconsider);
     }
 
     /** Looks at a committed request, if there is one. */
     public void review(Resident agent) {
         if ((!agent.wantedHost.isEmpty() || Binding.strayed(agent)) && !AgentSession.of(agent).leaving) {
-            reconsider(agent);
+            pace.request(agent);
         }
     }
 
@@ -95,6 +98,7 @@ public final class Departures {
         Action.Hop hop = (Action.Hop) actions.getLast();
         AgentSession.of(agent).hopDelay.asked(turn.kind());
         if (!AgentSession.of(agent).leaving
+                && !ReviewPace.applies(agent)
                 && actions.stream()
                         .noneMatch(action -> action instanceof Action.Act act
                                 && (act.atMostOnce() || !act.host().isEmpty()))) {

@@ -6,6 +6,7 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.ReviewPace;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Effects;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -71,12 +73,14 @@ public final class Releases {
 
     private final GroupContext<DepotRecord> context;
     private final WayBack wayBack;
+    private final ReviewPace pace;
     private final OpenAttempts openAttempts;
 
     public Releases(GroupContext<DepotRecord> context, WayBack wayBack, OpenAttempts openAttempts) {
         this.openAttempts = openAttempts;
         this.context = context;
         this.wayBack = wayBack;
+        this.pace = new ReviewPace(context.env(), this::reviewNow);
     }
 
     private static Progress progress(Resident agent) {
@@ -101,6 +105,10 @@ public final class Releases {
     }
 
     public void review(Resident agent) {
+        pace.request(agent);
+    }
+
+    private void reviewNow(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
         stay.effectsSeen = agent.effects.recorded();
         if (agent.effects.size() == 0 || stay.leaving) {
@@ -109,6 +117,7 @@ public final class Releases {
         Progress progress = progress(agent);
         expire(agent, progress);
         boolean away = false;
+        Map<String, Optional<String>> obstacles = new HashMap<>();
         List<Effects.Pending> heads = agent.effects.heads();
         askHolders(agent, progress, heads);
         for (Effects.Pending effect : heads) {
@@ -116,7 +125,7 @@ public final class Releases {
                 watch(agent, progress, effect);
             } else if (Binding.awaitsOtherHost(agent, effect)) {
                 away = true;
-                awaitHost(agent, progress, effect);
+                awaitHost(agent, progress, effect, obstacles);
             } else if (inSession(agent) && !stay.leaving) {
                 advance(agent, progress, effect);
             }
@@ -177,7 +186,9 @@ public final class Releases {
         }
     }
 
-    private void awaitHost(Resident agent, Progress progress, Effects.Pending effect) {
+    /** {@code obstacles} keeps what this review has heard of the way back, since asking looks at every device. */
+    private void awaitHost(
+            Resident agent, Progress progress, Effects.Pending effect, Map<String, Optional<String>> obstacles) {
         String host = Binding.hostOf(agent, effect);
         String bound = "it is bound to " + host;
         if (host.equals(agent.wantedHost)) {
@@ -200,7 +211,9 @@ public final class Releases {
         if (progress.awayNanos == null) {
             progress.awayNanos = now;
         }
-        String obstacle = wayBack.goBack(agent, host);
+        String obstacle = obstacles
+                .computeIfAbsent(host, _ -> Optional.ofNullable(wayBack.goBack(agent, host)))
+                .orElse(null);
         if (obstacle != null && now - progress.awayNanos >= AWAY_NANOS) {
             abandon(agent, effect, false, bound + ", which its agent cannot go back to: " + obstacle);
         }
@@ -371,7 +384,8 @@ public final class Releases {
         }
         Progress progress = progress(agent);
         progress.lastBeforeDrain = Math.min(progress.lastBeforeDrain, agent.effects.recorded());
-        return agent.effects.heads().stream()
+        return agent.effects
+                .headStream()
                 .anyMatch(effect -> effect.number() <= progress.lastBeforeDrain
                         && active(agent, effect)
                         && Binding.needsThisHost(agent, effect));
