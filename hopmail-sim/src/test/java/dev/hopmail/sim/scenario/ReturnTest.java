@@ -2,10 +2,14 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.log.LogFrame;
+import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Tuning;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Agents go back to their host after its outage, unless they have chosen another. */
@@ -20,6 +24,13 @@ class ReturnTest {
         rig.runSeconds(2);
         rig.cluster.restart(rig.machine("host-1"));
         return rig;
+    }
+
+    private static boolean isOrder(Frame frame) {
+        return frame instanceof CallFrame.Call call
+                && call.request() instanceof AgentRequest.ToAgent request
+                && request.op() instanceof AgentRequest.Command command
+                && command.after() >= 0;
     }
 
     @Test
@@ -44,7 +55,12 @@ class ReturnTest {
         Rig rig = afterAnOutage(AGENTS);
         rig.runSeconds(seconds - 0.15);
 
-        Runnable mend = rig.drop(frame -> frame instanceof LogFrame.Append);
+        // An order first asks how many came before it, which takes a majority.
+        AtomicBoolean ordered = new AtomicBoolean();
+        Runnable mend = rig.drop(frame -> {
+            ordered.compareAndSet(false, isOrder(frame));
+            return ordered.get() && frame instanceof LogFrame.Append;
+        });
         var _ = rig.newClient().move(AGENTS.getFirst(), "host-2");
         rig.runSeconds(0.2);
         mend.run();
