@@ -107,8 +107,14 @@ public interface Client extends AutoCloseable {
     /** As {@code Turn.retire}. */
     CompletableFuture<Void> retire(String agent);
 
-    /** Says whether an effect with an unknown outcome acted, which frees the device's later commands. */
+    /**
+     * Says whether an effect with an unknown outcome acted, which frees the device's later commands. "Not acted" fails
+     * with {@link Problem#CONFLICT} while a host may still send it, or if the device has confirmed it to one.
+     */
     CompletableFuture<Void> resolve(String agent, String effectId, boolean acted);
+
+    /** Says that it did not act, and that the machine of each host that may still send it is switched off. */
+    CompletableFuture<Void> resolveWithHostOff(String agent, String effectId);
 
     /**
      * Stops all further attempts at an effect. It ends as refused, or as unknown if an attempt may have acted. One that is

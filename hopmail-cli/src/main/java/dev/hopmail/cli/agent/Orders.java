@@ -138,9 +138,16 @@ public final class Orders {
             boolean notActed;
         }
 
+        @Option(
+                names = "--host-is-off",
+                description = "With --not-acted: the machine of each host that may still send it is switched off.")
+        private boolean hostIsOff;
+
         @Override
         protected void run(ClientNode client) {
-            client.resolve(agent, effect, finding.acted && !finding.notActed).join();
+            boolean acted = finding.acted && !finding.notActed;
+            (hostIsOff && !acted ? client.resolveWithHostOff(agent, effect) : client.resolve(agent, effect, acted))
+                    .join();
             done("resolved", "Resolved " + effect + ". The device's later commands go ahead.");
         }
     }

@@ -115,7 +115,9 @@ public sealed interface AgentRequest extends Request {
         RECALL,
         /** As RECALL, but drops it. */
         DISCARD,
-        PURGE
+        PURGE,
+        /** As RESOLVE_NOT_ACTED, with the operator's word that every host that may still send it is off. */
+        RESOLVE_HOST_IS_OFF
     }
 
     /**

@@ -385,6 +385,11 @@ public final class ClientNode implements Node, Client {
     }
 
     @Override
+    public CompletableFuture<Void> resolveWithHostOff(String agent, String effectId) {
+        return done(order(agent, AgentRequest.Verb.RESOLVE_HOST_IS_OFF, effectId));
+    }
+
+    @Override
     public CompletableFuture<Void> resolve(String agent, String effectId, boolean acted) {
         return done(
                 order(agent, acted ? AgentRequest.Verb.RESOLVE_ACTED : AgentRequest.Verb.RESOLVE_NOT_ACTED, effectId));

@@ -107,8 +107,14 @@ final class AgentRoutes {
     }
 
     private static void resolve(Call call) {
-        Fields body = call.body("effect", "acted");
-        call.finish(call.client().resolve(call.agent(), body.text("effect"), body.bool("acted")));
+        Fields body = call.body("effect", "acted", "hostIsOff");
+        String effect = body.text("effect");
+        boolean acted = body.bool("acted");
+        boolean hostIsOff = body.has("hostIsOff") && body.bool("hostIsOff");
+        call.finish(
+                hostIsOff && !acted
+                        ? call.client().resolveWithHostOff(call.agent(), effect)
+                        : call.client().resolve(call.agent(), effect, acted));
     }
 
     private static void lanes(Call call) {

@@ -69,10 +69,10 @@ class CommandDoubtTest {
         command(connector, "open");
         grid.runSeconds(90);
         assertThat(grid.statuses()).containsExactly(UNKNOWN);
-        assertThatThrownBy(this::resolveNotActed).hasMessageContaining(CREW);
+        assertThatThrownBy(this::resolveNotActed).hasMessageContainingAll("host-1", "--host-is-off");
 
         grid.runSeconds(20);
-        assertThatThrownBy(this::resolveNotActed).hasMessageContaining(CREW);
+        assertThatThrownBy(this::resolveNotActed).hasMessageContaining("host-1");
 
         answer.completeExceptionally(AttemptException.uncertain("no answer"));
         grid.runSeconds(3);
@@ -89,7 +89,7 @@ class CommandDoubtTest {
         answer.complete(new Connector.Result(true, ""));
         grid.runSeconds(3);
 
-        assertThatThrownBy(this::resolveNotActed).hasMessageContaining(CREW);
+        assertThatThrownBy(this::resolveNotActed).hasMessageContaining("confirmed it to host-1");
         grid.await(grid.client.resolve(CREW, grid.attempts.getFirst().id(), true));
     }
 
@@ -99,7 +99,7 @@ class CommandDoubtTest {
         grid.awaitAttempt();
         grid.kill("host-1");
         grid.runSeconds(10);
-        assertThatThrownBy(this::resolveNotActed).hasMessageContaining(CREW);
+        assertThatThrownBy(this::resolveNotActed).hasMessageContaining("host-1");
     }
 
     @Test
@@ -109,6 +109,16 @@ class CommandDoubtTest {
         grid.runSeconds(3);
 
         resolveNotActed();
+        assertThat(grid.statuses()).containsExactly(UNKNOWN, REFUSED);
+    }
+
+    @Test
+    void anOperatorMaySayThatTheHostIsOff() {
+        loseHostDuringAttempt();
+        assertThat(alerts()).anyMatch(alert -> alert.detail().contains("host-1 may still send it"));
+
+        grid.await(grid.client.resolveWithHostOff(CREW, grid.attempts.getFirst().id()));
+        grid.runSeconds(1);
         assertThat(grid.statuses()).containsExactly(UNKNOWN, REFUSED);
     }
 

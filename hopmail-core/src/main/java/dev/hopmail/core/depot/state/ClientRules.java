@@ -311,11 +311,8 @@ public final class ClientRules {
                 agent.retire();
                 rules.reattach(agent);
             }
-            case RESOLVE_ACTED, RESOLVE_NOT_ACTED -> {
-                if (!effects.resolve(
-                        agent, command.argument(), command.verb() == AgentRequest.Verb.RESOLVE_ACTED, operator)) {
-                    return agent.name + " has no effect " + command.argument() + " with an unknown outcome";
-                }
+            case RESOLVE_ACTED, RESOLVE_NOT_ACTED, RESOLVE_HOST_IS_OFF -> {
+                return effects.resolve(agent, command.argument(), command.verb(), operator);
             }
         }
         return null;

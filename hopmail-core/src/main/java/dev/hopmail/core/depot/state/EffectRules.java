@@ -159,15 +159,6 @@ final class EffectRules {
         }
     }
 
-    boolean resolve(Resident agent, String id, boolean acted, String operator) {
-        return resolve(
-                        agent,
-                        id,
-                        acted ? AgentRequest.Verb.RESOLVE_ACTED : AgentRequest.Verb.RESOLVE_NOT_ACTED,
-                        operator)
-                == null;
-    }
-
     /** Ends an effect whose outcome is unknown, as that order to resolve it says, or says why it cannot. */
     @Nullable
     String resolve(Resident agent, String id, AgentRequest.Verb verb, String operator) {
