@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -153,6 +154,27 @@ class OldMapTest {
         roster.ask(new RosterRequest.Drain(List.of("host-3"), false));
         rig.runSeconds(1);
         assertThat(draining()).isEmpty();
+    }
+
+    @Test
+    void nothingRunsOnADrainedHostThoughAnotherDepotOrAHomeSendsAgentsThere() {
+        SimMachine stale = rig.leaderOf(rig.depotOf("host-1")).machine();
+        String drained = Stream.of("host-3", "host-5")
+                .filter(each -> !rig.leaderOf(rig.depotOf(each)).machine().equals(stale))
+                .findFirst()
+                .orElseThrow();
+        List<String> ranOn = new ArrayList<>();
+        rig.on("hop", (turn, _) -> turn.hop(drained));
+        rig.on("arrival", (turn, _) -> ranOn.add(turn.host()));
+        freezeMapOf(stale);
+        roster.ask(new RosterRequest.Drain(List.of(drained), true));
+        rig.until(() -> draining().contains(drained));
+
+        rig.send("a", "hop");
+        rig.create("b", drained);
+        rig.runSeconds(5);
+
+        assertThat(ranOn).hasSize(2).doesNotContain(drained);
     }
 
     private List<String> draining() {

@@ -9,7 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Keeps agents that asked to stay from running while their host drains. None of this is replicated: a new leader parks
+ * Keeps agents that asked to stay, or that have yet to run there, from running while their host drains. None of this is replicated: a new leader parks
  * them again, and a host that is down runs nothing anyway.
  */
 public final class Parking {
@@ -39,7 +39,8 @@ public final class Parking {
 
     /** Whether the agent must not be loaded now. If so it will be, when the drain ends. */
     boolean holds(Resident agent, HostSession session) {
-        boolean parked = agent.staying && !inService(session);
+        // A newcomer is about to be sent on, and the host may have been called safe to switch off.
+        boolean parked = (agent.staying || agent.arrival != null) && !inService(session);
         AgentSession.of(agent).parked = parked;
         if (parked) {
             occupied.add(session);
