@@ -494,6 +494,11 @@ public final class Member<R> implements Node, GroupContext<R> {
         }
 
         @Override
+        public long footprint() {
+            return service.footprint();
+        }
+
+        @Override
         public void clear() {
             service.clear();
         }

@@ -38,7 +38,8 @@ final class Resumption {
     /** Entries of earlier terms prove nothing, since a leader may have replaced them just before the kill. */
     private boolean isAhead(RestartEvidence found) {
         return found.ballot().term() > durableBallot.term()
-                || (found.term() == durableBallot.term() && !log.holds(found.index(), found.term()));
+                || (found.term() == durableBallot.term()
+                        && new LogPosition(found.index(), found.term()).after(log.end()));
     }
 
     /** Whether the evidence shows that the disk has gone back. */

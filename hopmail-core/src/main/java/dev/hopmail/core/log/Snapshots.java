@@ -68,6 +68,7 @@ final class Snapshots {
     }
 
     void takeIfWanted() {
+        storage.noteFootprint(machine.footprint());
         if (draft == null && applier.aheadOfSnapshot() && storage.wantsSnapshot()) {
             long index = applier.applied();
             Draft own = begin(new Snapshot(index, log.termAt(index), log.rollAt(index)), OWN);

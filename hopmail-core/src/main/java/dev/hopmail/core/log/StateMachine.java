@@ -27,4 +27,9 @@ public interface StateMachine {
      * what it proposed and has not applied may then commit or not.
      */
     void leadershipChanged(boolean leading);
+
+    /** About the memory that its state takes, if it knows. */
+    default long footprint() {
+        return Long.MAX_VALUE;
+    }
 }

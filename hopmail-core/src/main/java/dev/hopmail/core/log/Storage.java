@@ -66,6 +66,9 @@ public interface Storage {
     /** Whether it is this member's turn to take a snapshot, which bounds its replay and frees space. If so it must. */
     boolean wantsSnapshot();
 
+    /** Gives {@link StateMachine#footprint} before each {@link #wantsSnapshot}, since a state that has shrunk needs less disk. */
+    default void noteFootprint(long bytes) {}
+
     /**
      * Asked in place of {@link #wantsSnapshot} while a snapshot would spoil a transfer: whether the disk can afford to keep
      * this member's log for now. It may make room by other means.

@@ -425,8 +425,12 @@ class RaftTest {
 
     /** Starts to refill s2 from a snapshot of 4,000 values in one chunk, which takes about 160 pieces. */
     private static TestGroup refilling() {
+        return refilling(Integer.MAX_VALUE);
+    }
+
+    private static TestGroup refilling(int chunkValues) {
         TestGroup group = new TestGroup(1, 3, new LogTuning(100, 650, 200, 1_000, 1 << 10));
-        group.chunkValues = Integer.MAX_VALUE;
+        group.chunkValues = chunkValues;
         group.members.values().forEach(TestMember::start);
         IntStream.range(0, 4_000).forEach(_ -> group.commit());
         group.member(0).disk.snapshotEvery(1);
@@ -465,9 +469,9 @@ class RaftTest {
 
     @Test
     void aPauseOfItsLineDoesNotLetTheLeadersNextSnapshotSpoilATransfer() {
-        TestGroup group = refilling();
+        // A chunk to each piece, so that the leader has to go on reading its snapshot.
+        TestGroup group = refilling(25);
         group.isolate("s2");
-        group.member(0).disk.snapshotEvery(1);
         group.commit();
         group.run(5_000);
         group.heal();

@@ -194,4 +194,12 @@ final class Disk {
         faults.beforeRead(file, position, blocks.byteSize());
         return channel.read(blocks.asByteBuffer(), position);
     }
+
+    /** A file system that does not say counts as having room. */
+    long freeBytes(Path folder) {
+        long real = folder.toFile().getTotalSpace() == 0
+                ? Long.MAX_VALUE
+                : folder.toFile().getUsableSpace();
+        return Math.min(faults.freeBytes(), real);
+    }
 }

@@ -18,6 +18,7 @@ public final class DiskFaults {
     private final List<BadSector> badSectors = new CopyOnWriteArrayList<>();
     private final AtomicInteger syncsToFail = new AtomicInteger();
     private final AtomicInteger stepsToPowerCut = new AtomicInteger(-1);
+    private volatile long freeBytes = Long.MAX_VALUE;
     private volatile long syncDelayNanos;
     private volatile boolean full;
     private volatile boolean rebooted;
@@ -132,5 +133,14 @@ public final class DiskFaults {
         if (syncsToFail.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
             throw new IOException("Input/output error (injected)");
         }
+    }
+
+    /** Has the disk report at most that much room. Writes are not refused for it. */
+    public void reportFree(long bytes) {
+        freeBytes = bytes;
+    }
+
+    long freeBytes() {
+        return freeBytes;
     }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +23,8 @@ import org.slf4j.LoggerFactory;
 public final class FileStorage implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(FileStorage.class);
     private static final int READERS = 3;
+    private static final long TIDY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int ROOM_SEGMENTS = 4;
 
     final DiskTuning tuning;
     final SnapshotFiles snapshots;
@@ -43,12 +46,15 @@ public final class FileStorage implements Closeable {
     private final DataFolder folder;
     private final Segments segments;
     private final String damage;
+    private final Disk disk;
+    private final AtomicLong tidyAtNanos = new AtomicLong(System.nanoTime());
+    private volatile boolean shortOfRoom;
     private boolean closed;
 
     private FileStorage(DataFolder folder, DiskFaults faults, DiskTuning tuning) throws IOException {
         this.folder = folder;
         this.tuning = tuning;
-        Disk disk = new Disk(folder.formatFile(), faults);
+        disk = new Disk(folder.formatFile(), faults);
         snapshots = new SnapshotFiles(folder.snapshots(), disk);
         evidence = new EvidenceFiles(folder.root(), folder.owner(), faults.rebooted());
         departures = new Departures(folder.root());
@@ -154,7 +160,36 @@ public final class FileStorage implements Closeable {
         housekeeper.execute(() -> attempt(
                 "free old log files",
                 () -> segments.reclaim(
+                        shortOfRoom,
                         number -> members.values().stream().anyMatch(member -> member.index.needs(number)))));
+    }
+
+    /** Whether the disk is so nearly full that the log should be kept as short as can be, while snapshots still fit. */
+    boolean shortOfRoom() {
+        return shortOfRoom;
+    }
+
+    /** Gives back room that is kept for no purpose, also while nothing is written. From any thread, as often as wanted. */
+    void tidySoon() {
+        long due = tidyAtNanos.get();
+        long now = System.nanoTime();
+        if (now - due >= 0 && tidyAtNanos.compareAndSet(due, now + TIDY_NANOS)) {
+            housekeeper.execute(() -> attempt("free spare files", this::tidy));
+        }
+    }
+
+    private void tidy() throws IOException {
+        long largest = members.values().stream()
+                .mapToLong(MemberStorage::snapshotBytes)
+                .max()
+                .orElse(0);
+        shortOfRoom = disk.freeBytes(folder.root()) < largest + ROOM_SEGMENTS * tuning.segmentBytes();
+        snapshotThread.execute(() ->
+                attempt("delete a spare snapshot", () -> snapshots.shedSpareOver(2 * largest + tuning.segmentBytes())));
+        if (shortOfRoom) {
+            reclaim();
+        }
+        segments.shedSpare();
     }
 
     interface Chore {

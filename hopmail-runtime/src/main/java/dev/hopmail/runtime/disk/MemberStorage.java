@@ -47,6 +47,8 @@ final class MemberStorage implements Storage {
     private Ballot ballot;
     private Snapshot snapshot;
     private long logBytes;
+    private long footprint = Long.MAX_VALUE;
+    private long footprintAtSnapshot = Long.MAX_VALUE;
     private long movedFrom;
     private boolean hasTurn;
     private long snapshotAtNanos = System.nanoTime();
@@ -200,8 +202,20 @@ final class MemberStorage implements Storage {
     }
 
     @Override
+    public void noteFootprint(long bytes) {
+        footprint = bytes;
+        files.tidySoon();
+    }
+
+    /** Against its footprint then as well, so that a low estimate cannot ask for one snapshot after another. */
+    private boolean hasShrunk() {
+        return snapshotBytes > files.tuning.segmentBytes()
+                && footprint < Math.min(snapshotBytes, footprintAtSnapshot) / 4;
+    }
+
+    @Override
     public boolean wantsSnapshot() {
-        if (System.nanoTime() - nextTryNanos < 0 || !fault().isEmpty()) {
+        if (System.nanoTime() - nextTryNanos < 0 || (!fault().isEmpty() && !files.shortOfRoom())) {
             return false;
         }
         long stateBytes = files.stateBytes();
@@ -210,7 +224,9 @@ final class MemberStorage implements Storage {
         long ownLimit = Math.max(sizes.memberLogBytes(), sizes.logToState() * snapshotBytes);
         long sharedLimit = Math.max(sizes.sharedLogBytes(), sizes.logToState() * stateBytes);
         long oldest = index.oldestNeeded();
-        hasTurn = (logBytes > ownLimit * stagger || files.tooOld(oldest, sharedLimit))
+        hasTurn = (logBytes > ownLimit * stagger
+                        || files.tooOld(oldest, files.shortOfRoom() ? 0 : sharedLimit)
+                        || hasShrunk())
                 && files.snapshotTurns.claim(group, oldest);
         return hasTurn;
     }
@@ -237,12 +253,13 @@ final class MemberStorage implements Storage {
                     },
                     false);
         }
-        return !files.tooOld(oldest, limitBytes);
+        return !files.tooOld(oldest, limitBytes) && !files.shortOfRoom();
     }
 
     @Override
     public SnapshotWriter writeSnapshot(Snapshot next, boolean urgent, Runnable failed) {
         long coveredBytes = logBytes;
+        long coveredFootprint = urgent ? Long.MAX_VALUE : footprint;
         SnapshotJob started = new SnapshotJob(
                 files,
                 group,
@@ -254,6 +271,7 @@ final class MemberStorage implements Storage {
                     snapshot = next;
                     furthest = furthest.max(new LogPosition(next.index(), next.term()));
                     snapshotBytes = bytes;
+                    footprintAtSnapshot = coveredFootprint;
                     snapshotAtNanos = System.nanoTime();
                     logBytes -= coveredBytes;
                     index.cover(next.index());

@@ -100,13 +100,16 @@ final class Segments {
     }
 
     /** Retires unneeded segments in any order, so that a stalled group holds on to its own and no others. */
-    void reclaim(LongPredicate needed) throws IOException {
-        for (Segment segment :
-                List.copyOf(used.headMap(newest() - NEWEST_KEPT, true).values())) {
+    void reclaim(boolean shortOfRoom, LongPredicate needed) throws IOException {
+        for (Segment segment : List.copyOf(
+                used.headMap(newest() - (shortOfRoom ? 1 : NEWEST_KEPT), true).values())) {
             if (!needed.test(segment.number())) {
                 used.remove(segment.number());
                 retire(segment);
             }
+        }
+        while (shortOfRoom && !spares.isEmpty()) {
+            disk.delete(spares.remove());
         }
     }
 

@@ -45,6 +45,8 @@ final class SnapshotDraft implements AutoCloseable {
         frame(SnapshotFile.END, new byte[0]);
         Disk.pad(buffer);
         flush();
+        // The file may have held a far larger snapshot.
+        channel.truncate(2 * flushed);
         disk.sync(channel);
     }
 

@@ -101,6 +101,13 @@ final class SnapshotFiles {
         }
     }
 
+    void shedSpareOver(long bytes) throws IOException {
+        if (spareBytes > bytes) {
+            spareBytes = 0;
+            disk.delete(spare());
+        }
+    }
+
     SnapshotDraft startDraft(int group, long expectedBytes) throws IOException {
         if (spareBytes > 0 && spareBytes <= 2 * expectedBytes) {
             spareBytes = 0;

@@ -574,6 +574,52 @@ class FileStorageTest {
     }
 
     @Test
+    void aDiskThatIsShortOfRoomKeepsNoMoreLogThanItMust() throws IOException {
+        try (FileStorage files = open()) {
+            TestLog log = new TestLog(files, 1).nextTerm();
+            while (!files.tooOld(1, 0)) {
+                log.append(1).sync();
+            }
+            faults.reportFree(0);
+            log.thread.runUntil(() -> {
+                log.storage.noteFootprint(Long.MAX_VALUE);
+                return files.shortOfRoom();
+            });
+            assertThat(log.storage.wantsSnapshot()).isTrue();
+            log.snapshot();
+        }
+        assertThat(files(".spare")).isEmpty();
+        assertThat(files(".log"))
+                .hasSizeLessThanOrEqualTo(2)
+                .noneMatch(file -> file.toString().contains("000000000001-"));
+    }
+
+    @Test
+    void aStateThatHasShrunkGivesItsRoomBack() throws IOException {
+        try (FileStorage files = open()) {
+            TestLog log = new TestLog(files, 1).nextTerm();
+            log.storage.noteFootprint(1 << 20);
+            for (int i = 0; i < 2; i++) {
+                Snapshot large = new Snapshot(log.append(1).sync().last, 1, Snapshot.NONE.roll());
+                Storage.SnapshotWriter writer = log.storage.writeSnapshot(large, false, () -> {});
+                log.thread.<Boolean>await(
+                        done -> writer.write(List.of(new byte[1 << 20]), () -> writer.finish(() -> done.accept(true))));
+            }
+            assertThat(log.append(1).sync().storage.wantsSnapshot()).isFalse();
+
+            log.storage.noteFootprint(100);
+            assertThat(log.storage.wantsSnapshot()).isTrue();
+            log.snapshot();
+            Path snapshots = folder.resolve("snapshots");
+            assertThat(Files.size(snapshots.resolve("1.snapshot"))).isLessThan(100 << 10);
+            log.thread.runUntil(() -> {
+                log.storage.noteFootprint(100);
+                return Files.notExists(snapshots.resolve("spare"));
+            });
+        }
+    }
+
+    @Test
     void anotherOwnersFolderIsRefusedAndKept() throws IOException {
         try (FileStorage files = open()) {
             files.adopt();
