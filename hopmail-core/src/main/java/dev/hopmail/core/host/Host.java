@@ -43,6 +43,7 @@ public final class Host implements Node {
     /** By attachment, those who wait to hear that a turn's failure has committed. */
     private final Map<Long, CompletableFuture<Boolean>> blamed = new HashMap<>();
 
+    private final LargeFrames large = new LargeFrames(this::transmit);
     private final TurnWindow window;
     /** In the order of the unanswered offer. One that was busy stands there as attachment 0, which nobody has. */
     private List<Guest> offered = List.of();
@@ -73,7 +74,7 @@ public final class Host implements Node {
             Handlers handlers,
             Tuning tuning) {
         this.env = env;
-        this.window = new TurnWindow(env);
+        this.window = new TurnWindow(env, large::turnBytes);
         this.fleet = new FleetView(env, seeds);
         this.workshop = new Workshop(env, name, code, connectors, fleet);
         this.scheduler = new Scheduler(workshop, handlers, guests, new Front(), window, tuning);
@@ -175,6 +176,7 @@ public final class Host implements Node {
         term = newTerm;
         inSession = false;
         window.reset();
+        large.clear();
         lodging.evictAll();
         scheduler.forgetMail();
         offered = new ArrayList<>(guests.values());
@@ -237,6 +239,7 @@ public final class Host implements Node {
                 }
             }
             case DepotFrame.Deliver mail -> deliver(mail);
+            case DepotFrame.Room _ -> large.granted();
             case DepotFrame.Go go -> scheduler.go(go);
             case DepotFrame.Perform order -> performer.perform(order);
             case DepotFrame.AskAttempts question -> performer.answer(question);
@@ -283,7 +286,13 @@ public final class Host implements Node {
 
     /** Out of session a frame is lost, and the next offer or release makes up for it. */
     private void send(HostFrame frame) {
-        if (uplink != null && inSession) {
+        if (inSession) {
+            large.send(frame);
+        }
+    }
+
+    private void transmit(HostFrame frame) {
+        if (uplink != null) {
             turnsThisBeat++;
             uplink.send(frame, gatherNanos);
             if (frame instanceof HostFrame.Turned turn) {

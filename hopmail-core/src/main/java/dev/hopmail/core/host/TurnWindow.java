@@ -5,6 +5,7 @@ import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
+import java.util.function.LongSupplier;
 import org.agrona.collections.LongArrayQueue;
 
 /**
@@ -44,6 +45,7 @@ final class TurnWindow {
     }
 
     private final Env env;
+    private final LongSupplier unsent;
     private final LoadWindow timerWindow;
     private final Unapplied heavy = new Unapplied();
     // Mail takes none of their window. A lull in it would let in a flood of timers, and a hot receiver would starve
@@ -58,7 +60,9 @@ final class TurnWindow {
     /** No ping that is unanswered is older. */
     private long pingedSince;
 
-    TurnWindow(Env env) {
+    /** {@code unsent} gives the weight of turns that wait to be sent. */
+    TurnWindow(Env env, LongSupplier unsent) {
+        this.unsent = unsent;
         this.env = env;
         timerWindow = new LoadWindow(RESTING_TIMER_BYTES, env.nanos());
     }
@@ -144,11 +148,11 @@ final class TurnWindow {
     }
 
     boolean open() {
-        return lightWeight() < turnWindow && heavy.weight < MOST_HEAVY_BYTES;
+        return lightWeight() < turnWindow && heavy.weight + unsent.getAsLong() < MOST_HEAVY_BYTES;
     }
 
     long roomForHeavyTurns() {
-        return turnWindow - (sent - applied);
+        return turnWindow - (sent - applied) - unsent.getAsLong();
     }
 
     long roomForTimers() {

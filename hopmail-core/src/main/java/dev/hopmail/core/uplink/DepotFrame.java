@@ -34,6 +34,10 @@ public sealed interface DepotFrame extends Frame {
         }
     }
 
+    /** The frame of the last {@link HostFrame.AskRoom} may be sent. */
+    @Tag(161)
+    record Room() implements DepotFrame {}
+
     @Tag(81)
     record Redistricted(District district) implements DepotFrame {}
 

@@ -12,6 +12,22 @@ public sealed interface HostFrame extends Frame {
     /** The tag of the one that is read in place. */
     int TURNED = 72;
 
+    /** Anything heavier waits for {@link DepotFrame.Room}. */
+    int LARGE_BYTES = 1 << 20;
+
+    /** The bytes that it carries for its agent. */
+    default long weight() {
+        return 0;
+    }
+
+    default boolean isLarge() {
+        return weight() > LARGE_BYTES;
+    }
+
+    /** Asks for room for one large frame. */
+    @Tag(160)
+    record AskRoom(long bytes) implements HostFrame {}
+
     /**
      * A sign of life, to every member, with the host's clock, the version of its map and its certificate's end.
      *
@@ -60,6 +76,7 @@ public sealed interface HostFrame extends Frame {
         public static final int OVERHEAD = 256;
 
         /** What it takes of its host's windows. */
+        @Override
         public long weight() {
             return OVERHEAD + actions.weight();
         }
@@ -123,6 +140,26 @@ public sealed interface HostFrame extends Frame {
             FAILED,
             /** Nobody knows what became of it. */
             LOST
+        }
+
+        @Override
+        public long weight() {
+            return value.bytes().length;
+        }
+
+        /** For a reading that there is no room for. It is tried again until its deadline. */
+        public Performed failed(String why) {
+            return new Performed(
+                    agent,
+                    incarnation,
+                    number,
+                    attempt,
+                    Result.FAILED,
+                    AttemptException.Reach.TURNED_AWAY,
+                    repeatable,
+                    0,
+                    why,
+                    Payload.EMPTY);
         }
 
         @Override

@@ -2,16 +2,28 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.api.Agent;
+import dev.hopmail.api.Connector;
+import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.StateKey;
+import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.LogTuning;
+import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.sim.cluster.Shape;
+import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.cluster.Software;
+import dev.hopmail.sim.world.World;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -27,12 +39,14 @@ class TransitTest {
     private final AtomicLong most = new AtomicLong();
 
     private void shrinkServers() {
-        for (SimServer server : rig.cluster.servers()) {
-            server.memory(BUDGET);
-            server.machine().kill();
-            rig.cluster.restart(server.machine());
-            rig.runSeconds(4);
-        }
+        rig.cluster.servers().forEach(server -> shrink(rig, server));
+    }
+
+    private static void shrink(Rig rig, SimServer server) {
+        server.memory(BUDGET);
+        server.machine().kill();
+        rig.cluster.restart(server.machine());
+        rig.runSeconds(4);
     }
 
     private void note(Object copy, long bytes, boolean last) {
@@ -95,6 +109,79 @@ class TransitTest {
         rig.until(() -> agents.stream().map(rig::hostOf).noneMatch(List.of("host-1", "host-2")::contains));
 
         assertThat(most.get() * 3 * MIB).isBetween(1L, MOST_IN_TRANSIT);
+    }
+
+    @Test
+    void hostsSendLargeTurnsAFewAtATime() {
+        Rig wide = new Rig(8, 8, Tuning.DEFAULT);
+        wide.cluster.servers().forEach(server -> shrink(wide, server));
+        byte[] value = new byte[8 * MIB];
+        wide.on("store", (turn, _) -> turn.set(StateKey.bytes("value"), value));
+        List<String> agents =
+                wide.cluster.hosts().stream().map(host -> host.machine().name()).toList();
+        agents.forEach(host -> wide.create(host, host));
+        wide.network.tap((_, _, _, _) -> {
+            most.accumulateAndGet(
+                    agents.stream()
+                            .mapToLong(host -> wide.machine(host).process().queuedBytes())
+                            .filter(bytes -> bytes > MIB)
+                            .count(),
+                    Math::max);
+            return true;
+        });
+
+        agents.stream().map(agent -> wide.sender.ask(agent, "store")).toList().forEach(wide::await);
+
+        assertThat(most.get() * 8 * MIB).isBetween(1L, MOST_IN_TRANSIT);
+    }
+
+    @Test
+    void readingsWaitForMemory() {
+        var meter = new Connector() {
+            @Override
+            public boolean storesIds() {
+                return false;
+            }
+
+            @Override
+            public CompletableFuture<Result> perform(Command command) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public CompletableFuture<Value> read(Command query) {
+                return CompletableFuture.completedFuture(Value.of(new byte[3 * MIB]));
+            }
+        };
+        Agent analyst =
+                (turn, _) -> Rig.numbered("recorder-", 8).forEach(device -> turn.read(DeviceRead.of("meter", device)));
+        World world = new World(1);
+        Shape shape = new Shape(
+                3, 3, 1, Shape.numberedHosts(1), 1, World.MILLI, 256 << 10, Tuning.DEFAULT, LogTuning.DEFAULT);
+        SimCluster cluster = new SimCluster(
+                world, shape, new Software(Map.of("Analyst", _ -> analyst), _ -> Map.of("meter", meter)));
+        cluster.servers().forEach(server -> server.memory(40 * MIB));
+        cluster.start();
+        ClientNode client = cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(30));
+        List<String> agents = Rig.numbered("a", 4);
+        cluster.network().tap((_, _, frame, _) -> {
+            if (frame instanceof DepotFrame.Perform order) {
+                var _ = client.pause(order.agent());
+            }
+            return true;
+        });
+
+        agents.forEach(agent -> world.await(client.create(agent, "Analyst", "host-1", "fault"), 30 * World.SECOND));
+        world.runFor(15 * World.SECOND);
+
+        long unfinished = agents.stream()
+                .mapToLong(agent -> world.await(client.inspect(agent), 30 * World.SECOND)
+                        .effects()
+                        .size())
+                .sum();
+        int depot = cluster.founding().depots().getFirst();
+        assertThat(unfinished).isZero();
+        assertThat(cluster.leader(depot).orElseThrow().service().footprint()).isBetween(8L * MIB, 50L * MIB);
     }
 
     @Test

@@ -23,6 +23,7 @@ import dev.hopmail.core.depot.leader.host.HeldTurns;
 import dev.hopmail.core.depot.leader.host.HostFrameGuard;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
+import dev.hopmail.core.depot.leader.host.LargeRoom;
 import dev.hopmail.core.depot.leader.host.OpenAttempts;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.leader.host.Releases;
@@ -100,6 +101,7 @@ public final class DepotLeader implements DepotEvents {
     private final Admission admission;
     private final MemoryGuard memory;
     private final HeldTurns heldTurns;
+    private final LargeRoom largeRoom;
     private final StateCopies copies;
     private final HostSessions hosts;
     private final WindDown windDown;
@@ -138,6 +140,7 @@ public final class DepotLeader implements DepotEvents {
         memory = new MemoryGuard(context);
         copies = new StateCopies(context);
         heldTurns = new HeldTurns(context, state, memory);
+        largeRoom = new LargeRoom(context);
         roomRequests = new RoomRequests(context, router, memory);
         admission = new Admission(context, state, uplinks);
         outboxes = new OutboxSender(context, state, router);
@@ -326,6 +329,9 @@ public final class DepotLeader implements DepotEvents {
     /** A host speaks only for the agents that are seated on it. */
     public void fromHost(Uplinks.Uplink uplink, HostFrame frame) {
         obey(uplink, HostFrameGuard.screen(frame));
+        if (frame.isLarge()) {
+            largeRoom.arrived(uplink);
+        }
     }
 
     private void obey(Uplinks.Uplink uplink, @Nullable HostFrame screened) {
@@ -343,6 +349,12 @@ public final class DepotLeader implements DepotEvents {
             case HostFrame.Failed failure -> {
                 if (hosts.seatedAt(session, failure.attachment()) != null) {
                     context.propose(new DepotRecord.Fail(failure));
+                }
+            }
+            case HostFrame.AskRoom(long bytes) -> {
+                // One from before its offer has been forgotten by its host.
+                if (session.ready) {
+                    largeRoom.ask(uplink, bytes);
                 }
             }
             case HostFrame.Reload(long attachment) -> {
@@ -374,13 +386,20 @@ public final class DepotLeader implements DepotEvents {
             case HostFrame.Performed attempt -> {
                 Resident agent = state.agent(attempt.agent());
                 if (agent != null && AgentSession.of(agent).host == session) {
-                    releases.performed(agent, attempt);
+                    releases.performed(agent, memory.screen(agent, attempt));
                 }
             }
         }
     }
 
     private void takeTurn(Uplinks.Uplink uplink, TurnBytes turn) {
+        judgeTurn(uplink, turn);
+        if (turn.weight() > HostFrame.LARGE_BYTES) {
+            largeRoom.arrived(uplink);
+        }
+    }
+
+    private void judgeTurn(Uplinks.Uplink uplink, TurnBytes turn) {
         if (!turn.plainAndSmall()) {
             HostFrame screened = HostFrameGuard.screen(turn.decode());
             if (!(screened instanceof HostFrame.Turned)) {
@@ -445,6 +464,7 @@ public final class DepotLeader implements DepotEvents {
         rescue.tick();
         admission.tick();
         heldTurns.tick();
+        largeRoom.review();
         copies.tick();
         // Sweeping frees room, so it goes on under overload, but slowly.
         if (!admission.behind() || ticks % 8 == 0) {

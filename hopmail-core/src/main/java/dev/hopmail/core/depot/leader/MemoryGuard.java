@@ -5,6 +5,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.Headroom;
+import dev.hopmail.core.uplink.HostFrame;
 
 /**
  * Decides what may come into a depot, by its members' memory budgets. While memory is short, each agent has a small
@@ -48,6 +49,13 @@ public final class MemoryGuard {
     /** Whether it would handle a message at once. That empties an outbox somewhere, so it is let in even past the budget. */
     public boolean wouldConsume(Resident agent) {
         return agent.mailbox().size() == 0 && agent.attachment != 0 && headroom.left() > -headroom.budget() / 8;
+    }
+
+    /** A reading that memory has no room for counts as a failed attempt. */
+    HostFrame.Performed screen(Resident agent, HostFrame.Performed attempt) {
+        return attempt.weight() <= LEAST_ALLOWANCE || admits(agent, attempt.weight()) || wouldConsume(agent)
+                ? attempt
+                : attempt.failed("its value must wait: " + headroom.shortage());
     }
 
     /** The footprint of the largest agent that may hop in. A power of two, since each change is announced. */
