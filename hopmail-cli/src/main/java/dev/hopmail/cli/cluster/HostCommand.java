@@ -14,6 +14,7 @@ import dev.hopmail.runtime.host.HostLock;
 import dev.hopmail.runtime.host.HostProcess;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.operate.ShutdownDrain;
+import dev.hopmail.runtime.operate.StrayDrains;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -89,11 +90,13 @@ public final class HostCommand implements Callable<Integer> {
         BundleCode code = BundleCode.over(new BuiltInCode(), network, known.addresses());
         HostProcess host = HostProcess.start(network, known.addresses(), code, devices, health, tuning);
         host.describe(profile);
+        ShutdownDrain drain = new ShutdownDrain(network, known.addresses(), host::agents);
+        StrayDrains strays = new StrayDrains(drain, host::inSession);
         host.onDistrict(district -> {
             network.distrust(district.version(), district.revokedServers());
             known.learn(district);
+            strays.heard(district);
         });
-        ShutdownDrain drain = new ShutdownDrain(network, known.addresses(), host::agents);
         drain.undoEarlier();
         drain.onShutdown(drainTimeout, host::blameForExit);
         var _ = code.firstRunaway()

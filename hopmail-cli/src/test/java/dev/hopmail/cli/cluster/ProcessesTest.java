@@ -10,12 +10,16 @@ import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Planner;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.roster.SupervisorCaller;
+import dev.hopmail.core.roster.SupervisorRequest;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Launch;
 import dev.hopmail.runtime.cluster.Ports;
 import dev.hopmail.runtime.fault.LocalCluster;
 import dev.hopmail.runtime.fault.Puppet;
 import dev.hopmail.runtime.files.PrivateFiles;
+import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.net.NodeLoop;
 import dev.hopmail.runtime.operate.Operator;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
@@ -274,6 +278,34 @@ class ProcessesTest {
                 while (new Topology(operator.map()).host("host-1").draining()) {
                     Thread.sleep(50);
                 }
+            }
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void aRunningHostEndsTheDrainThatAnotherProcessOfItLeft() throws Exception {
+        try (LocalCluster cluster = launch(plan(Layout.DEFAULT)).build()) {
+            cluster.start();
+            try (ClientNode client = cluster.connect();
+                    Network other =
+                            new Network(Credentials.load(cluster.folder().credentials("host-1")))) {
+                Operator operator = new Operator(client);
+                operator.drain(List.of("host-2"), true);
+                long before = operator.map().version();
+                NodeLoop loop = other.loop("other");
+                SupervisorCaller caller =
+                        new SupervisorCaller(loop, operator.map().seeds());
+                loop.start(caller);
+
+                caller.call(new SupervisorRequest.Stopping(true), PATIENCE).join();
+
+                while (operator.map().version() < before + 2) {
+                    Thread.sleep(50);
+                }
+                assertThat(operator.map().hosts())
+                        .extracting(ClusterMap.Host::draining)
+                        .containsExactly(false, false, true);
             }
         }
     }

@@ -96,6 +96,6 @@ public final class Topology {
         List<ClusterMap.Server> members = members(found.depot()).stream()
                 .map(name -> Objects.requireNonNull(servers.get(name)))
                 .toList();
-        return new District(map.version(), found.depot(), members, map.bundle(), revokedServers);
+        return new District(map.version(), found.depot(), members, map.bundle(), revokedServers, found.draining());
     }
 }

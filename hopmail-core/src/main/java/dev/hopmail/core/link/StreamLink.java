@@ -142,15 +142,23 @@ public abstract class StreamLink implements Link {
             }
         }
         boolean progress = reader.takeProgress();
-        if ((reader.takeReceipt() || progress) && !ended()) {
-            if (progress && owner.nanos() - receiptAt >= RECEIPT_NANOS) {
-                receiptAt = owner.nanos();
-                queue.addReceipt();
-                writeSoon();
-            }
-            heard = true;
-            owner.node().arriving(this);
+        if (reader.takeReceipt() || progress) {
+            signOfLife(progress);
         }
+    }
+
+    /** Tells the node that the line works. If that is by {@code progress} of the peer's bytes, it tells the peer too. */
+    protected final void signOfLife(boolean progress) {
+        if (ended()) {
+            return;
+        }
+        if (progress && owner.nanos() - receiptAt >= RECEIPT_NANOS) {
+            receiptAt = owner.nanos();
+            queue.addReceipt();
+            writeSoon();
+        }
+        heard = true;
+        owner.node().arriving(this);
     }
 
     private void deliver(Frame frame) {

@@ -32,7 +32,7 @@ class DepotLinksTest {
     }
 
     private void activate(long version, long bundle) {
-        links.heard(null, new DepotFrame.Redistricted(new District(version, 1, List.of(), bundle, List.of())));
+        links.heard(null, new DepotFrame.Redistricted(new District(version, 1, List.of(), bundle, List.of(), false)));
     }
 
     private final class SlowCode implements Code {

@@ -89,6 +89,10 @@ public final class HostProcess implements AutoCloseable {
         return host.blameForExit(thread);
     }
 
+    public boolean inSession() {
+        return host.inSession();
+    }
+
     /** How many agents it runs now. */
     public int agents() {
         return host.agents();

@@ -279,6 +279,20 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         conduit.received(bytes);
     }
 
+    /** These bytes are not yet authenticated, so they do not put off {@link #DEAD_SECONDS}. */
+    @Override
+    public void recordArriving() {
+        // Any other conduit is a fault's, and may be hiding the peer.
+        if (phase == Phase.OPEN && conduit instanceof Conduit.Direct) {
+            loop.stir();
+            try {
+                signOfLife(true);
+            } catch (Throwable bug) {
+                loop.failed(bug);
+            }
+        }
+    }
+
     @Override
     public void drained() {
         conduit.drained();

@@ -36,6 +36,9 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
         /** The buffer is on the heap, and valid only during the call. */
         void decrypted(ByteBuffer bytes);
 
+        /** Bytes have come that cannot be decrypted until the rest of their record has. */
+        default void recordArriving() {}
+
         /** What {@link #write} could not hand over has now gone to the socket. */
         default void drained() {}
 
@@ -122,6 +125,8 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
         }
         if (established && plain.position() > 0 && !closed) {
             owner().decrypted(plain.flip());
+        } else if (wasEstablished && partBytes > 0 && !closed) {
+            owner().recordArriving();
         }
         if (!open) {
             channel.close();

@@ -31,6 +31,7 @@ public final class ShutdownDrain {
     private final List<String> seeds;
     private final IntSupplier agents;
     private Runnable cancelUndo = () -> {};
+    private boolean stopping;
 
     public ShutdownDrain(Network network, List<String> seeds, IntSupplier agents) {
         this.network = network;
@@ -40,6 +41,10 @@ public final class ShutdownDrain {
 
     /** Ends the drain of this host's last shutdown, if there was one, whenever the roster can be reached. */
     public synchronized void undoEarlier() {
+        if (stopping) {
+            return;
+        }
+        cancelUndo.run();
         NodeLoop loop = network.loop("undrain");
         cancelUndo = loop::close;
         var _ = ask(loop, false, Duration.ofDays(365));
@@ -47,6 +52,7 @@ public final class ShutdownDrain {
 
     /** Asks to be drained, and returns once no agent is here or the time is up. */
     public synchronized void drain(Duration timeout) {
+        stopping = true;
         cancelUndo.run();
         long deadline = System.nanoTime() + timeout.toNanos();
         try {
@@ -65,10 +71,10 @@ public final class ShutdownDrain {
         }
     }
 
-    private CompletableFuture<Answer> ask(NodeLoop loop, boolean stopping, Duration timeout) {
+    private CompletableFuture<Answer> ask(NodeLoop loop, boolean draining, Duration timeout) {
         SupervisorCaller caller = new SupervisorCaller(loop, seeds);
         loop.start(caller);
-        return caller.call(new SupervisorRequest.Stopping(stopping), timeout).whenComplete((_, _) -> loop.close());
+        return caller.call(new SupervisorRequest.Stopping(draining), timeout).whenComplete((_, _) -> loop.close());
     }
 
     /**

@@ -444,6 +444,33 @@ final class NetworkTest {
         }
     }
 
+    @Test
+    void partOfATlsRecordIsASignOfLife() throws Exception {
+        AtomicBoolean thin = new AtomicBoolean();
+        Socket line = new Socket(InetAddress.getLoopbackAddress(), port) {
+            @Override
+            public OutputStream getOutputStream() throws IOException {
+                return new FilterOutputStream(super.getOutputStream()) {
+                    @Override
+                    public void write(byte[] bytes, int from, int length) throws IOException {
+                        out.write(bytes, from, thin.get() ? length / 2 : length);
+                    }
+                };
+            }
+        };
+        try (Raw raw = greet((SSLSocket) tls(hostKeys()).createSocket(line, "localhost", port, true), Frame.VERSION)) {
+            thin.set(true);
+            raw.socket().getOutputStream().write(new byte[8_000]);
+
+            DataInputStream in = new DataInputStream(raw.socket().getInputStream());
+            int header = 0;
+            while (header == 0) {
+                header = in.readUnsignedShort();
+            }
+            assertThat(header).as("a receipt, after any heartbeats").isEqualTo(0x8000);
+        }
+    }
+
     private static void write(Raw raw, Frame small) throws IOException {
         byte[] bytes = Codec.of(Frame.class).encode(small);
         raw.socket().getOutputStream().write(new byte[] {0, (byte) bytes.length});

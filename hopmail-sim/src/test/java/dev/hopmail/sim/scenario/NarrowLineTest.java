@@ -9,9 +9,12 @@ import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -75,6 +78,23 @@ final class NarrowLineTest {
         assertThat(handled).containsExactly("small", "large", "after");
         assertThat(rig.diary("a")).hasSize(2);
         assertThat(trouble).isEmpty();
+    }
+
+    @Test
+    void aHostWhoseBeatsWaitBehindSmallTurnsKeepsItsLink() {
+        rig.on("begin", (turn, _) -> turn.setTimer("read", Duration.ofMillis(200)));
+        rig.on("timer read", (turn, _) -> turn.setTimer("read", Duration.ofMillis(200)));
+        rig.create("a", "host-1");
+        rig.send("a", "begin");
+        List<Frame> trouble = watchForTrouble();
+        SimMachine leader = rig.leaderOf(rig.depotOf("host-1")).machine();
+        // As in a router's buffer, where a beat cannot pass the turns.
+        rig.network.tap((from, to, frame, _) ->
+                !(frame instanceof HostFrame.Beat && from.name().equals("host-1") && to.equals(leader)));
+        rig.runSeconds(10);
+
+        assertThat(trouble).isEmpty();
+        assertThat(rig.diary("a")).hasSizeGreaterThan(50);
     }
 
     @Test

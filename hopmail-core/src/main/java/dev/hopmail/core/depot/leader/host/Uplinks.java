@@ -43,6 +43,8 @@ public final class Uplinks {
 
         private final long boot;
         private long beats;
+        /** The tick of its last beat, or of the last answer that stood in for one. */
+        private long beatAt;
         /** When another process was last refused under its name. */
         private long rivalTick = Integer.MIN_VALUE;
         /** It has been heard since, so the other is not merely its successor. */
@@ -99,6 +101,7 @@ public final class Uplinks {
         uplink.heard();
         if (frame instanceof HostFrame.Beat beat) {
             uplink.beats++;
+            uplink.beatAt = ticks;
             uplink.outlivedRival = ticks - uplink.rivalTick < RIVAL_TICKS;
             uplink.longestSilence = Math.max(0, uplink.longestSilence - 1);
             uplink.certificateExpiry = beat.certificateExpiry();
@@ -107,6 +110,10 @@ public final class Uplinks {
             if (beat.version() < context.topology().map().version()) {
                 sendDistrict(uplink);
             }
+        } else if (ticks - uplink.beatAt > HEARD_TICKS) {
+            // Its beats wait behind these frames in some buffer, and with no answer it would hang up.
+            uplink.beatAt = ticks;
+            link.send(DepotFrame.Pulse.FOLLOWING);
         }
         return uplink.open ? uplink : null;
     }
