@@ -8,6 +8,6 @@
 
 **Fix.** An agent counts the orders that it judges, and an order names the count that it follows. The first call only learns the count, so it can be refused without a record. A call at another count is told the new one while the tokens prove that it was not obeyed, and otherwise that its fate is unknown. Each count has a call of its own (`client/AgentOrder`). An order that timed out can still land until another is judged, as its caller was told.
 
-**Test.** `LateOrderTest`, with frames held for minutes. In a quarter of the simulator's seeds, `LateOrders` holds copies back until the agent has forgotten them.
+**Test.** `LateOrderTest`, with frames held for minutes. In a quarter of the simulator's seeds, `LateOrders` holds copies back until the agent has forgotten them. Its check first threw inside a future, which swallowed it; the mutant `late-order-obeyed` showed that.
 
 **Cost.** A round trip more for each order. At first the count was committed too, which `ReturnTest` noticed. Of many orders at once for one agent, one wins each round, so their cost grows with the square of their number. Not measured. The count is new in format 4.

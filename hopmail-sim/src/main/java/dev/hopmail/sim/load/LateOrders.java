@@ -89,7 +89,7 @@ final class LateOrders {
     private void check(List<OpenLane> lanes) {
         stage.world.reach("late order let through");
         if (stage.busy() && lanes.stream().map(OpenLane::sender).noneMatch(SENDER::equals)) {
-            throw new Violation("OrdersOnce", "a late copy of an order closed the lane of " + SENDER);
+            stage.world.fail(new Violation("OrdersOnce", "a late copy of an order closed the lane of " + SENDER));
         }
         nextRound();
     }
