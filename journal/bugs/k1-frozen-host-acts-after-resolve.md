@@ -21,10 +21,12 @@ it freezes there, and wakes after any time that you like. Every other party sees
 the host runs no code between check and write that could stop it. So the command may act once, late, and the only true outcome meanwhile is `UNKNOWN`.
 Only the device can do better, by checking the deadline itself. By the same argument, bytes that wait in a proxy or a serial gateway cannot be called
 back, and a false `--host-is-off` cannot be caught. A host that has restarted answers for its name, so a second process that is started under the name
-of a frozen one defeats the rule. Nor can Hopmail know when the operator looked at the device, so the refusal says to look again.
+of a frozen one,
+from another folder or machine, defeats the rule. Nor can Hopmail know when the operator looked at the device, so the refusal says to look again.
 
 **Test.** `CommandDoubtTest`. In a quarter of the simulator's seeds, hosts now freeze between their check and their write, and `EffectsOnce` fails a
 command that is sent after it was ruled out.
+With the rule removed, 9 of the first 300 seeds failed.
 
 **Cost.** An unknown outcome on a dead host needs that host back, or `--host-is-off`, before it can be resolved as not acted. Each attempt stores a
 host's name. There is one new record and there are four new frames. Speed not measured.

@@ -7,6 +7,7 @@
 **Cause.** State had a more lenient reader than messages, so that new code could add fields.
 
 **Fix.** There is one reader. A missing primitive is an error unless the class declares a default.
+The first try missed a default that was declared on a field with a getter, or on a setter, and a class that is written as an array.
 
 **Test.** `MissingFieldTest.stateThatOlderCodeStoredTakesOnlyADefaultThatTheClassDeclares`. `GeneratedClassesTest` checks it over 400 seeded classes.
 
