@@ -37,8 +37,12 @@ public final class AgentSession implements Resident.LeaderData {
     public @Nullable HostSession host;
     /** Whether its host has its current attachment, in the current session. */
     public boolean loaded;
-    /** It asked to stay, and has been taken off its host for a drain. */
+    /** Its parking for a drain has been proposed or committed, so none of its effects starts. */
     public boolean parked;
+    /** It has not been sent to its host because that drains. */
+    public boolean withheld;
+    /** While its host drains, the last effect that may still start there. */
+    public long lastBeforeDrain = Long.MAX_VALUE;
     /** How many effects it had recorded when they were last looked at. */
     public long effectsSeen;
     /** Entries sent to the host and not yet consumed. */

@@ -48,6 +48,7 @@ public record AgentImage(
         @Since(3) Map<String, Long> closedLanes,
         @Since(4) @Nullable PutOff putOff,
         @Since(4) long effectsBeforeHop,
+        @Since(4) long parkedAtVersion,
         @Since(4) long ordersJudged,
         @Since(4) boolean retryOvertaken)
         implements Cargo {
@@ -89,6 +90,7 @@ public record AgentImage(
                 null,
                 Map.of(),
                 null,
+                0,
                 0,
                 0,
                 false);

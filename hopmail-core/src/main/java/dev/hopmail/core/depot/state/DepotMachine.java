@@ -61,6 +61,7 @@ public final class DepotMachine {
             case DepotRecord.Stop stop -> turns.stop(stop);
             case DepotRecord.Detach detach -> turns.detach(detach);
             case DepotRecord.Attach attach -> turns.attach(attach);
+            case DepotRecord.Park park -> hops.park(park);
             case DepotRecord.Depart depart -> hops.depart(depart);
             case DepotRecord.FailHop failure -> hops.failHop(failure);
             case DepotRecord.Receive receive -> hops.receive(receive);

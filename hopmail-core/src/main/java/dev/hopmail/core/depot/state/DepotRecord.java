@@ -103,6 +103,10 @@ public sealed interface DepotRecord {
     @Tag(33)
     record Stop(long attachment) implements DepotRecord {}
 
+    /** Parks a staying agent for the drain that this version of the map shows, or with 0 ends that. */
+    @Tag(25)
+    record Park(String agent, long incarnation, long mapVersion) implements DepotRecord {}
+
     /** Fences a copy and starts no other. */
     @Tag(24)
     record Detach(long attachment) implements DepotRecord {}

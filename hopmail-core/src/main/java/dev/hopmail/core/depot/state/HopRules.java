@@ -93,6 +93,7 @@ final class HopRules {
         if (agent.arrival == null || agent.arrival.cause() != Arrival.Cause.CREATED) {
             agent.arrival = new Arrival(depart.cause(), agent.host);
         }
+        agent.parkedAtVersion = 0;
         agent.incarnation++;
         agent.host = depart.host().intern();
         if (agent.wantedHost.equals(depart.host())) {
@@ -104,6 +105,16 @@ final class HopRules {
     private void seat(Resident agent) {
         rules.events.seated(agent);
         rules.reattach(agent);
+    }
+
+    void park(DepotRecord.Park park) {
+        Resident agent = state.edit(park.agent(), park.incarnation());
+        if (agent != null) {
+            agent.parkedAtVersion = park.mapVersion();
+            if (park.mapVersion() != 0) {
+                rules.detach(agent);
+            }
+        }
     }
 
     void failHop(DepotRecord.FailHop failure) {

@@ -62,6 +62,8 @@ public final class Resident extends AgentHeader {
     String chosenHost;
     /** Whether it has asked to be parked, and not moved, when its host crashes or drains. */
     public boolean staying;
+    /** While a drain has it parked, the version of a map that shows that drain. Otherwise 0. */
+    public long parkedAtVersion;
     /** Depots passed since the home was last known to have heard of it. */
     public int chain;
 
@@ -106,6 +108,7 @@ public final class Resident extends AgentHeader {
         wantedHost = image.wantedHost();
         chosenHost = image.chosenHost();
         staying = image.staying();
+        parkedAtVersion = image.parkedAtVersion();
         hopRequest = image.hopRequest();
         putOff = image.putOff();
         effectsBeforeHop = image.effectsBeforeHop();
@@ -166,6 +169,7 @@ public final class Resident extends AgentHeader {
                 closedLanes,
                 putOff,
                 effectsBeforeHop,
+                parkedAtVersion,
                 ordersJudged,
                 retryOvertaken);
     }

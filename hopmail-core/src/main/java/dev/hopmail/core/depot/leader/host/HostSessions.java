@@ -73,6 +73,7 @@ public final class HostSessions {
         HostSession session = session(agent.host);
         session.agents.add(agent);
         AgentSession.of(agent).host = session;
+        parking.seated(agent, session);
     }
 
     public void unseat(Resident agent) {
@@ -81,6 +82,7 @@ public final class HostSessions {
             stay.host.agents.remove(agent);
             stay.host = null;
             stay.parked = false;
+            stay.withheld = false;
         }
     }
 
@@ -153,7 +155,7 @@ public final class HostSessions {
         for (Resident agent : session.agents) {
             AgentSession stay = AgentSession.of(agent);
             if (!stay.loaded && !agent.health.isPaused()) {
-                boolean ranThere = lost && !stay.parked;
+                boolean ranThere = lost && !stay.parked && !stay.withheld;
                 session.reloads.add(new DepotRecord.Attach(agent.name, agent.incarnation, agent.attachment, ranThere));
             }
             each.accept(agent);

@@ -9,8 +9,8 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Keeps agents that asked to stay, or that have yet to run there, from running while their host drains. None of this is replicated: a new leader parks
- * them again, and a host that is down runs nothing anyway.
+ * Keeps agents that asked to stay from running while their host drains. Each is parked by a committed record once its
+ * effects have finished, so that no later leader starts one on a host that has been called safe.
  */
 public final class Parking {
     private final GroupContext<DepotRecord> context;
@@ -23,29 +23,46 @@ public final class Parking {
     /** Whether the agent waits for its host to be back in service. */
     public static boolean parked(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
-        return agent.staying && stay.host != null && (stay.parked || stay.host.shunned());
+        if (!agent.staying || stay.host == null) {
+            return false;
+        }
+        // A draining host that is down may come back, so only the record makes it safe.
+        return (stay.parked && agent.parkedAtVersion != 0) || (stay.host.shunned() && !stay.host.drainKnown);
+    }
+
+    public static int countAt(HostSession session) {
+        return (int) session.agents.stream().filter(Parking::parked).count();
+    }
+
+    /** Takes over a parking that an earlier leader committed. */
+    void seated(Resident agent, HostSession session) {
+        if (agent.parkedAtVersion != 0) {
+            AgentSession.of(agent).parked = true;
+            occupied.add(session);
+        }
     }
 
     /** Takes a staying agent off its host if that is draining, and says whether this call did so. */
     public boolean park(Resident agent, HostSession session) {
-        if (AgentSession.of(agent).parked || !holds(agent, session)) {
+        AgentSession stay = AgentSession.of(agent);
+        if (stay.parked || inService(session)) {
             return false;
         }
-        if (agent.attachment != 0) {
-            context.propose(new DepotRecord.Detach(agent.attachment));
-        }
+        stay.parked = true;
+        occupied.add(session);
+        context.propose(new DepotRecord.Park(agent.name, agent.incarnation, mapVersion()));
         return true;
     }
 
     /** Whether the agent must not be loaded now. If so it will be, when the drain ends. */
     boolean holds(Resident agent, HostSession session) {
+        AgentSession stay = AgentSession.of(agent);
         // A newcomer is about to be sent on, and the host may have been called safe to switch off.
-        boolean parked = (agent.staying || agent.arrival != null) && !inService(session);
-        AgentSession.of(agent).parked = parked;
-        if (parked) {
+        stay.withheld = stay.parked || ((agent.staying || agent.arrival != null) && !inService(session));
+        if (stay.withheld) {
             occupied.add(session);
         }
-        return parked;
+        return stay.withheld;
     }
 
     private boolean inService(HostSession session) {
@@ -53,22 +70,33 @@ public final class Parking {
         return host != null && !host.draining();
     }
 
+    private long mapVersion() {
+        return context.topology().map().version();
+    }
+
     void tick() {
         occupied.removeIf(session -> {
             boolean back = inService(session) && session.inSession();
             if (back) {
-                // Behind any detachment that is still on its way, which would undo this.
+                // Behind any parking that is still on its way, which would undo this.
                 context.afterCommit(() -> release(session));
             }
             return back;
         });
     }
 
-    private static void release(HostSession session) {
+    private void release(HostSession session) {
         for (Resident agent : session.agents) {
             AgentSession stay = AgentSession.of(agent);
-            if (stay.parked) {
+            // A map from before the drain does not end it.
+            if (!inService(session) || mapVersion() < agent.parkedAtVersion) {
+                occupied.add(session);
+            } else if (stay.parked || stay.withheld) {
+                if (stay.parked) {
+                    context.propose(new DepotRecord.Park(agent.name, agent.incarnation, 0));
+                }
                 stay.parked = false;
+                stay.withheld = false;
                 session.reloads.add(new DepotRecord.Attach(agent.name, agent.incarnation, agent.attachment, false));
             }
         }

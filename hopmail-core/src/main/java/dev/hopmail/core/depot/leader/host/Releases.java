@@ -67,8 +67,6 @@ public final class Releases {
         private @Nullable Long wakeNanos;
         private @Nullable Long askedNanos;
         private @Nullable Long awayNanos;
-        /** While its host drains, the last effect that may still start there. */
-        private long lastBeforeDrain = Long.MAX_VALUE;
     }
 
     private final GroupContext<DepotRecord> context;
@@ -236,7 +234,7 @@ public final class Releases {
         }
         boolean noRoom = effect.act().read()
                 && (progress.reading.size() >= READS_AT_ONCE || agent.mailbox().full());
-        long wait = noRoom || heldByDrain(agent, progress, effect) ? POLL_NANOS : nanosUntilRetry(progress, effect);
+        long wait = noRoom || heldByDrain(agent, effect) ? POLL_NANOS : nanosUntilRetry(progress, effect);
         if (wait > 0) {
             wakeIn(agent, progress, wait);
         } else {
@@ -248,12 +246,19 @@ public final class Releases {
         }
     }
 
-    private boolean heldByDrain(Resident agent, Progress progress, Effects.Pending effect) {
+    private boolean heldByDrain(Resident agent, Effects.Pending effect) {
+        AgentSession stay = AgentSession.of(agent);
         ClusterMap.Host host = context.topology().host(agent.host);
         if (host != null && !host.draining()) {
-            progress.lastBeforeDrain = Long.MAX_VALUE;
+            stay.lastBeforeDrain = Long.MAX_VALUE;
+            return stay.parked;
         }
-        return effect.number() > progress.lastBeforeDrain || AgentSession.of(agent).parked;
+        return stay.parked || !mayStartDuringDrain(agent, effect);
+    }
+
+    /** An agent that has yet to run here may have come after its host was called safe. */
+    private static boolean mayStartDuringDrain(Resident agent, Effects.Pending effect) {
+        return agent.arrival == null && effect.number() <= AgentSession.of(agent).lastBeforeDrain;
     }
 
     /** The time of the failure is committed, so that an agent that hops does not start its back-off afresh. */
@@ -371,7 +376,9 @@ public final class Releases {
     public static boolean active(Resident agent, Effects.Pending effect) {
         return !effect.unknown()
                 && !Binding.awaitsOtherHost(agent, effect)
-                && (effect.attempts().failed() == 0 || progress(agent).busy.contains(effect.number()));
+                && (effect.attempts().failed() == 0
+                        || effect.released()
+                        || progress(agent).busy.contains(effect.number()));
     }
 
     /**
@@ -379,14 +386,17 @@ public final class Releases {
      * a busy agent could hold up a drain for ever.
      */
     public static boolean holdsDrain(Resident agent) {
-        if (agent.effects.size() == 0 || !inSession(agent) || AgentSession.of(agent).parked) {
+        AgentSession stay = AgentSession.of(agent);
+        // A host that is out of session may only be looking for a new leader, with its attempts still under way.
+        if (agent.effects.size() == 0 || stay.host == null || stay.host.down || stay.parked) {
             return false;
         }
-        Progress progress = progress(agent);
-        progress.lastBeforeDrain = Math.min(progress.lastBeforeDrain, agent.effects.recorded());
+        stay.lastBeforeDrain = Math.min(stay.lastBeforeDrain, agent.effects.recorded());
         return agent.effects
                 .headStream()
-                .anyMatch(effect -> effect.number() <= progress.lastBeforeDrain
+                .anyMatch(effect -> (mayStartDuringDrain(agent, effect)
+                                || effect.released()
+                                || progress(agent).busy.contains(effect.number()))
                         && active(agent, effect)
                         && Binding.needsThisHost(agent, effect));
     }

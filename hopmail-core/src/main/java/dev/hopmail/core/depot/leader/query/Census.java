@@ -213,10 +213,6 @@ public final class Census {
         }
     }
 
-    private static int parkedAt(HostSession session) {
-        return (int) session.agents.stream().filter(Parking::parked).count();
-    }
-
     public static DepotStatus status(
             GroupContext<DepotRecord> context,
             DepotState state,
@@ -231,7 +227,7 @@ public final class Census {
         for (ClusterMap.Host host : context.topology().district(context.group())) {
             HostSession session = hosts.session(host.name());
             long offset = session.uplink == null ? 0 : session.uplink.clockOffsetMicros;
-            int parked = session.shunned() || host.draining() ? parkedAt(session) : 0;
+            int parked = session.shunned() || host.draining() ? Parking.countAt(session) : 0;
             int others = session.agents.size() - parked;
             described.add(new DepotStatus.HostStatus(
                     host.name(), session.inSession(), session.drainKnown, others, parked, offset));
@@ -251,7 +247,7 @@ public final class Census {
         for (HostSession session : hosts.sessions()) {
             if (!session.agents.isEmpty() && context.topology().removedHost(session.host)) {
                 alerts.add(new DepotStatus.Alert(
-                        parkedAt(session) > 0 ? "parked" : "unseated",
+                        Parking.countAt(session) > 0 ? "parked" : "unseated",
                         session.host,
                         "it has left the cluster for good, and " + session.agents.size() + " agents are still on it;"
                                 + " list those that stay with: hopmail agents --phase parked,"

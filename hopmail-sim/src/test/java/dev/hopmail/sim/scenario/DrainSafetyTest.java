@@ -1,0 +1,119 @@
+package dev.hopmail.sim.scenario;
+
+import static dev.hopmail.api.Outcome.Status.CONFIRMED;
+import static dev.hopmail.sim.scenario.Substations.CREW;
+import static dev.hopmail.sim.scenario.Substations.GATEWAY;
+import static dev.hopmail.sim.scenario.Substations.UNIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.Turn;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.World;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A host is safe to switch off only when its commands have ended, and then starts no more, whoever leads its depot. */
+class DrainSafetyTest {
+    private final Substations grid = new Substations(1, 2);
+    private final int depot = grid.inspect().location().depot();
+
+    private void drain(boolean draining) {
+        grid.cluster.administrator().drain(List.of("host-1"), draining);
+    }
+
+    private void killLeader() {
+        grid.cluster.leadingServer(depot).orElseThrow().machine().kill();
+    }
+
+    private boolean calledSafe() {
+        return grid
+                .cluster
+                .leader(depot)
+                .flatMap((SimServer.Running leader) -> Optional.ofNullable(leader.depotStatus()))
+                .stream()
+                .flatMap(status -> status.hosts().stream())
+                .anyMatch(host -> host.name().equals("host-1") && host.agents() == 0);
+    }
+
+    private void startTwoSlowCommands() {
+        grid.answerNanos = 6 * World.SECOND;
+        grid.run(turn -> {
+            turn.effect(Effect.of(UNIT, "breaker", "open"));
+            turn.effect(Effect.of(UNIT, "breaker", "close"));
+        });
+        grid.awaitAttempt();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewLeaderLetsTheCommandsFinishFirst(boolean stays) {
+        if (stays) {
+            grid.run(Turn::stay);
+        }
+        startTwoSlowCommands();
+        drain(true);
+        grid.runSeconds(1);
+        // So that a staying agent has no copy for the new leader to keep.
+        grid.await(grid.client.pause(CREW));
+        killLeader();
+        grid.runSeconds(3);
+        grid.await(grid.client.resume(CREW));
+        grid.world.runUntil(this::calledSafe, 20 * World.SECOND);
+
+        assertThat(grid.operated).containsExactly("open@host-1", "close@host-1");
+        assertThat(grid.inspect().unfinishedEffects()).isZero();
+        drain(false);
+        grid.runSeconds(2);
+        assertThat(grid.statuses()).containsExactly(CONFIRMED, CONFIRMED);
+    }
+
+    @Test
+    void aNewLeaderReleasesNothingOfAParkedAgent() {
+        grid.failure = AttemptException.turnedAway("HTTP 429");
+        grid.run(turn -> {
+            turn.stay();
+            turn.effect(Effect.of(GATEWAY, "breaker", "open"));
+        });
+        grid.awaitAttempt();
+        // More than a new leader parks at once, and all ahead of it.
+        for (int i = 0; i < 100; i++) {
+            grid.await(grid.client.create("keeper-" + i, "Crew", "host-1", grid.script(turn -> {
+                turn.stay();
+                turn.effect(Effect.of(GATEWAY, "breaker", "open"));
+            })));
+        }
+        grid.runSeconds(1);
+        drain(true);
+        grid.world.runUntil(this::calledSafe, 10 * World.SECOND);
+        grid.failure = null;
+        grid.runSeconds(10);
+        killLeader();
+        grid.runSeconds(10);
+        assertThat(grid.operated).isEmpty();
+        assertThat(calledSafe()).isTrue();
+
+        drain(false);
+        grid.runSeconds(5);
+        assertThat(grid.operated).hasSize(101);
+    }
+
+    @Test
+    void anAgentThatGoesBackToBeParkedStartsNothingThere() {
+        drain(true);
+        grid.world.runUntil(this::calledSafe, 10 * World.SECOND);
+        grid.runSeconds(1);
+        grid.run(turn -> {
+            turn.stay();
+            turn.effect(Effect.of(UNIT, "breaker", "open"));
+        });
+        grid.runSeconds(5);
+
+        assertThat(grid.host()).isEqualTo("host-1");
+        assertThat(grid.attempts).isEmpty();
+    }
+}
