@@ -8,6 +8,6 @@
 
 **Fix.** It asks each member itself, and `status` asks leaving members too, since one may lead.
 
-**Test.** Only the script, `faults/trust-disk-skips-leaving-server`.
+**Test.** `TrustDiskTest.aMemberThatIsLeavingGivesItsAccountToo` for `status`. For the command itself, only the script.
 
 **Cost.** None.

@@ -120,6 +120,18 @@ class RestoreTest {
     }
 
     @Test
+    void aServerWithoutACopyStartsEmpty() {
+        Backup backup = new Backup(rig.cluster, servers.subList(0, 1), Folder::copyFiles);
+        servers.forEach(server -> server.machine().kill());
+        servers.forEach(server -> server.swapFolder(server.folder().empty()));
+        backup.putBack();
+        servers.forEach(server -> rig.cluster.restart(server.machine()));
+
+        assertThat(Backup.step(rig.cluster, Claim.BACKUP)).hasSize(5);
+        assertServesNewMail("copied");
+    }
+
+    @Test
     void movedDisksNeedOnlyTheOperatorsWord() {
         new Backup(rig.cluster).putBack();
         assertThat(Backup.step(rig.cluster, Claim.EXACT)).hasSize(5);

@@ -3,10 +3,14 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimServer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -37,6 +41,22 @@ class TrustDiskTest {
 
         trust(true);
         assertThat(verified()).isTrue();
+    }
+
+    @Test
+    void aMemberThatIsLeavingGivesItsAccountToo() {
+        String heir = rig.cluster.administrator().addSpare(server.machine()).name();
+        rig.until(rig.cluster.administrator()::idle);
+        rig.runSeconds(1);
+        rig.cluster.servers().getLast().machine().kill();
+        ClusterMap.Group moving =
+                rig.cluster.founding().map().groups().getFirst().movingTo(List.of(heir));
+        ClusterMap map = server.map();
+
+        assertThat(rig.await(rig.client.status(new ClusterMap(
+                        map.cluster(), map.version(), map.servers(), List.of(moving), List.of(), List.of(), 0))))
+                .map(ServerAnswer.MemberStatus::server)
+                .containsExactlyInAnyOrderElementsOf(moving.leaving());
     }
 
     private void trust(boolean acceptLoss) {
