@@ -139,12 +139,12 @@ public final class DepotLeader implements DepotEvents {
         router = new Router(context, state, hints, this::deliver, this::fromGroup);
         memory = new MemoryGuard(context);
         copies = new StateCopies(context);
-        heldTurns = new HeldTurns(context, state, memory);
         largeRoom = new LargeRoom(context);
         roomRequests = new RoomRequests(context, router, memory);
         admission = new Admission(context, state, uplinks);
         outboxes = new OutboxSender(context, state, router);
         earlyDelivery = new EarlyDelivery(context, state, pool);
+        heldTurns = new HeldTurns(context, state, memory, earlyDelivery);
         intake = new Intake(state, lookahead, pool, this::takeTurn, this::takeEnvelope);
         mailroom = new Mailroom(context, router, earlyDelivery, memory);
         hosts = new HostSessions(context, state, earlyDelivery, outboxes::loaded);

@@ -7,16 +7,17 @@ import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
-import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.TurnBytes;
 import dev.hopmail.core.uplink.TurnLimits;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,24 +35,42 @@ public final class HeldTurns {
 
     private static final int REVIEWS_PER_TICK = 64;
 
+    /** What a turn ran on. */
+    public enum Cause {
+        MESSAGE,
+        TIMER,
+        OTHER
+    }
+
     /**
      * What a turn that waits would need.
      *
      * @param growth of the whole depot
+     * @param passedOn the part of that which is mail, and so leaves again, if the turn empties the mailbox too
      * @param receiver a neighbour whose mailbox has no room for it
-     * @param timer it was a timer's, so the agent still handles its mail
      */
     public record Hold(
             Resident agent,
             long attachment,
             long growth,
+            long passedOn,
             @Nullable Resident receiver,
-            boolean timer,
-            long bundle) {}
+            Cause cause,
+            long bundle) {
+        /** The agent still handles its mail. */
+        public boolean timer() {
+            return cause == Cause.TIMER;
+        }
+
+        Hold grownBy(long more) {
+            return new Hold(agent, attachment, growth + more, passedOn, receiver, cause, bundle);
+        }
+    }
 
     private final GroupContext<DepotRecord> context;
     private final DepotState state;
     private final MemoryGuard memory;
+    private final EarlyDelivery earlyDelivery;
     private final ArrayDeque<Hold> holds = new ArrayDeque<>();
     /** Rises with each shortage, so that an agent's growth is counted from the start of this one. */
     private int shortages = 1;
@@ -59,7 +78,9 @@ public final class HeldTurns {
     private boolean wasShort;
     private long uncommittedGrowth;
 
-    public HeldTurns(GroupContext<DepotRecord> context, DepotState state, MemoryGuard memory) {
+    public HeldTurns(
+            GroupContext<DepotRecord> context, DepotState state, MemoryGuard memory, EarlyDelivery earlyDelivery) {
+        this.earlyDelivery = earlyDelivery;
         this.context = context;
         this.state = state;
         this.memory = memory;
@@ -73,30 +94,59 @@ public final class HeldTurns {
         }
         if (turn.actions() <= FEW_ACTIONS
                 && turn.weight() <= context.headroom().spare()
+                && !crowded(agent)
                 && !outgrows(agent, 2 * turn.weight() + UNCOMMITTED_BYTES)) {
             return true;
         }
-        HostFrame.Turned decoded = turn.decode();
-        long growth = growth(agent, decoded);
+        Input input = turn.decode().input();
+        List<Action> actions = turn.decode().actions().list();
+        long stateGrowth = stateGrowth(agent, actions, input);
+        long sent = sent(actions);
+        long growth = stateGrowth + sent + kept(actions) - consumed(agent, turn);
         if (growth <= 0) {
             return true;
         }
-        Resident receiver = fullNeighbour(decoded);
-        if (receiver == null && fits(agent, growth, 0)) {
+        long passedOn = input.kind() == Input.Kind.ENTRY ? Math.min(sent, growth) : 0;
+        Hold hold =
+                new Hold(agent, turn.attachment(), growth, passedOn, fullNeighbour(actions), causeOf(input), bundle());
+        boolean yields = sent > 0 && hold.cause() != Cause.OTHER && crowded(agent);
+        if (!yields && hold.receiver() == null && fits(hold, 0)) {
             if (turn.actions() > FEW_ACTIONS || outgrows(agent, growth + UNCOMMITTED_BYTES)) {
                 uncommittedGrowth += growth;
                 context.afterCommit(() -> uncommittedGrowth -= growth);
             }
             return true;
         }
-        boolean timer = turn.kind() == Input.Kind.TIMER;
-        stay.hold = new Hold(agent, turn.attachment(), growth, receiver, timer, bundle());
-        holds.add(stay.hold);
+        keep(hold);
         context.propose(
-                timer
+                hold.timer()
                         ? new DepotRecord.Attach(agent.name, agent.incarnation, turn.attachment(), false)
                         : new DepotRecord.Detach(turn.attachment()));
+        // It was measured against the committed state, but ran on that which the turns ahead of it leave.
+        context.afterCommit(() -> {
+            if (current(hold)) {
+                keep(hold.grownBy(stateGrowth(agent, actions, input) - stateGrowth));
+            }
+        });
         return false;
+    }
+
+    private void keep(Hold hold) {
+        AgentSession.of(hold.agent()).hold = hold;
+        holds.add(hold);
+    }
+
+    private static Cause causeOf(Input input) {
+        return switch (input.kind()) {
+            case ENTRY -> input.key().isEmpty() ? Cause.OTHER : Cause.MESSAGE;
+            case TIMER -> Cause.TIMER;
+            case ARRIVAL -> Cause.OTHER;
+        };
+    }
+
+    /** Whether it must handle returned mail before it sends more. That has left its outbox, so no cap there counts it. */
+    public static boolean crowded(Resident agent) {
+        return agent.mailbox().returnedFootprint() >= Limits.QUEUE_BYTES && Deliveries.mayReorder(agent);
     }
 
     /** Whether one agent would be too large to move and to copy, however much memory there is. */
@@ -104,32 +154,50 @@ public final class HeldTurns {
         return agent.footprint() - agent.memory().footprint() + growth > Limits.AGENT_BYTES;
     }
 
-    private static long growth(Resident agent, HostFrame.Turned turn) {
-        TurnLimits.Change change = TurnLimits.Change.of(turn.actions().list(), turn.input(), agent.memory());
-        long growth = change.bytes() + (long) Footprint.ITEM * change.items();
+    private static long stateGrowth(Resident agent, List<Action> actions, Input input) {
+        TurnLimits.Change change = TurnLimits.Change.of(actions, input, agent.memory());
+        return change.bytes() + (long) Footprint.ITEM * change.items();
+    }
+
+    private static long sent(List<Action> actions) {
+        long sent = 0;
         Set<String> receivers = new HashSet<>();
-        for (Action action : turn.actions().list()) {
-            growth += switch (action) {
-                case Action.Send send -> {
-                    // Passing one message on is no growth, so the first receiver's queue is free.
-                    boolean another = receivers.add(send.receiver()) && receivers.size() > 1;
-                    yield Footprint.ENTRY + Footprint.of(send.payload()) + (another ? Footprint.QUEUE : 0);
-                }
-                case Action.Reply reply -> Footprint.of(reply.payload());
-                case Action.Act act -> Footprint.ENTRY + Footprint.of(act.command());
-                default -> 0;
-            };
+        for (Action action : actions) {
+            if (action instanceof Action.Send send) {
+                // Passing one message on is no growth, so the first receiver's queue is free.
+                boolean another = receivers.add(send.receiver()) && receivers.size() > 1;
+                sent += Footprint.ENTRY + Footprint.of(send.payload()) + (another ? Footprint.QUEUE : 0);
+            }
         }
-        if (turn.input().kind() != Input.Kind.ENTRY) {
-            return growth;
+        return sent;
+    }
+
+    private static long kept(List<Action> actions) {
+        return actions.stream()
+                .mapToLong(action -> switch (action) {
+                    case Action.Reply reply -> Footprint.of(reply.payload());
+                    case Action.Act act -> Footprint.ENTRY + Footprint.of(act.command());
+                    default -> 0;
+                })
+                .sum();
+    }
+
+    /** A host runs ahead of its commits, so this need not be its sender's oldest entry, or even be saved. */
+    private long consumed(Resident agent, TurnBytes turn) {
+        if (turn.kind() != Input.Kind.ENTRY) {
+            return 0;
         }
-        StoredEntry consumed = agent.mailbox().oldestFrom(turn.input().key());
-        return growth - (consumed == null ? Footprint.ENTRY : consumed.footprint());
+        Entry.Letter unsaved = earlyDelivery.unsavedInput(agent, turn);
+        if (unsaved != null) {
+            return unsaved.footprint();
+        }
+        StoredEntry saved = agent.mailbox().entry(turn.key(), turn.seq());
+        return saved == null ? Footprint.ENTRY : saved.footprint();
     }
 
     /** Mail inside a district is saved by the sending turn, so it cannot wait in an outbox as other mail does. */
-    private @Nullable Resident fullNeighbour(HostFrame.Turned turn) {
-        for (Action action : turn.actions().list()) {
+    private @Nullable Resident fullNeighbour(List<Action> actions) {
+        for (Action action : actions) {
             Resident receiver = action instanceof Action.Send send ? state.agent(send.receiver()) : null;
             if (receiver != null && !memory.admits(receiver, 0)) {
                 return receiver;
@@ -138,7 +206,9 @@ public final class HeldTurns {
         return null;
     }
 
-    private boolean fits(Resident agent, long growth, long margin) {
+    private boolean fits(Hold hold, long margin) {
+        Resident agent = hold.agent();
+        long growth = hold.growth();
         if (outgrows(agent, growth + Math.min(uncommittedGrowth, UNCOMMITTED_BYTES))) {
             return false;
         } else if (growth + uncommittedGrowth + margin <= context.headroom().spare()) {
@@ -150,8 +220,11 @@ public final class HeldTurns {
             stay.shortage = shortages;
             stay.footprintBeforeShortage = own;
         }
-        return Math.max(0, own - stay.footprintBeforeShortage) + agent.outbox().footprint() + growth
-                <= memory.allowance();
+        long used =
+                Math.max(0, own - stay.footprintBeforeShortage) + agent.outbox().footprint() + growth;
+        // Its own mailbox may be what fills memory, and then nothing but its turns can end the shortage.
+        boolean lent = agent.outbox().isEmpty() && memory.lends(growth + uncommittedGrowth + margin / 2);
+        return used - (lent ? hold.passedOn() : 0) <= memory.allowance();
     }
 
     private long bundle() {
@@ -186,8 +259,20 @@ public final class HeldTurns {
                 || receiver.session == null
                 || context.headroom().spare() > margin
                 || receiver.mailbox().footprint() < memory.allowance() / 2;
-        return hold.agent().attachment != hold.attachment()
-                && (hold.bundle() != bundle() || (receiverHasRoom && fits(hold.agent(), hold.growth(), margin)));
+        if (hold.agent().attachment == hold.attachment() || (hold.timer() && crowded(hold.agent()))) {
+            return false;
+        }
+        return hold.bundle() != bundle()
+                || hold.growth() <= 0
+                || returnsMayPass(hold)
+                || (receiverHasRoom && fits(hold, margin));
+    }
+
+    /** Returned mail may take the very memory that the message ahead of it waits for. */
+    private static boolean returnsMayPass(Hold hold) {
+        return hold.cause() == Cause.MESSAGE
+                && hold.agent().mailbox().returnedFootprint() > 0
+                && Deliveries.mayReorder(hold.agent());
     }
 
     /** A hop, a new session or an operator's resume has given it a copy, which may try for itself. */
@@ -202,6 +287,9 @@ public final class HeldTurns {
         Resident agent = hold.agent();
         AgentSession stay = AgentSession.of(agent);
         stay.hold = null;
+        if (returnsMayPass(hold)) {
+            stay.returnsAhead = agent.mailbox().returnedFootprint();
+        }
         HostSessions.tell(agent, new DepotFrame.HoldTimers(agent.attachment, stay.timersWait()));
         if (!hold.timer()) {
             context.propose(new DepotRecord.Attach(agent.name, agent.incarnation, 0, false));

@@ -62,7 +62,7 @@ final class MemoryAlerts {
             Resident receiver = hold.receiver();
             String cause = HeldTurns.outgrows(agent, hold.growth())
                     ? " because one agent may hold " + size(Limits.AGENT_BYTES) + " besides its state" + mostly(agent)
-                    : " for servers' memory";
+                    : HeldTurns.crowded(agent) ? " until it has handled its returned mail" : " for servers' memory";
             alerts.add(new DepotStatus.Alert(
                     "memory-held",
                     agent.name,

@@ -1,0 +1,129 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
+import dev.hopmail.sim.cluster.SimServer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Work that waits goes on by itself once its cause has gone, and never waits for what only it could free. */
+class WaitsEndTest {
+    private final Rig rig = new Rig();
+
+    private void limitMemory(long budget) {
+        for (SimServer server : rig.cluster.servers()) {
+            server.memory(budget);
+            server.machine().kill();
+            rig.cluster.restart(server.machine());
+        }
+        rig.runSeconds(4);
+    }
+
+    /** A payload of that length that reads as that text. */
+    static Payload padded(String text, int bytes) {
+        String json = ('"' + text + '"') + " ".repeat(bytes - text.length() - 2);
+        return new Payload(Payload.of(text).kind(), json.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private void sendWhilePaused(String agent, String text, int count) {
+        rig.await(rig.client.pause(agent));
+        Stream.generate(() -> rig.sender.send(agent, text))
+                .limit(count)
+                .toList()
+                .forEach(rig::await);
+        rig.await(rig.client.resume(agent));
+    }
+
+    private void writeToRetiredArchive() {
+        rig.create("reporter", "host-1");
+        rig.create("archive", "host-3");
+        rig.await(rig.client.retire("archive"));
+        rig.on("order", (turn, _) -> turn.send("archive", padded("report", 1_000_000)));
+        sendWhilePaused("reporter", "order", 200);
+    }
+
+    @Test
+    void returnedMailDoesNotPileUpBehindTheOrdersThatCauseIt() {
+        writeToRetiredArchive();
+        long[] most = {0};
+        SimServer leader = rig.leaderOf(rig.depotOf("host-1"));
+        rig.network.tap((_, _, _, _) -> {
+            most[0] = Math.max(
+                    most[0],
+                    leader.members().get(rig.depotOf("host-1")).service().footprint());
+            return true;
+        });
+
+        assertThat(rig.awaitDiary("reporter", 400))
+                .filteredOn("returned report"::equals)
+                .hasSize(200);
+        assertThat(most[0]).isLessThan(3L * Limits.QUEUE_BYTES);
+    }
+
+    @Test
+    void returnedMailPassesAnOrderThatWaitsForItsMemory() {
+        limitMemory(24 << 20);
+        writeToRetiredArchive();
+
+        assertThat(rig.awaitDiary("reporter", 400)).hasSize(400);
+    }
+
+    /** Sends those in turn to a paused agent until memory is short, and says how many were saved. */
+    private int fillMemory(Payload... messages) {
+        limitMemory(16 << 20);
+        rig.create("forwarder", "host-1");
+        rig.create("sink", "host-3");
+        rig.await(rig.client.pause("forwarder"));
+        int saved = 0;
+        while (rig.await(rig.sender.send("forwarder", messages[saved % messages.length]))
+                .acknowledged()) {
+            saved++;
+        }
+        return saved;
+    }
+
+    @Test
+    void aForwarderIsCreditedWithTheMessageThatItConsumed() {
+        int saved = fillMemory(padded("small", 100), padded("large", 2_000_000));
+        rig.on("small", (turn, _) -> turn.send("sink", padded("short", 100)));
+        rig.on("large", (turn, _) -> turn.send("sink", padded("long", 2_000_000)));
+        rig.await(rig.client.resume("forwarder"));
+
+        assertThat(rig.awaitDiary("sink", saved)).hasSize(saved);
+    }
+
+    @Test
+    void anAgentThatSendsMoreThanItConsumesCanEmptyTheMailboxThatFillsMemory() {
+        int saved = fillMemory(padded("order", 50_000));
+        rig.on("order", (turn, _) -> turn.send("sink", padded("report", 200_000)));
+        rig.await(rig.client.resume("forwarder"));
+
+        assertThat(rig.awaitDiary("sink", saved)).hasSize(saved);
+    }
+
+    @Test
+    void heldTimersFireOnceTheCrowdThatShrankTheirShareHasGone() {
+        limitMemory(16 << 20);
+        List<String> crowd = Rig.numbered("reporter-", 30);
+        rig.on("report", (turn, _) -> turn.send("hub", "reading"));
+        crowd.forEach(name -> rig.create(name, "host-2"));
+        crowd.forEach(name -> rig.send(name, "report"));
+        rig.create("planner", "host-1");
+        rig.on("plan", (turn, _) -> {
+            turn.send("crew", padded("plan", 200_000));
+            turn.setTimer("call out", Duration.ofSeconds(3));
+        });
+        rig.send("planner", "plan");
+        rig.runSeconds(5);
+        assertThat(rig.diary("planner")).containsExactly("plan");
+
+        rig.create("hub", "host-3");
+        assertThat(rig.awaitDiary("planner", 2)).endsWith("timer call out");
+        assertThat(rig.alerts()).noneMatch(alert -> alert.startsWith("senders-held"));
+    }
+}
