@@ -1,6 +1,7 @@
 package dev.hopmail.cli.project;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.hopmail.api.Payload;
 import dev.hopmail.cli.agent.Cli;
@@ -14,6 +15,7 @@ import dev.hopmail.runtime.bundle.Jars;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Ports;
 import dev.hopmail.runtime.fault.LocalCluster;
+import dev.hopmail.runtime.host.HostLock;
 import dev.hopmail.runtime.net.Halt;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -98,6 +100,15 @@ class DeployedCodeTest {
                 .content()
                 .contains("System.exit")
                 .doesNotContain("handing");
+        assertThat(client.inspect("quitter").join().problem()).contains("System.exit");
+    }
+
+    @Test
+    @Order(1) // Before any host has ended.
+    void aRunningHostKeepsASecondProcessOutOfItsFolder() {
+        assertThatIOException()
+                .isThrownBy(() -> HostLock.take(cluster.folder().data("host-0")))
+                .withMessageContaining("another process runs this host");
     }
 
     @Test
