@@ -21,6 +21,10 @@ class BlameTest {
     private final List<String> killed = new ArrayList<>();
 
     private void kill(SimHost host) {
+        // A sleeping handler outlives its simulated process.
+        if (!host.machine().up()) {
+            return;
+        }
         killed.add(host.machine().name());
         host.machine().kill();
         rig.world.after(World.SECOND, () -> rig.cluster.restart(host.machine()));
@@ -69,6 +73,29 @@ class BlameTest {
 
         assertThat(killed).hasSizeLessThanOrEqualTo(4);
         assertThat(rig.inspect("bad").problem()).contains("the timer report");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTimerIsBlamedThoughItIsNotDueByItsDepotsClock(boolean stays) {
+        rig.cluster.hosts().forEach(host -> host.machine().skewClock(3_600_000_000L));
+        rig.runSeconds(1);
+        if (stays) {
+            createToStay("bad");
+        } else {
+            rig.create("bad", "host-1");
+        }
+        rig.on("begin", (turn, _) -> turn.setTimer("report", Duration.ofSeconds(1)));
+        rig.on("timer report", (_, host) -> {
+            Fiber.sleep(200 * World.MILLI);
+            kill(host);
+        });
+        rig.allowBlocking();
+
+        rig.send("bad", "begin");
+
+        rig.until(() -> paused("bad") || killed.size() > 8);
+        assertThat(killed).hasSize(4);
     }
 
     @Test

@@ -7,12 +7,12 @@ final class BlameRules {
     private BlameRules() {}
 
     /** Before its copy is fenced, and before it is given a new arrival. */
-    static void hostLost(Rules rules, Resident agent) {
+    static void hostLost(Rules rules, Resident agent, long hostAheadMicros) {
         if (rules.format < 4) {
             agent.health = agent.health.afterHostLoss();
             return;
         }
-        Suspicion suspicion = agent.attachment == 0 ? null : Suspicion.of(agent, rules.micros);
+        Suspicion suspicion = agent.attachment == 0 ? null : Suspicion.of(agent, rules.micros, hostAheadMicros);
         if (suspicion != null) {
             agent.health = agent.health.afterHostLoss().suspecting(suspicion);
         }

@@ -24,9 +24,22 @@ public sealed interface DepotRecord {
     @Tag(3)
     record Start(HostFrame.Starting starting) implements DepotRecord {}
 
-    /** Replaces an attachment, or makes one if {@code replaces} is 0. {@code hostLost} counts against the agent. */
+    /**
+     * Replaces an attachment, or makes one if {@code replaces} is 0. {@code hostLost} counts against the agent.
+     *
+     * @param hostAheadMicros how far that host's clock was ahead, which says what timers were due there
+     */
     @Tag(4)
-    record Attach(String agent, long incarnation, long replaces, boolean hostLost) implements DepotRecord {}
+    record Attach(
+            String agent,
+            long incarnation,
+            long replaces,
+            boolean hostLost,
+            @Since(4) long hostAheadMicros) implements DepotRecord {
+        public Attach(String agent, long incarnation, long replaces, boolean hostLost) {
+            this(agent, incarnation, replaces, hostLost, 0);
+        }
+    }
 
     /** Whatever an envelope asks: saving mail, settling it, vouching, forgetting a lane, or a client's operation. */
     @Tag(ACCEPT)
@@ -37,6 +50,7 @@ public sealed interface DepotRecord {
      *
      * @param chain the depots that the agent will have passed since its home last heard of it
      * @param evensOut nothing forces it, so it is dropped unless {@link Binding#freeToReturn} still holds
+     * @param hostAheadMicros as in {@link Attach}, of the host that it leaves
      */
     @Tag(6)
     record Depart(
@@ -46,10 +60,12 @@ public sealed interface DepotRecord {
             String host,
             Arrival.Cause cause,
             int chain,
-            @Since(3) boolean evensOut)
+            @Since(3) boolean evensOut,
+            @Since(4) long hostAheadMicros)
             implements DepotRecord {
         Depart diverted() {
-            return new Depart(agent, incarnation, depot, host, Arrival.Cause.DIVERTED, chain, evensOut);
+            return new Depart(
+                    agent, incarnation, depot, host, Arrival.Cause.DIVERTED, chain, evensOut, hostAheadMicros);
         }
     }
 

@@ -39,7 +39,7 @@ final class HopRules {
             return;
         }
         if (proposed.cause() == Arrival.Cause.RECOVERED) {
-            BlameRules.hostLost(rules, agent);
+            BlameRules.hostLost(rules, agent, proposed.hostAheadMicros());
         }
         rules.detach(agent);
         rules.events.unseating(agent);

@@ -24,9 +24,9 @@ public record Suspicion(long micros, int entries, List<String> timers) {
     private static final long LAPSE_MICROS = 600_000_000;
 
     /** Null if the agent had nothing to run. */
-    static @Nullable Suspicion of(Resident agent, long micros) {
+    static @Nullable Suspicion of(Resident agent, long micros, long hostAheadMicros) {
         Stream<String> due = agent.memory().timers().stream()
-                .filter(timer -> timer.dueMicros() <= micros)
+                .filter(timer -> timer.dueMicros() <= micros + hostAheadMicros)
                 .sorted(Comparator.comparingLong(Action.SetTimer::dueMicros))
                 .map(Action.SetTimer::name);
         List<String> timers = due.limit(MOST_TIMERS).toList();

@@ -324,7 +324,7 @@ final class TurnRules {
         Resident agent = state.edit(attach.agent(), attach.incarnation());
         if (agent != null && agent.attachment == attach.replaces()) {
             if (attach.hostLost()) {
-                BlameRules.hostLost(rules, agent);
+                BlameRules.hostLost(rules, agent, attach.hostAheadMicros());
                 state.recount(agent);
             }
             rules.reattach(agent);

@@ -255,8 +255,9 @@ public final class Departures {
                                     host.depot()));
         }
         int chain = stay.homeKnows ? 1 : agent.chain + 1;
+        long ahead = stay.host == null ? 0 : stay.host.clockAheadMicros();
         context.propose(new DepotRecord.Depart(
-                agent.name, agent.incarnation, host.depot(), host.name(), cause, chain, evensOut));
+                agent.name, agent.incarnation, host.depot(), host.name(), cause, chain, evensOut, ahead));
         if (host.depot() != context.group()) {
             shipper.reserve(host.depot(), agent.footprint());
         }

@@ -55,6 +55,11 @@ public final class HostSession {
         return ready && uplink != null && uplink.open;
     }
 
+    /** Never under 0, since a beat that was slow to come makes a clock seem behind. */
+    public long clockAheadMicros() {
+        return uplink == null ? 0 : Math.max(0, uplink.clockOffsetMicros);
+    }
+
     long backlogBytes() {
         return uplink == null ? 0 : uplink.link.backlogBytes();
     }

@@ -156,7 +156,8 @@ public final class HostSessions {
             AgentSession stay = AgentSession.of(agent);
             if (!stay.loaded && !agent.health.isPaused()) {
                 boolean ranThere = lost && !stay.parked && !stay.withheld;
-                session.reloads.add(new DepotRecord.Attach(agent.name, agent.incarnation, agent.attachment, ranThere));
+                session.reloads.add(new DepotRecord.Attach(
+                        agent.name, agent.incarnation, agent.attachment, ranThere, session.clockAheadMicros()));
             }
             each.accept(agent);
         }
