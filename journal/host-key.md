@@ -5,8 +5,8 @@ list holds, except that [the limit on drains was loose](bugs/drain-limit-allows-
 
 ## It acts as its agents
 
-A host runs its agents' handlers, and its depot gets only each turn's result. Servers run no agent code, and a handler may
-use the clock, chance and its host's devices, so nobody can work a turn out again. Take two runs:
+A host runs its agents' handlers, and its depot gets only each turn's result. Servers run no agent code, and a turn may
+depend on its host's clock and its devices' answers, so nobody can work a turn out again. Take two runs:
 
 1. An honest host runs a handler that creates an agent on another host, and tells it to open a breaker.
 2. A thief with that host's key sends the same turn.
@@ -34,4 +34,4 @@ needs an operator's record of who owns each device, which is also a new feature.
 
 As it is, a contested name sends no agent anywhere. The exception names the hosts, and revoking one ends its claims
 (`HostDirectoryTest.aDeviceFollowsItsHostsLatestReportAndLeavesWithIt`). An agent that must not depend on other hosts' word can
-name its host, or add the region to its filter, which only an operator sets.
+name its host. A region in its filter, which only an operator sets, keeps out other regions' claims.
