@@ -90,7 +90,7 @@ public final class HostCommand implements Callable<Integer> {
         BundleCode code = BundleCode.over(new BuiltInCode(), network, known.addresses());
         HostProcess host = HostProcess.start(network, known.addresses(), code, devices, health, tuning);
         host.describe(profile);
-        ShutdownDrain drain = new ShutdownDrain(network, known.addresses(), host::agents);
+        ShutdownDrain drain = new ShutdownDrain(network, known.addresses(), host::agents, host::performing);
         StrayDrains strays = new StrayDrains(drain, host::inSession);
         host.onDistrict(district -> {
             network.distrust(district.version(), district.revokedServers());

@@ -52,11 +52,13 @@ public final class Host implements Node {
     private long term;
     private long gatherNanos;
     private boolean heardUplink;
+    private int seated;
     private int turnsThisBeat;
     private int turnsLastBeat;
 
     private volatile boolean inSession;
     private volatile int agents;
+    private volatile boolean performing;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
 
     /**
@@ -122,9 +124,14 @@ public final class Host implements Node {
         return inSession;
     }
 
-    /** How many agents it runs. From any thread. */
+    /** How many agents it has, also those that are paused or wait for a hop, but not the parked. From any thread. */
     public int agents() {
         return agents;
+    }
+
+    /** Whether an attempt at a device is under way. From any thread. */
+    public boolean performing() {
+        return performing;
     }
 
     @Override
@@ -202,6 +209,7 @@ public final class Host implements Node {
             case DepotFrame.Pulse pulse -> {
                 if (pulse.term() == term) {
                     gatherNanos = pulse.gatherNanos();
+                    seated = pulse.agents();
                     window.granted(pulse, scheduler.timersLateMicros());
                 }
             }
@@ -241,7 +249,11 @@ public final class Host implements Node {
             case DepotFrame.Deliver mail -> deliver(mail);
             case DepotFrame.Room _ -> large.granted();
             case DepotFrame.Go go -> scheduler.go(go);
-            case DepotFrame.Perform order -> performer.perform(order);
+            case DepotFrame.Perform order -> {
+                // Its agent is here, though no pulse may have said so yet.
+                seated = Math.max(1, seated);
+                performer.perform(order);
+            }
             case DepotFrame.AskAttempts question -> performer.answer(question);
             case DepotFrame.Welcome _, DepotFrame.Redistricted _ -> {}
         }
@@ -321,8 +333,9 @@ public final class Host implements Node {
 
     @Override
     public void flush() {
-        if (agents != guests.size()) {
-            agents = guests.size();
+        if (agents != Math.max(seated, guests.size()) || performing != performer.busy()) {
+            agents = Math.max(seated, guests.size());
+            performing = performer.busy();
         }
         if (inSession) {
             scheduler.dispatch(depotLinks.codePending());

@@ -94,6 +94,10 @@ final class Performer {
         uplink.accept(new HostFrame.AttemptsEnded(question, acted));
     }
 
+    boolean busy() {
+        return !underWay.isEmpty();
+    }
+
     void perform(DepotFrame.Perform order) {
         Action.Act effect = order.effect();
         Attempt attempt = new Attempt(effect.id(order.agent(), order.number()), order.attempt());

@@ -19,10 +19,11 @@ public sealed interface DepotFrame extends Frame {
      * @param turnWindow no turn may start while this much is unapplied
      * @param ping the time in the {@link HostFrame.Ping} that it answers, or 0
      * @param gatherNanos how long a turn should wait to share a packet
+     * @param agents those seated on the host and not parked, whether or not it has their copies
      */
     @Tag(80)
-    record Pulse(long term, long applied, int turnWindow, long ping, long gatherNanos) implements DepotFrame, Control {
-        public static final Pulse FOLLOWING = new Pulse(0, 0, 0, 0, 0);
+    record Pulse(long term, long applied, int turnWindow, long ping, long gatherNanos, int agents) implements DepotFrame, Control {
+        public static final Pulse FOLLOWING = new Pulse(0, 0, 0, 0, 0, 0);
     }
 
     /** Whether the agent's timers must wait, because too much of its mail cannot be sent yet. */

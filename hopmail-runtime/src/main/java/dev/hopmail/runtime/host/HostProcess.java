@@ -93,9 +93,14 @@ public final class HostProcess implements AutoCloseable {
         return host.inSession();
     }
 
-    /** How many agents it runs now. */
+    /** As {@link Host#agents}. */
     public int agents() {
         return host.agents();
+    }
+
+    /** As {@link Host#performing}. */
+    public boolean performing() {
+        return host.performing();
     }
 
     /** Stops at once. Its depot treats that as a failure, and seats its agents elsewhere. */

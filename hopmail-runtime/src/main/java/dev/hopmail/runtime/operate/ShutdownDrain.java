@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,13 +31,15 @@ public final class ShutdownDrain {
     private final Network network;
     private final List<String> seeds;
     private final IntSupplier agents;
+    private final BooleanSupplier performing;
     private Runnable cancelUndo = () -> {};
     private boolean stopping;
 
-    public ShutdownDrain(Network network, List<String> seeds, IntSupplier agents) {
+    public ShutdownDrain(Network network, List<String> seeds, IntSupplier agents, BooleanSupplier performing) {
         this.network = network;
         this.seeds = seeds;
         this.agents = agents;
+        this.performing = performing;
     }
 
     /** Ends the drain of this host's last shutdown, if there was one, whenever the roster can be reached. */
@@ -50,24 +53,32 @@ public final class ShutdownDrain {
         var _ = ask(loop, false, Duration.ofDays(365));
     }
 
-    /** Asks to be drained, and returns once no agent is here or the time is up. */
+    /** Asks to be drained, and returns once no agent is here and no command under way, or the time is up. */
     public synchronized void drain(Duration timeout) {
-        stopping = true;
         cancelUndo.run();
         long deadline = System.nanoTime() + timeout.toNanos();
+        boolean draining = agents.getAsInt() > 0 && askForDrain(timeout);
         try {
-            if (agents.getAsInt() > 0) {
-                LOG.info("handing {} agents to other hosts before stopping", agents.getAsInt());
-                Operator.await(ask(network.loop("drain"), true, Collections.min(List.of(timeout, ASK_TIMEOUT))));
-            }
-            while (agents.getAsInt() > 0 && System.nanoTime() - deadline < 0) {
+            while (((draining && agents.getAsInt() > 0) || performing.getAsBoolean())
+                    && System.nanoTime() - deadline < 0) {
                 Thread.sleep(POLL);
             }
+            // The last attempt's outcome has yet to be written to its link.
+            Thread.sleep(POLL);
             LOG.info("stopping with {} agents", agents.getAsInt());
-        } catch (HopmailException e) {
-            LOG.warn("stopping without a drain, so its depot will recover the agents: {}", e.getMessage());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    private boolean askForDrain(Duration timeout) {
+        LOG.info("handing {} agents to other hosts before stopping", agents.getAsInt());
+        try {
+            Operator.await(ask(network.loop("drain"), true, Collections.min(List.of(timeout, ASK_TIMEOUT))));
+            return true;
+        } catch (HopmailException e) {
+            LOG.warn("stopping without a drain, so its depot will recover the agents: {}", e.getMessage());
+            return false;
         }
     }
 

@@ -116,4 +116,16 @@ class DrainSafetyTest {
         assertThat(grid.host()).isEqualTo("host-1");
         assertThat(grid.attempts).isEmpty();
     }
+
+    @Test
+    void aStoppingHostKnowsOfAnAgentThatHasNoCopy() {
+        startTwoSlowCommands();
+        grid.await(grid.client.pause(CREW));
+        grid.runSeconds(1);
+        drain(true);
+        grid.world.runUntil(() -> !grid.cluster.host("host-1").occupied(), 20 * World.SECOND);
+
+        assertThat(grid.operated).containsExactly("open@host-1", "close@host-1");
+        assertThat(grid.inspect().unfinishedEffects()).isZero();
+    }
 }

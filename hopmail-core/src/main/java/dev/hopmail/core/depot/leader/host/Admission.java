@@ -95,8 +95,9 @@ public final class Admission {
     }
 
     private DepotFrame.Pulse pulse(HostSession session, long ping) {
+        int agents = session.agents.size() - (session.drainKnown ? Parking.countAt(session) : 0);
         return new DepotFrame.Pulse(
-                context.term(), session.turnsApplied, closed ? 0 : turnBytes, ping, context.gatherNanos());
+                context.term(), session.turnsApplied, closed ? 0 : turnBytes, ping, context.gatherNanos(), agents);
     }
 
     /** Agents that are created here or rescued were not attracted, so they are no sign of swelling. */
