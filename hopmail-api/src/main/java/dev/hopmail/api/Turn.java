@@ -22,7 +22,7 @@ public interface Turn {
     /** Rises with each change of host. */
     long incarnation();
 
-    /** The host's wall clock at the start of the turn. */
+    /** The time at the start of the turn: the host's wall clock, kept within a second of most of its depot's servers. */
     Instant now();
 
     /** Reads a value, including this turn's own writes. */

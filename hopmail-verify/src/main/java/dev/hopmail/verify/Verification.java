@@ -16,7 +16,6 @@ import dev.hopmail.verify.fault.Nemesis;
 import dev.hopmail.verify.fault.WitnessJar;
 import dev.hopmail.verify.load.Crew;
 import dev.hopmail.verify.load.Devices;
-import dev.hopmail.verify.load.HostClocks;
 import dev.hopmail.verify.load.Load;
 import dev.hopmail.verify.load.Target;
 import java.io.IOException;
@@ -61,7 +60,7 @@ public record Verification(long seed, Duration duration, int rate, boolean overl
                         Load load = new Load(target, devices, recorder, seed, overload)) {
                     WitnessJar.deploy(client, 0);
                     Nemesis nemesis = new Nemesis(cluster, client, recorder, seed);
-                    return load.run(rate, () -> nemesis.run(faults, duration), nemesis);
+                    return load.run(rate, () -> nemesis.run(faults, duration));
                 }
             }
         }
@@ -75,7 +74,7 @@ public record Verification(long seed, Duration duration, int rate, boolean overl
         Recorder recorder = new Recorder(progress);
         try (Devices devices = new Devices(devicesAddress, recorder, seed);
                 Load load = new Load(target, devices, recorder, seed, overload)) {
-            return load.run(rate, () -> sitOut(recorder), HostClocks.UNTOUCHED);
+            return load.run(rate, () -> sitOut(recorder));
         }
     }
 

@@ -43,6 +43,7 @@ final class DepotLinks {
     private final Code code;
     private final Consumer<Link> onLost;
     private final Runnable onCodeReady;
+    private final DepotClock clock;
     private final List<Line> lines = new ArrayList<>();
     private Consumer<District> onDistrict = _ -> {};
     private @Nullable District district;
@@ -57,6 +58,7 @@ final class DepotLinks {
 
     DepotLinks(Env env, List<String> seeds, Code code, Consumer<Link> onLost, Runnable onCodeReady) {
         this.env = env;
+        this.clock = new DepotClock(env);
         this.seeds = seeds;
         this.code = code;
         this.onLost = onLost;
@@ -67,6 +69,10 @@ final class DepotLinks {
     void start(long boot) {
         this.boot = boot;
         askSeed();
+    }
+
+    DepotClock clock() {
+        return clock;
     }
 
     private void askSeed() {
@@ -94,6 +100,8 @@ final class DepotLinks {
         alive(link);
         if (frame instanceof DepotFrame.Redistricted update) {
             adopt(update.district());
+        } else if (frame instanceof DepotFrame.Time time) {
+            clock.heard(link.peer().name(), time);
         }
     }
 
@@ -149,6 +157,7 @@ final class DepotLinks {
             return;
         }
         List<ClusterMap.Server> members = district.members();
+        clock.setMembers(members.stream().map(ClusterMap.Server::name).toList());
         for (Line line : List.copyOf(lines)) {
             if (!members.contains(line.server)) {
                 lines.remove(line);
@@ -167,8 +176,19 @@ final class DepotLinks {
         if (line.link == null && district != null && lines.contains(line)) {
             line.silentBeats = 0;
             line.link = env.connect(line.server.name(), line.server.address(), district.depot());
-            line.link.send(new HostFrame.Beat(env.micros(), district.version(), env.certificateExpiry(), 0, boot));
+            line.link.send(beatFor(district, 0, true));
         }
+    }
+
+    private HostFrame.Beat beatFor(District known, long timersHeldMicros, boolean wantsTime) {
+        return new HostFrame.Beat(
+                env.micros(),
+                known.version(),
+                env.certificateExpiry(),
+                timersHeldMicros,
+                boot,
+                clock.correctionMicros(),
+                wantsTime ? env.nanos() : 0);
     }
 
     private void hangUp(Line line) {
@@ -199,12 +219,12 @@ final class DepotLinks {
 
     /** Called at each {@link HostFrame.Beat#INTERVAL_NANOS}. */
     void beat(long timersHeldMicros) {
+        boolean wantsTime = clock.wantsTime();
         for (Line line : lines) {
             if (line.link != null && ++line.silentBeats > SILENT_BEATS) {
                 redial(line);
             } else if (line.link != null && district != null) {
-                line.link.send(new HostFrame.Beat(
-                        env.micros(), district.version(), env.certificateExpiry(), timersHeldMicros, boot));
+                line.link.send(beatFor(district, timersHeldMicros, wantsTime));
             }
         }
         // The depot may have moved to other servers while this host was cut off.

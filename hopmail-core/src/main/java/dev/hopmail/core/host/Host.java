@@ -78,11 +78,11 @@ public final class Host implements Node {
         this.env = env;
         this.window = new TurnWindow(env, large::turnBytes);
         this.fleet = new FleetView(env, seeds);
-        this.workshop = new Workshop(env, name, code, connectors, fleet);
+        this.depotLinks = new DepotLinks(env, seeds, code, this::lost, this::codeReady);
+        this.workshop = new Workshop(env, depotLinks.clock(), name, code, connectors, fleet);
         this.scheduler = new Scheduler(workshop, handlers, guests, new Front(), window, tuning);
         this.lodging = new Lodging(env, handlers, this::send, this::loaded);
-        this.depotLinks = new DepotLinks(env, seeds, code, this::lost, this::codeReady);
-        this.performer = new Performer(env, name, connectors, this::send);
+        this.performer = new Performer(env, depotLinks.clock(), name, connectors, this::send);
     }
 
     /** Completes when its first session begins. */
@@ -255,7 +255,7 @@ public final class Host implements Node {
                 performer.perform(order);
             }
             case DepotFrame.AskAttempts question -> performer.answer(question);
-            case DepotFrame.Welcome _, DepotFrame.Redistricted _ -> {}
+            case DepotFrame.Welcome _, DepotFrame.Redistricted _, DepotFrame.Time _ -> {}
         }
     }
 
@@ -337,7 +337,7 @@ public final class Host implements Node {
             agents = Math.max(seated, guests.size());
             performing = performer.busy();
         }
-        if (inSession) {
+        if (inSession && depotLinks.clock().settled()) {
             scheduler.dispatch(depotLinks.codePending());
             if (window.pingDue()) {
                 send(window.ping());

@@ -72,7 +72,7 @@ final class LiveTurn implements Turn {
         this.actions = actions;
         this.workshop = workshop;
         this.memory = guest.memory;
-        this.micros = workshop.env().micros();
+        this.micros = workshop.clock().micros();
         this.backlogs = guest.backlogs;
         this.undo = backlogs.isEmpty() ? null : new Undo(memory);
     }

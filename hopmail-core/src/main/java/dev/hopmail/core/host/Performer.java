@@ -51,6 +51,7 @@ final class Performer {
     }
 
     private final Env env;
+    private final DepotClock clock;
     private final String host;
     private final Map<String, Connector> connectors;
     private final Consumer<HostFrame> uplink;
@@ -62,8 +63,9 @@ final class Performer {
     private long beatNanos;
     private boolean justWoke;
 
-    Performer(Env env, String host, Map<String, Connector> connectors, Consumer<HostFrame> uplink) {
+    Performer(Env env, DepotClock clock, String host, Map<String, Connector> connectors, Consumer<HostFrame> uplink) {
         this.env = env;
+        this.clock = clock;
         this.host = host;
         this.connectors = connectors;
         this.uplink = uplink;
@@ -199,8 +201,9 @@ final class Performer {
         return connector.shared() || order.host().equals(host);
     }
 
+    /** The later of the two clocks, since a connector checks the host's own. */
     private Instant now() {
-        return Instant.EPOCH.plus(env.micros(), ChronoUnit.MICROS);
+        return Instant.EPOCH.plus(Math.max(env.micros(), clock.micros()), ChronoUnit.MICROS);
     }
 
     private Ending failure(Connector.Command command, Throwable thrown) {

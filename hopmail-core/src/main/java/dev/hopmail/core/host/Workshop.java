@@ -11,15 +11,17 @@ import java.util.Map;
  */
 record Workshop(
         Env env,
+        DepotClock clock,
         String host,
         Code code,
         Map<String, Connector> connectors,
         FleetView fleet,
         ActionDrafts drafts,
         long salt) {
-    Workshop(Env env, String host, Code code, Map<String, Connector> connectors, FleetView fleet) {
+    Workshop(Env env, DepotClock clock, String host, Code code, Map<String, Connector> connectors, FleetView fleet) {
         this(
                 env,
+                clock,
                 host,
                 code,
                 connectors,

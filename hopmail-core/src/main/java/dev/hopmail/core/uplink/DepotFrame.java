@@ -22,9 +22,14 @@ public sealed interface DepotFrame extends Frame {
      * @param agents those seated on the host and not parked, whether or not it has their copies
      */
     @Tag(80)
-    record Pulse(long term, long applied, int turnWindow, long ping, long gatherNanos, int agents) implements DepotFrame, Control {
+    record Pulse(long term, long applied, int turnWindow, long ping, long gatherNanos, int agents)
+            implements DepotFrame, Control {
         public static final Pulse FOLLOWING = new Pulse(0, 0, 0, 0, 0, 0);
     }
+
+    /** A member's wall clock, in answer to the beat that carried {@code askedNanos}. */
+    @Tag(147)
+    record Time(long askedNanos, long micros) implements DepotFrame, Control {}
 
     /** Whether the agent's timers must wait, because too much of its mail cannot be sent yet. */
     @Tag(100)

@@ -448,6 +448,11 @@ class MailScenariosTest {
             rig.runSeconds(3);
         }
         assertThat(rig.alerts()).contains("clock-skew host-1");
+        assertThat(rig.diary("a")).doesNotContain("timer check");
+        for (long hours : new long[] {1, -1, 1}) {
+            rig.cluster.machines().forEach(machine -> machine.skewClock(hours * 3_600_000_000L));
+            rig.runSeconds(3);
+        }
 
         rig.move("a", "host-3");
         rig.machine("host-3").process().pause(10 * World.SECOND);

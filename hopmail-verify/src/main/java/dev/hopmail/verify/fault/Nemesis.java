@@ -13,7 +13,6 @@ import dev.hopmail.runtime.operate.ClusterStatus;
 import dev.hopmail.runtime.operate.Operator;
 import dev.hopmail.verify.evidence.Recorder;
 import dev.hopmail.verify.load.Crew;
-import dev.hopmail.verify.load.HostClocks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -36,13 +35,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Deals seeded faults to a local cluster of three servers. Each episode ends with all its faults undone. */
-public final class Nemesis implements HostClocks {
+public final class Nemesis {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
-    // A turn reads its host's clock before its handler runs, so the handler may run after the clock was put right.
-    private static final Duration HANDLER_LAG = Duration.ofSeconds(5);
-
-    /** A host's clock was ahead between two true times. */
-    private record Lead(String host, int seconds, long fromMillis, long untilMillis) {}
 
     private final LocalCluster cluster;
     private final ClientNode client;
@@ -50,7 +44,6 @@ public final class Nemesis implements HostClocks {
     private final Recorder recorder;
     private final Random random;
     private final NetworkFaults network = new NetworkFaults();
-    private final List<Lead> leads = new ArrayList<>();
 
     public Nemesis(LocalCluster cluster, ClientNode client, Recorder recorder, long seed) {
         this.cluster = cluster;
@@ -267,34 +260,12 @@ public final class Nemesis implements HostClocks {
         return () -> {
             all(List.of(server.clock(Duration.ZERO, 0), host.clock(Duration.ZERO, 0)));
             recorder.clocksWereWrong(from, System.currentTimeMillis());
-            if (hostSeconds > 0) {
-                leads.add(new Lead(host.name(), hostSeconds, from, System.currentTimeMillis()));
-            }
         };
     }
 
     private CompletableFuture<Void> jumpClock(Puppet victim, int seconds) {
         recorder.fault("  the clock of %s jumps by %+d s".formatted(victim.name(), seconds));
         return victim.clock(Duration.ofSeconds(seconds), 0);
-    }
-
-    @Override
-    public boolean wasAhead(String host, long millis) {
-        return leads.stream()
-                .anyMatch(lead -> lead.host().equals(host)
-                        && millis >= lead.fromMillis()
-                        && millis <= lead.untilMillis() + HANDLER_LAG.toMillis());
-    }
-
-    @Override
-    public void advanceClocks() {
-        recorder.clocksWereWrong(System.currentTimeMillis(), Long.MAX_VALUE);
-        int mostSecondsAhead = leads.stream().mapToInt(Lead::seconds).max().orElse(0);
-        recorder.fault(
-                "the clocks of all hosts jump by %+d s, for the timers that are left".formatted(mostSecondsAhead));
-        all(cluster.hosts().stream()
-                .map(host -> host.clock(Duration.ofSeconds(mostSecondsAhead), 0))
-                .toList());
     }
 
     /**

@@ -106,7 +106,7 @@ public final class Devices implements AutoCloseable {
         Reaction reaction;
         int status;
         String device = body.path("device").asString();
-        if (device.equals(Witness.STUBBORN) && !body.has("query")) {
+        if (device.equals(Witness.STUBBORN)) {
             reaction = Reaction.BUSY;
             status = 429;
         } else if (body.has("query")) {

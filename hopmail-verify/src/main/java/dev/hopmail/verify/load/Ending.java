@@ -5,23 +5,18 @@ import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
-import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.verify.evidence.Evidence.Trial;
 import dev.hopmail.verify.evidence.Evidence.Via;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -36,7 +31,6 @@ final class Ending {
     private final Devices devices;
     private final Set<String> created = ConcurrentHashMap.newKeySet();
     private final Map<String, Long> turns = new ConcurrentHashMap<>();
-    private final Map<String, Long> postponed = new ConcurrentHashMap<>();
 
     Ending(Client client, Script script, Watcher watcher, Mailer mailer, Devices devices) {
         this.client = client;
@@ -52,7 +46,7 @@ final class Ending {
         for (AgentInfo.PendingEffect effect : info.effects()) {
             if (effect.unknown()) {
                 resolve(agent, effect.id());
-            } else if (effect.device().equals(Witness.STUBBORN) && isEndless(effect) && effect.attempts() > 1) {
+            } else if (effect.device().equals(Witness.STUBBORN) && effect.deadline() == null && effect.attempts() > 1) {
                 JavaDoor.await(client.withdraw(agent, effect.id()));
                 watcher.recorder()
                         .tried(Via.JAVA, Trial.WITHDRAWAL, effect.id(), Long.toString(System.currentTimeMillis()));
@@ -75,37 +69,16 @@ final class Ending {
         }
     }
 
-    /** A clock that was ahead may have put its deadline an hour away. */
-    private static boolean isEndless(AgentInfo.PendingEffect effect) {
-        Instant deadline = effect.deadline();
-        return deadline == null || deadline.isAfter(Instant.now().plusSeconds(10));
-    }
-
-    /**
-     * Returns what each agent still waits for. A timer that was set while a fault had the clock ahead may not be due.
-     * Once only those are left, the clocks are brought forward, and they too must fire within the same patience.
-     */
-    Map<String, String> settle(BooleanSupplier sendersDone, HostClocks clocks) {
+    /** Returns what each agent still waits for. All are at rest once two rounds find the same turns, and no work. */
+    Map<String, String> settle(BooleanSupplier sendersDone) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
-        long horizon = Instant.now().plus(PATIENCE).toEpochMilli();
-        Map<String, String> endings =
-                awaitRest(sendersDone, deadline, agent -> timersDueAfter(horizon, history(agent), clocks::wasAhead));
-        if (!atRest(endings) || postponed.values().stream().allMatch(timers -> timers == 0)) {
-            return endings;
-        }
-        clocks.advanceClocks();
-        return awaitRest(sendersDone, deadline, _ -> 0);
-    }
-
-    /** All are at rest once two rounds find the same turns, and no work but the timers that are excused. */
-    private Map<String, String> awaitRest(BooleanSupplier sendersDone, long deadline, ToLongFunction<String> excused) {
         Map<String, String> endings = new ConcurrentHashMap<>();
         for (int quietRounds = 0; quietRounds < 2 && (endings.isEmpty() || System.nanoTime() - deadline < 0); ) {
             Crew.sleep(Duration.ofMillis(300));
             boolean done = sendersDone.getAsBoolean();
             try (Crew crew = new Crew()) {
                 Stream.concat(script.lasting.stream(), script.mortals.stream())
-                        .forEach(agent -> crew.once(() -> endings.put(agent, waitsFor(agent, excused))));
+                        .forEach(agent -> crew.once(() -> endings.put(agent, waitsFor(agent))));
             }
             endings.put("the senders", done ? "" : "some sends have no receipt");
             quietRounds = atRest(endings) ? quietRounds + 1 : 0;
@@ -117,15 +90,15 @@ final class Ending {
         return endings.values().stream().allMatch(String::isEmpty);
     }
 
-    private String waitsFor(String agent, ToLongFunction<String> excused) {
+    private String waitsFor(String agent) {
         try {
-            return Witness.isMortal(agent) ? retire(agent) : work(agent, excused);
+            return Witness.isMortal(agent) ? retire(agent) : work(agent);
         } catch (HopmailException e) {
             return e.problem() == Problem.RETIRED && Witness.isMortal(agent) ? "" : e.problem() + ": " + e.getMessage();
         }
     }
 
-    private String work(String agent, ToLongFunction<String> excused) {
+    private String work(String agent) {
         AgentInfo info = attend(agent);
         if (Skipper.mustSkip(info)) {
             Skipper.skip(client, agent);
@@ -137,28 +110,7 @@ final class Ending {
         boolean idle = info.phase() == AgentInfo.Phase.RUNNING
                 && info.mailbox() + info.outbox() + info.unfinishedEffects() == 0
                 && Long.valueOf(info.turns()).equals(before);
-        long late = idle && info.timers() > 0 ? excused.applyAsLong(agent) : 0;
-        postponed.put(agent, late);
-        return idle && info.timers() == late ? "" : info.toString();
-    }
-
-    /**
-     * How many of the timers that are still set fall due after that time because a fault had their host's clock ahead.
-     * The due time alone excuses nothing, since it comes from the host that is being checked.
-     */
-    static long timersDueAfter(long millis, List<Step> history, BiPredicate<String, Long> wasAhead) {
-        Map<String, Long> dues = new HashMap<>();
-        for (Step step : history) {
-            if (step.cause() == Step.Cause.TIMER) {
-                dues.remove(step.detail());
-            }
-            for (Step.Act act : step.acts()) {
-                if (act.verb() == Errand.Verb.SET_TIMER || act.verb() == Errand.Verb.CANCEL_TIMER) {
-                    dues.put(act.target(), wasAhead.test(step.host(), act.setAt()) ? act.due() : 0);
-                }
-            }
-        }
-        return dues.values().stream().filter(due -> due > millis).count();
+        return idle && info.timers() == 0 ? "" : info.toString();
     }
 
     /** Mail waits for a name that was never created, so every mortal is created before it is retired. */

@@ -67,7 +67,7 @@ public final class Load implements AutoCloseable {
      *
      * @param rate pipelined messages a second. With what they set off, the agents take about four times as many turns.
      */
-    public Evidence run(int rate, Runnable faults, HostClocks clocks) {
+    public Evidence run(int rate, Runnable faults) {
         for (String agent : script.lasting) {
             if (!usher.create(agent)) {
                 throw new HopmailException(
@@ -88,7 +88,7 @@ public final class Load implements AutoCloseable {
             awaitAnswers();
         }
         recorder.tell("waiting for the agents to come to rest");
-        Map<String, String> endings = ending.settle(() -> mailers.stream().allMatch(Mailer::hasAllReceipts), clocks);
+        Map<String, String> endings = ending.settle(() -> mailers.stream().allMatch(Mailer::hasAllReceipts));
         return recorder.finish(ending.histories(), endings, overload.flows());
     }
 

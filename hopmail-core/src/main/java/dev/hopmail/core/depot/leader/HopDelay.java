@@ -112,7 +112,7 @@ public final class HopDelay {
     /** Whether the timer had been due for that long when the agent arrived, by its host's clock. */
     private static boolean wasDue(Resident agent, Action.@Nullable SetTimer timer, long forMicros) {
         HostSession host = AgentSession.of(agent).host;
-        long offset = host == null || host.uplink == null ? 0 : host.uplink.clockOffsetMicros;
+        long offset = host == null || host.uplink == null ? 0 : host.uplink.turnOffsetMicros;
         return timer != null
                 && timer.dueMicros() + forMicros <= agent.trail().getLast().micros() + offset;
     }

@@ -37,6 +37,9 @@ public final class Uplinks {
         public int longestSilence;
 
         public long clockOffsetMicros;
+        /** The same for the time of its turns and timers. */
+        public long turnOffsetMicros;
+
         public long certificateExpiry = Long.MAX_VALUE;
 
         long timersHeldMicros;
@@ -107,6 +110,10 @@ public final class Uplinks {
             uplink.certificateExpiry = beat.certificateExpiry();
             uplink.timersHeldMicros = beat.timersHeldMicros();
             uplink.clockOffsetMicros = beat.micros() - context.env().micros();
+            uplink.turnOffsetMicros = uplink.clockOffsetMicros + beat.correctionMicros();
+            if (beat.askedNanos() != 0) {
+                link.send(new DepotFrame.Time(beat.askedNanos(), context.env().micros()));
+            }
             if (beat.version() < context.topology().map().version()) {
                 sendDistrict(uplink);
             }

@@ -1,0 +1,105 @@
+package dev.hopmail.core.host;
+
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.uplink.DepotFrame;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The time of a host's turns and timers: its own wall clock, kept within a second of those of most of its depot's members.
+ * Deadlines and timers travel with their agent, so a wrong clock would stretch them on every other host.
+ */
+final class DepotClock {
+    private static final long TOLERANCE_MICROS = 1_000_000;
+    private static final long RENEWAL_NANOS = 10_000_000_000L;
+    // By then the two machines' clocks may have drifted apart.
+    private static final long STALE_NANOS = 600_000_000_000L;
+    // A host that reaches only its leader must still work.
+    private static final long PATIENCE_NANOS = 2_000_000_000;
+    private static final long UNBOUNDED = Long.MAX_VALUE / 4;
+
+    /**
+     * How far a wall clock is ahead of this host's monotonic one, which no jump moves. A slow answer only widens it.
+     *
+     * @param nanos when it was learnt
+     */
+    private record Lead(long leastMicros, long mostMicros, long nanos) {}
+
+    private final Env env;
+    private final Map<String, Lead> leads = new HashMap<>();
+    private List<String> members = List.of();
+    private long askedNanos;
+    private boolean settled;
+    private volatile Lead agreed = new Lead(-UNBOUNDED, UNBOUNDED, 0);
+
+    DepotClock(Env env) {
+        this.env = env;
+    }
+
+    /** From any thread. */
+    long micros() {
+        return corrected(env.micros());
+    }
+
+    private long corrected(long own) {
+        Lead lead = agreed;
+        long base = env.nanos() / 1_000;
+        return Math.clamp(own, base + lead.leastMicros - TOLERANCE_MICROS, base + lead.mostMicros + TOLERANCE_MICROS);
+    }
+
+    /** What is added to the host's own clock. */
+    long correctionMicros() {
+        long own = env.micros();
+        return corrected(own) - own;
+    }
+
+    /** Whether turns may run, which at first they may not, since its own clock is unchecked. */
+    boolean settled() {
+        return settled;
+    }
+
+    void setMembers(List<String> names) {
+        members = names;
+        leads.keySet().retainAll(names);
+        review();
+    }
+
+    /** Called at each beat. Says whether the members should be asked for the time. */
+    boolean wantsTime() {
+        long now = env.nanos();
+        if (leads.values().removeIf(lead -> now - lead.nanos > STALE_NANOS)) {
+            review();
+        }
+        settled |= leads.values().stream().anyMatch(lead -> now - lead.nanos > PATIENCE_NANOS);
+        // All clocks may have been set together, and then the correction must end at once.
+        if (correctionMicros() == 0 && now - askedNanos < RENEWAL_NANOS) {
+            return false;
+        }
+        askedNanos = now;
+        return true;
+    }
+
+    void heard(String member, DepotFrame.Time time) {
+        long now = env.nanos();
+        if (members.contains(member) && now - time.askedNanos() >= 0) {
+            leads.put(member, new Lead(time.micros() - now / 1_000, time.micros() - time.askedNanos() / 1_000, now));
+            review();
+        }
+    }
+
+    /** Only a majority can show that the host's clock is wrong. Any two overlap, so the bounds cannot cross. */
+    private void review() {
+        int majority = members.size() / 2 + 1;
+        if (leads.size() < majority) {
+            agreed = new Lead(-UNBOUNDED, UNBOUNDED, 0);
+            return;
+        }
+        long[] least =
+                leads.values().stream().mapToLong(Lead::leastMicros).sorted().toArray();
+        long[] most =
+                leads.values().stream().mapToLong(Lead::mostMicros).sorted().toArray();
+        agreed = new Lead(least[least.length - majority], most[majority - 1], 0);
+        settled = true;
+    }
+}
