@@ -3,6 +3,7 @@
 // Depot i holds agent i, which writes to agent i+1, and perhaps a stranger that
 // writes to that agent too. Both share the depot's window toward the next depot.
 // Each queue has one letter under way at most, and each waitlist one request.
+// With `orders`, agent 0 starts with that many at the head of its mailbox, each of which sends one letter round the ring.
 // Backstops fire only after a loss, so `ok` also says that none is needed without.
 #include "explore.h"
 
@@ -13,6 +14,9 @@ struct Credits {
   int strangerCap = option("stranger-queue", 1);
   int answers = option("answers", 1);  // the most that a handler sends
   int faults = option("faults", 1), hops = option("hops", 1);
+  int orders = option("orders", 0);
+  bool ordersFill = option("orders-fill");
+  bool relief = option("relief");  // a ring of blocked agents is found and freed
 
   // Each of these removes or misreads one rule.
   bool answersNeedCredit = option("answers-need-credit"), forwarderWaits = option("forwarder-waits"),
@@ -22,7 +26,9 @@ struct Credits {
        timersFree = option("timers-never-held"), handlersHeld = option("handlers-held-with-timers"),
        noProbe = option("no-probe"), noRepeat = option("request-not-repeated"),
        hopDrops = option("hop-drops-requests"), noResend = option("channel-end-resends-nothing"),
-       asksOnce = option("list-asks-once"), bareRequest = option("request-without-probe");
+       asksOnce = option("list-asks-once"), bareRequest = option("request-without-probe"),
+       ordersFirst = option("relief-keeps-order"), sameMailbox = option("relief-keeps-mailbox-cap"),
+       sameOutbox = option("relief-keeps-outbox-cap");
 
   enum Letter : u8 { IDLE, SENT, PROBE, SAVED, FULL, AGAIN, LOST, FORGOTTEN };  // AGAIN is `moved` or `gap`
   enum Request : u8 { NONE, ASKED, KEPT, GRANTED, MISSING, DROPPED };
@@ -33,7 +39,8 @@ struct Credits {
     u8 parked, releasedBy;  // 1 + a waitlist's index, or 0
   };
   struct Depot {
-    u8 mailbox;
+    u8 mailbox, orders;  // the orders are among its mail, at the head
+    u8 relieved;
     Queue queue[2];
     u8 request[3];  // by waitlist: each queue's own, then the shared one
     u8 first;       // which queue has waited longer on the shared list
@@ -42,7 +49,9 @@ struct Credits {
 
   State init() {
     require(ring >= 2 && ring <= MAX, "a ring has 2 or 3 depots");
-    return {};
+    State s{};
+    s.depot[0].mailbox = s.depot[0].orders = orders;
+    return s;
   }
   u64 hash(const State& s) { return fingerprint(s); }
 
@@ -57,17 +66,21 @@ struct Credits {
   }
 
   // Only in a ring of two does the receiver write to its sender.
-  bool waitsFor(const Depot& to, int sender) { return ring == 2 && sender == OWN && backlogged(to.queue[OWN]); }
+  bool waitsFor(const Depot& to, int sender) { return sender == OWN && (to.relieved || (ring == 2 && backlogged(to.queue[OWN]))); }
+
+  // Orders are far smaller than letters, unless there are enough to fill the mailbox.
+  int used(const Depot& d) { return d.mailbox - d.orders + (ordersFill && d.orders ? mailboxCap : 0); }
 
   bool fullFor(const Depot& to, int sender) {
-    if (to.mailbox >= mailboxCap) return true;
-    return !noReserve && 2 * to.mailbox >= mailboxCap && backlogged(to.queue[OWN]) && !waitsFor(to, sender);
+    if (to.relieved && sender == OWN && !sameMailbox) return used(to) >= 2 * mailboxCap;
+    if (used(to) >= mailboxCap) return true;
+    return !noReserve && 2 * used(to) >= mailboxCap && backlogged(to.queue[OWN]) && !waitsFor(to, sender);
   }
 
   // Runs when a request arrives, and when the receiver's mailbox or outbox shrinks.
   void review(State& s, int receiver) {
     const Depot& to = s.depot[receiver];
-    bool mostlyFree = 4 * to.mailbox < 3 * mailboxCap;
+    bool mostlyFree = 4 * used(to) < 3 * mailboxCap;
     FOR(list, 3) {
       u8& request = s.depot[before(receiver)].request[list];
       if (request == KEPT && !fullFor(to, list) && (mostlyFree || (waitsFor(to, list) && !reserveWaitsForQuarter)))
@@ -162,18 +175,50 @@ struct Credits {
     }
   }
 
-  bool mayHandle(const Depot& d) { return d.mailbox && d.queue[OWN].size + answers <= (handlersHeld ? softCap : hardCap); }
+  bool nextIsOrder(const Depot& d) { return d.orders && (!d.relieved || ordersFirst); }
 
-  void handle(State& s, int i, int sends) { s.depot[i].mailbox--, enqueue(s.depot[i], OWN, sends), review(s, i); }
+  bool mayHandle(const Depot& d) {
+    int cap = handlersHeld ? softCap : d.relieved && !sameOutbox ? 2 * hardCap : hardCap;
+    return (nextIsOrder(d) || d.mailbox > d.orders) && d.queue[OWN].size + answers <= cap;
+  }
+
+  void handle(State& s, int i, int sends) {
+    Depot& d = s.depot[i];
+    // An order's letter is passed on until it is back at agent 0.
+    if (orders) sends = i || nextIsOrder(d);
+    d.orders -= nextIsOrder(d), d.mailbox--, enqueue(d, OWN, sends), review(s, i);
+  }
+
+  // A probe comes back only if every member is blocked. Each is then told, and ends its relief by itself.
+  bool relieve(State& s) {
+    FOR(i, ring) if (!relief || s.depot[i].relieved || !s.depot[i].mailbox || mayHandle(s.depot[i])) return false;
+    FOR(i, ring) s.depot[i].relieved = 1, review(s, i);
+    return true;
+  }
+
+  // Relief ends once the ring has gone quiet, which takes far longer than any step.
+  bool endRelief(State& s) {
+    bool any = false;
+    FOR(i, ring) {
+      const Depot& d = s.depot[i];
+      if (d.relieved && (d.mailbox > d.orders || d.queue[OWN].size)) return false;
+      any |= d.relieved;
+    }
+    FOR(i, ring) s.depot[i].relieved = 0;
+    return any;
+  }
 
   template <class Emit> void next(const State& s, Emit emit) {
+    State r = s;
+    if (relieve(r)) emit(r, "a probe comes back");
+    else if (endRelief(r)) emit(r, "the relief ends");
     FOR(i, ring) {
       State t;
       const Depot& d = s.depot[i];
       Depot& x = t.depot[i];
       work(s, i, [&](const char* label, int depot, int index, auto take) { t = s, take(t), emit(t, label, depot, index); });
       if (mayHandle(d)) FOR(sends, answers + 1) t = s, handle(t, i, sends), emit(t, "agent %d handles a message, and sends %d", i, sends);
-      if (d.queue[OWN].size < (timersFree ? hardCap : softCap)) t = s, enqueue(x, OWN, 1), emit(t, "agent %d's timer sends", i);
+      if (!orders && d.queue[OWN].size < (timersFree ? hardCap : softCap)) t = s, enqueue(x, OWN, 1), emit(t, "agent %d's timer sends", i);
       if (i < strangers && d.queue[STRANGER].size < strangerCap) t = s, enqueue(x, STRANGER, 1), emit(t, "stranger %d sends", i);
       if (s.hops < hops) {
         t = s, t.hops++;
@@ -197,7 +242,7 @@ struct Credits {
 
   // Timers and strangers fall silent. A handler still needs room for its answer, but each message is the last of its chain.
   bool canFinish(State s) {
-    FOR(round, 200) {
+    FOR(round, 200 + 50 * orders) {
       bool moved = false, empty = true;
       FOR(i, ring) {
         bool taken = false;
@@ -205,6 +250,7 @@ struct Credits {
         if (mayHandle(s.depot[i])) handle(s, i, 0), taken = true;
         moved |= taken;
       }
+      moved |= relieve(s) || endRelief(s);
       FOR(i, ring) empty &= !s.depot[i].mailbox && !s.depot[i].queue[OWN].size && !s.depot[i].queue[STRANGER].size;
       if (empty || !moved) return empty;
     }
@@ -212,7 +258,8 @@ struct Credits {
   }
 
   const char* check(const State& s) {
-    FOR(i, ring) if (s.depot[i].mailbox > mailboxCap || s.depot[i].queue[OWN].size > hardCap) return "over-cap";
+    int caps = relief ? 2 : 1;
+    FOR(i, ring) if (s.depot[i].mailbox - s.depot[i].orders > caps * mailboxCap || s.depot[i].queue[OWN].size > caps * hardCap) return "over-cap";
     return canFinish(s) ? nullptr : "stuck";
   }
 };

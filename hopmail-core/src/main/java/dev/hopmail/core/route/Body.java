@@ -110,4 +110,12 @@ public sealed interface Body {
     /** Of the mail up to {@code through}, that up to {@code saved} is saved, and the rest never will be. */
     @Tag(11)
     record Barred(String receiver, long through, long saved) implements Body {}
+
+    /**
+     * Follows the queues that blocked handlers wait for. Each member waits for the next.
+     *
+     * @param closed the last waits for the first, so they are a ring
+     */
+    @Tag(20)
+    record RingProbe(List<String> members, boolean closed) implements Body {}
 }

@@ -6,6 +6,7 @@ import dev.hopmail.core.depot.leader.host.HeldTurns;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.leader.host.Releases;
+import dev.hopmail.core.depot.leader.host.Stall;
 import dev.hopmail.core.depot.leader.query.Inquiries;
 import dev.hopmail.core.depot.state.Resident;
 import java.util.List;
@@ -51,6 +52,8 @@ public final class AgentSession implements Resident.LeaderData {
     public long deliveredBytes;
     /** How much returned mail its host is still to be sent ahead of its messages. */
     public long returnsAhead;
+    /** Null until it has had a backlog, or has held mail on a host that had no room. */
+    public @Nullable Stall stall;
     /** Its mail that cannot be sent yet. */
     public long waitingBytes;
     /** That mail has used up its share. */

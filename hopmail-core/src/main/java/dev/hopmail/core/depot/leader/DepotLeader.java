@@ -315,6 +315,7 @@ public final class DepotLeader implements DepotEvents {
             case Body.Response response -> outboxes.respond(agent, envelope, response);
             case Body.Probe probe -> mailroom.probe(agent, envelope, probe);
             case Body.RoomRequest request -> roomRequests.take(agent, envelope, request);
+            case Body.RingProbe probe -> outboxes.probed(agent, probe);
 
             case Body.Bar _, Body.Barred _ -> context.propose(new DepotRecord.Accept(envelope));
             case Body.Query query -> {

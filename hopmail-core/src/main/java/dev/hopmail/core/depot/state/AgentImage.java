@@ -50,7 +50,8 @@ public record AgentImage(
         @Since(4) long effectsBeforeHop,
         @Since(4) long parkedAtVersion,
         @Since(4) long ordersJudged,
-        @Since(4) boolean retryOvertaken)
+        @Since(4) boolean retryOvertaken,
+        @Since(4) @Nullable Ring ring)
         implements Cargo {
 
     static AgentImage of(Newborn newborn, long micros) {
@@ -93,7 +94,8 @@ public record AgentImage(
                 0,
                 0,
                 0,
-                false);
+                false,
+                null);
     }
 
     /** Its weight leaves out what follows. */

@@ -62,6 +62,7 @@ public final class DepotMachine {
             case DepotRecord.Detach detach -> turns.detach(detach);
             case DepotRecord.Attach attach -> turns.attach(attach);
             case DepotRecord.Park park -> hops.park(park);
+            case DepotRecord.SetRing ring -> turns.setRing(ring);
             case DepotRecord.Depart depart -> hops.depart(depart);
             case DepotRecord.FailHop failure -> hops.failHop(failure);
             case DepotRecord.Receive receive -> hops.receive(receive);

@@ -9,6 +9,7 @@ import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.uplink.HostFrame;
+import org.jspecify.annotations.Nullable;
 
 /** What a depot logs. Each is checked again when it is applied, since others may have come between. */
 public sealed interface DepotRecord {
@@ -138,4 +139,8 @@ public sealed interface DepotRecord {
     /** The operator's step after a restore. Its components are those of {@code ServerRequest.Resume}. */
     @Tag(30)
     record Restored(long stamp, long quietMicros) implements DepotRecord {}
+
+    /** Gives an agent its place in a ring that is to drain, or ends that. */
+    @Tag(57)
+    record SetRing(String agent, long incarnation, @Nullable Ring ring) implements DepotRecord {}
 }

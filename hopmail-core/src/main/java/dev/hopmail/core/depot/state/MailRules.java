@@ -38,7 +38,7 @@ final class MailRules {
                 rules.events.barred(agent, bar);
             }
             case Body.Barred barred -> RecallRules.finish(rules, agent, barred);
-            case Body.AskMark _, Body.Probe _, Body.RoomRequest _ -> {}
+            case Body.AskMark _, Body.Probe _, Body.RoomRequest _, Body.RingProbe _ -> {}
         }
         rules.state.recount(agent);
     }

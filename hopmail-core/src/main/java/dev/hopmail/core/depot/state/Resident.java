@@ -75,6 +75,9 @@ public final class Resident extends AgentHeader {
     /** The timer that its last retry was to run was first cancelled or set again by other mail. */
     public boolean retryOvertaken;
 
+    /** Null unless it is in a ring that is being drained. */
+    public @Nullable Ring ring;
+
     /** Oldest first. */
     public List<Skips.Kept> skipped;
     /** Retired and drained. It has no host, and stays only until its lanes are swept. */
@@ -111,6 +114,7 @@ public final class Resident extends AgentHeader {
         parkedAtVersion = image.parkedAtVersion();
         hopRequest = image.hopRequest();
         putOff = image.putOff();
+        ring = image.ring();
         effectsBeforeHop = image.effectsBeforeHop();
         closedLanes = image.closedLanes().isEmpty() ? Map.of() : new LinkedHashMap<>(image.closedLanes());
         chain = image.chain();
@@ -171,7 +175,8 @@ public final class Resident extends AgentHeader {
                 effectsBeforeHop,
                 parkedAtVersion,
                 ordersJudged,
-                retryOvertaken);
+                retryOvertaken,
+                ring);
     }
 
     /** Roughly its encoded size, without its outbox. It is among a parcel's bytes, so its formula is part of the format. */
@@ -293,10 +298,24 @@ public final class Resident extends AgentHeader {
      * this mail waits for. Otherwise others could fill every queue between two agents, and neither could move again.
      */
     public boolean fullFor(String sender) {
+        if (followsInRing(sender)) {
+            // Other mail may fill the mailbox, and is not handled until the ring has drained.
+            return (mailbox().size() >= 2 * Limits.MAILBOX_MESSAGES || mailbox().bytes() >= 2L * Limits.QUEUE_BYTES)
+                    && mailbox().hasAnyFrom(Name.of(sender));
+        }
         if (mailbox().full() || !mailbox().halfFull()) {
             return mailbox().full();
         }
         return !waitsFor(sender) && outbox().backlogged();
+    }
+
+    public boolean followsInRing(String sender) {
+        return ring != null && ring.from().equals(sender);
+    }
+
+    /** How many times the usual cap may wait for that receiver. */
+    public int caps(String receiver) {
+        return ring != null && ring.to().equals(receiver) ? ring.caps() : 1;
     }
 
     /** Whether its own mail to that agent is backed up. */

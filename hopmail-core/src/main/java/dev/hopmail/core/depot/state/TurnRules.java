@@ -244,8 +244,9 @@ final class TurnRules {
                     action instanceof Action.Send send ? agent.outbox().queueFor(send.receiver()) : null;
             if (queue != null && queue.backlogged()) {
                 sends = sends == null ? new HashMap<>() : sends;
-                if (queue.size() + sends.merge(queue.receiver(), 1, Integer::sum) > Limits.OUTBOX_MESSAGES
-                        || queue.bytes() >= Limits.QUEUE_BYTES) {
+                long caps = agent.caps(queue.receiver());
+                if (queue.size() + sends.merge(queue.receiver(), 1, Integer::sum) > caps * Limits.OUTBOX_MESSAGES
+                        || queue.bytes() >= caps * Limits.QUEUE_BYTES) {
                     return true;
                 }
             }
@@ -317,6 +318,17 @@ final class TurnRules {
         if (agent != null) {
             state.edit(agent);
             BlameRules.turnStopped(state, agent);
+        }
+    }
+
+    /** Its copy has been sent its mail in another order, and knows other caps. */
+    void setRing(DepotRecord.SetRing change) {
+        Resident agent = state.edit(change.agent(), change.incarnation());
+        if (agent != null && !Objects.equals(agent.ring, change.ring())) {
+            agent.ring = change.ring();
+            if (agent.attachment != 0) {
+                rules.reattach(agent);
+            }
         }
     }
 

@@ -2,7 +2,9 @@ package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.node.Frame;
@@ -10,7 +12,9 @@ import dev.hopmail.core.node.FrameDraft;
 import dev.hopmail.core.route.EnvelopeBytes;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.DepotFrame;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +27,8 @@ public final class Deliveries {
     private static final int HOST_BYTES_FOR_IDLE = 32 << 20;
 
     private static final int LINK_BYTES = 256 << 10;
+    private static final long REVIEW_NANOS = 250_000_000;
+    private static final long RETRY_NANOS = 10_000_000_000L;
     private static final Name NO_SENDER = Name.of("");
 
     private final HostSession host;
@@ -30,8 +36,13 @@ public final class Deliveries {
     private final FrameDraft delivery;
     /** Agents that have nothing, and whose next message is too large for now. */
     private final SequencedSet<Resident> hungry = new LinkedHashSet<>();
+    /** Agents that were blocked and have had their mail taken back. They get no large message for now. */
+    private final SequencedSet<Resident> displaced = new LinkedHashSet<>();
     /** Sent, and not yet consumed by a committed turn. */
     private long bytes;
+
+    private long reviewedAt;
+    private long retriedAt;
 
     Deliveries(HostSession host, FrameDraft delivery) {
         this.delivery = delivery;
@@ -95,11 +106,58 @@ public final class Deliveries {
         stay.delivered--;
         stay.deliveredBytes -= bytes(entry);
         bytes -= bytes(entry);
-        feed(agent);
+        // In this order, or a few agents with steady large mail would keep all the room.
         feedHungry();
+        feed(agent);
     }
 
-    void feedHungry() {
+    void tick(GroupContext<?> context) {
+        feedHungry();
+        long now = context.env().nanos();
+        if (hungry.isEmpty() && displaced.isEmpty()) {
+            reviewedAt = now;
+            retriedAt = now;
+        } else if (now - reviewedAt >= REVIEW_NANOS) {
+            reviewedAt = now;
+            reviewDisplaced(now);
+            if (!hungry.isEmpty() && bytes >= HOST_BYTES_FOR_IDLE) {
+                displaceBlocked(context);
+            }
+        }
+    }
+
+    /** One of them tries again now and then, since with newer code or at a later time it may need no room. */
+    private void reviewDisplaced(long now) {
+        for (Resident agent : List.copyOf(displaced)) {
+            boolean retry = now - retriedAt >= RETRY_NANOS;
+            retriedAt = retry ? now : retriedAt;
+            if (!host.agents.contains(agent)) {
+                displaced.remove(agent);
+            } else if (retry || hasRoom() || !agent.outbox().backlogged()) {
+                displaced.remove(agent);
+                if (AgentSession.of(agent).loaded) {
+                    hungry.add(agent);
+                }
+            }
+        }
+    }
+
+    /** Loading an agent again makes its host drop the mail that it has for it. */
+    private void displaceBlocked(GroupContext<?> context) {
+        List<Resident> blocked = host.agents.stream()
+                .filter(agent -> AgentSession.of(agent).deliveredBytes > Frame.FRAGMENT_BYTES
+                        && !displaced.contains(agent)
+                        && Stall.of(agent).blocked(context))
+                .sorted(Comparator.comparingLong(agent -> -AgentSession.of(agent).deliveredBytes))
+                .limit(hungry.size())
+                .toList();
+        for (Resident agent : blocked) {
+            displaced.add(agent);
+            host.reloads.add(new DepotRecord.Attach(agent.name, agent.incarnation, agent.attachment, false));
+        }
+    }
+
+    private void feedHungry() {
         for (int left = hungry.size(); left > 0 && hasRoomForIdle(); left--) {
             feed(hungry.removeFirst());
         }
@@ -118,6 +176,9 @@ public final class Deliveries {
             }
             if (stay.delivered > 0 && !hasRoom()) {
                 // Its next commit brings it back here.
+                return;
+            }
+            if (bytes(next) > Frame.FRAGMENT_BYTES && displaced.contains(agent)) {
                 return;
             }
             if (bytes(next) > Frame.FRAGMENT_BYTES && !hasRoomForIdle()) {
@@ -141,7 +202,9 @@ public final class Deliveries {
             }
             stay.returnsAhead = 0;
         }
-        return agent.mailbox().nextUnsent();
+        return agent.ring != null && mayReorder(agent)
+                ? agent.mailbox().nextUnsentFrom(Name.of(agent.ring.from()))
+                : agent.mailbox().nextUnsent();
     }
 
     /** Whether the message that created it is surely handled, which nothing may pass. Each incarnation may have an arrival. */

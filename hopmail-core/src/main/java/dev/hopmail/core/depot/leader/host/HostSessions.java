@@ -180,7 +180,7 @@ public final class HostSessions {
         parking.tick();
         loads.admit();
         for (HostSession session : sessions.values()) {
-            session.deliveries.feedHungry();
+            session.deliveries.tick(context);
             if (!session.reloads.isEmpty()) {
                 reload(session);
             }

@@ -1,9 +1,11 @@
 package dev.hopmail.core.depot.leader.mail;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
+import dev.hopmail.core.depot.leader.host.Stall;
 import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
@@ -52,6 +54,7 @@ public final class OutboxSender {
     private final Waitlists waitlists;
     private final Backstop backstop;
     private final SenderShares shares;
+    private final Rings rings;
     private final Int2ObjectHashMap<Channel> channelsByKey = new Int2ObjectHashMap<>();
     private final List<Channel> channels = new ArrayList<>();
     private int rounds;
@@ -63,6 +66,7 @@ public final class OutboxSender {
         this.router = router;
         this.waitlists = new Waitlists(context.env(), new Parked());
         this.shares = new SenderShares(context.headroom());
+        this.rings = new Rings(context, router);
         this.backstop = new Backstop(context, router);
     }
 
@@ -204,6 +208,8 @@ public final class OutboxSender {
         }
         if (transmission.backlogged || queue.backlogged()) {
             transmission.backlogged = queue.backlogged();
+            Stall.of(sender).noteBacklog(queue);
+            rings.watch(sender);
             tellBacklog(sender, queue);
         }
         if (queue.size() == 0) {
@@ -225,6 +231,9 @@ public final class OutboxSender {
                 tellBacklog(sender, queue);
             }
         }
+        if (sender.ring != null) {
+            rings.watch(sender);
+        }
         if (AgentSession.of(sender).timersWait()) {
             SenderShares.tell(sender);
         }
@@ -232,10 +241,15 @@ public final class OutboxSender {
 
     private static void tellBacklog(Resident sender, ReceiverQueue queue) {
         boolean over = queue.backlogged();
-        HostSessions.tell(
-                sender,
-                new DepotFrame.Backlog(
-                        sender.attachment, queue.receiver(), over ? queue.size() : 0, over ? queue.bytes() : 0));
+        // A host knows only the usual caps, so it is told of no mail that a ring's further room takes.
+        int further = sender.caps(queue.receiver()) - 1;
+        int messages = over ? Math.max(1, queue.size() - further * Limits.OUTBOX_MESSAGES) : 0;
+        long bytes = over ? Math.max(0, queue.bytes() - (long) further * Limits.QUEUE_BYTES) : 0;
+        HostSessions.tell(sender, new DepotFrame.Backlog(sender.attachment, queue.receiver(), messages, bytes));
+    }
+
+    public void probed(Resident sender, Body.RingProbe probe) {
+        rings.take(sender, probe);
     }
 
     /**
@@ -550,6 +564,7 @@ public final class OutboxSender {
         backstop.tick(channels, now, transmission -> proceed(transmission, false));
         waitlists.tick(now);
         shares.tick();
+        rings.tick(now);
     }
 
     /** Visits the senders whose mail has for some time found no agent of its receiver's name. */

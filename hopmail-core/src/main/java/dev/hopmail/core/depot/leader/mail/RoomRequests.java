@@ -44,7 +44,7 @@ public final class RoomRequests {
     /** Its mailbox or its outbox has shrunk. */
     public void review(Resident agent) {
         Map<Asker, Envelope> waiting = requests.isEmpty() ? null : requests.get(agent);
-        if (waiting == null || !(mostlyFree(agent) || !agent.outbox().isEmpty())) {
+        if (waiting == null || !(mostlyFree(agent) || !agent.outbox().isEmpty() || agent.ring != null)) {
             return;
         }
         // Mail called for at the very edge would itself make memory short, be refused, and be called for again.
@@ -86,7 +86,8 @@ public final class RoomRequests {
 
     /** An agent whose mail is backed up toward the sender may handle nothing more until that sender moves. */
     private static boolean hasRoom(Resident agent, String sender) {
-        return agent.mailbox().closed() || ((mostlyFree(agent) || agent.waitsFor(sender)) && !agent.fullFor(sender));
+        boolean needed = agent.waitsFor(sender) || agent.followsInRing(sender);
+        return agent.mailbox().closed() || ((mostlyFree(agent) || needed) && !agent.fullFor(sender));
     }
 
     /** Sends the requests after an agent that has left. */

@@ -201,7 +201,8 @@ public final class Census {
                         agent.name,
                         "its mailbox is refusing mail, and " + queue.size() + " of its messages wait for "
                                 + queue.receiver()
-                                + "; agents that are jammed on each other stay so until one is retired,"
+                                + "; a ring of such agents is freed by itself, unless it multiplies its mail"
+                                + " past what memory allows: then it waits until one is retired,"
                                 + " or gets code that catches OutboxFullException"));
             } else if (queue.backlogged()) {
                 alerts.add(new DepotStatus.Alert(

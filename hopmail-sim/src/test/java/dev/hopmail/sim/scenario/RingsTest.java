@@ -1,0 +1,104 @@
+package dev.hopmail.sim.scenario;
+
+import static dev.hopmail.sim.scenario.WaitsEndTest.padded;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.core.call.Counter;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Agents whose handlers wait for room in their outboxes stop neither each other nor their neighbours for good. */
+class RingsTest {
+    private static final int TOKEN_BYTES = 1 << 20;
+
+    private final Rig rig = new Rig();
+
+    /** Each order sends one token round the ring, back to the agent that has the orders. */
+    private void startRing(int members, int orders) {
+        for (int i = 0; i < members; i++) {
+            rig.create("ring-" + i, "host-" + (1 + 2 * i));
+            int next = i + 1;
+            rig.on(
+                    i == 0 ? "order" : "token " + i,
+                    (turn, _) -> turn.send("ring-" + next % members, padded("token " + next, TOKEN_BYTES)));
+        }
+        rig.await(rig.client.pause("ring-0"));
+        Stream.generate(() -> rig.sender.send("ring-0", "order"))
+                .limit(orders)
+                .toList()
+                .forEach(rig::await);
+        rig.await(rig.client.resume("ring-0"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aRingFinishesMoreOrdersThanItsQueuesHold(int members) {
+        int orders = 64 * members + 16;
+        startRing(members, orders);
+
+        assertThat(rig.awaitDiary("ring-0", 2 * orders)).hasSize(2 * orders);
+        assertThat(rig.alerts()).isEmpty();
+    }
+
+    @Test
+    void aRingThatIsBeingFreedSurvivesANewLeaderAndAMove() {
+        startRing(2, 144);
+        rig.runSeconds(4);
+        assertThat(rig.alerts()).contains("jammed ring-0", "jammed ring-1");
+        int before = rig.diary("ring-0").size();
+        rig.until(() -> rig.diary("ring-0").size() > before);
+        rig.leaderOf(rig.depotOf("host-1")).machine().kill();
+        rig.move("ring-1", "host-5");
+
+        assertThat(rig.awaitDiary("ring-0", 288)).hasSize(288);
+    }
+
+    @Test
+    void aChainThatEndsAtAPausedAgentStaysWithinItsCaps() {
+        rig.on("token 2", (turn, _) -> turn.send("archive", padded("kept", TOKEN_BYTES)));
+        rig.create("archive", "host-6");
+        rig.await(rig.client.pause("archive"));
+        rig.create("ring-2", "host-5");
+        rig.create("ring-1", "host-3");
+        rig.on("order", (turn, _) -> turn.send("ring-2", padded("token 2", TOKEN_BYTES)));
+        Stream.generate(() -> rig.sender.send("ring-1", "order"))
+                .limit(120)
+                .toList()
+                .forEach(rig::await);
+        rig.runSeconds(5);
+        long loads = rig.count(Counter.AGENTS_LOADED);
+        rig.runSeconds(45);
+
+        assertThat(rig.count(Counter.AGENTS_LOADED)).isEqualTo(loads);
+        assertThat(List.of("ring-1", "ring-2"))
+                .allSatisfy(name -> assertThat(rig.inspect(name).outbox()).isEqualTo(Limits.QUEUE_BYTES / TOKEN_BYTES));
+    }
+
+    @Test
+    void blockedAgentsGiveUpTheirHostsRoomForMailToANeighbour() {
+        rig.create("bystander", "host-1");
+        rig.on("sample", (turn, _) -> {
+            for (int i = 0; i < Limits.OUTBOX_MESSAGES; i++) {
+                turn.send("archive", "a");
+            }
+        });
+        rig.on("upload", (turn, _) -> turn.send("archive", "b"));
+        List<String> uploaders = Rig.numbered("uploader-", 8);
+        for (String uploader : uploaders) {
+            rig.create(uploader, "host-1");
+            rig.await(rig.sender.ask(uploader, "sample"));
+            rig.await(rig.sender.send(uploader, padded("upload", Limits.MESSAGE_BYTES)));
+        }
+        rig.await(rig.sender.send("bystander", padded("large", 100_000)));
+        assertThat(rig.awaitDiary("bystander", 1)).containsExactly("large");
+
+        for (String uploader : uploaders) {
+            rig.await(rig.client.recall(uploader, null, true));
+        }
+        uploaders.forEach(name -> assertThat(rig.awaitDiary(name, 2)).containsExactly("sample", "upload"));
+    }
+}
