@@ -169,8 +169,9 @@ class Site:
 
     def say_restored(self):
         """The operator's step after a restore. A release without it, or a refusal, leaves the cluster as it is."""
+        self.await_door()  # A command gives up soon if no server listens yet.
         done = self.trial.cli("restored", "--timeout", "60s", check=False)
-        self.await_door()
+        print(f"hopmail restored exited with {done.returncode}: {(done.stdout + done.stderr).strip()}", flush=True)
         return done
 
     def note(self, agent, text):
