@@ -12,7 +12,8 @@ At 32 MiB, a turn on a message or a timer that would send more is held, and the 
 first. So is an agent whose message waits for memory while it has any returned mail. A host's window counts it too.
 
 **Test.** `WaitsEndTest.returnedMailDoesNotPileUpBehindTheOrdersThatCauseIt` and
-`returnedMailPassesAnOrderThatWaitsForItsMemory`.
+`returnedMailPassesAnOrderThatWaitsForItsMemory`. A third checks that returned mail never passes the message that created
+its agent.
 
 **Cost.** A reload for each 32 MiB that comes back. Finding a notice walks the messages ahead of it. No format changes.
 Not measured.

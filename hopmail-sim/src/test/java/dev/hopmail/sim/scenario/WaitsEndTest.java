@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.api.StateKey;
 import dev.hopmail.sim.cluster.SimServer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -71,6 +72,23 @@ class WaitsEndTest {
         writeToRetiredArchive();
 
         assertThat(rig.awaitDiary("reporter", 400)).hasSize(400);
+    }
+
+    @Test
+    void returnedMailDoesNotPassTheMessageThatCreatedItsAgent() {
+        limitMemory(16 << 20);
+        rig.create("creator", "host-3");
+        rig.create("archive", "host-3");
+        rig.await(rig.client.retire("archive"));
+        rig.on("create", (turn, _) -> turn.create("newborn", Rig.TYPE, "host-1", "first"));
+        rig.on("arrival", (turn, _) -> turn.send("archive", "hello"));
+        rig.on("first", (turn, _) -> turn.set(StateKey.bytes("ballast"), new byte[20 << 20]));
+        rig.send("creator", "create");
+        rig.until(() -> rig.alerts().contains("memory-held newborn"));
+        rig.runSeconds(3);
+
+        assertThat(rig.diary("newborn")).isEmpty();
+        assertThat(rig.inspect("newborn").mailbox()).isEqualTo(2);
     }
 
     /** Sends those in turn to a paused agent until memory is short, and says how many were saved. */
