@@ -1,5 +1,9 @@
 package dev.hopmail.verify.check;
 
+import dev.hopmail.verify.evidence.Evidence.Trial;
+import dev.hopmail.verify.evidence.Evidence.Guard;
+import java.util.stream.Collectors;
+import java.util.Set;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Outcome.Status;
 import dev.hopmail.verify.agent.Errand.Verb;
@@ -23,6 +27,10 @@ final class EffectChecks {
                 .toList();
         Map<List<Object>, Integer> unknownUntil = new HashMap<>();
         Map<String, Places.Place> places = Places.of(ledger);
+        Set<String> repeated = ledger.guards(Trial.UNKNOWN_OUTCOME).stream()
+                .filter(seen -> Integer.parseInt(seen.answer()) > 1)
+                .map(Guard::subject)
+                .collect(Collectors.toSet());
         for (Output effect : ledger.outputs.values()) {
             if (effect.act().verb() == (storesIds ? Verb.OPERATE : Verb.OPERATE_PLAIN)) {
                 List<Operation> got = ledger.attempts(effect);
@@ -51,7 +59,7 @@ final class EffectChecks {
                 }
                 verdict.require(
                         got.stream().allMatch(operation -> isFor(effect, operation))
-                                && agree(heard, got, storesIds, mayGiveUp),
+                                && agree(heard, got, storesIds, mayGiveUp, got.size() > 1 || repeated.contains(effect.act().effect())),
                         () -> effect + " ended as " + heard + ", and the device got " + got);
             }
         }
@@ -104,7 +112,7 @@ final class EffectChecks {
                 && operation.incarnation() >= effect.step().incarnation();
     }
 
-    private static boolean agree(List<Status> heard, List<Operation> got, boolean storesIds, boolean mayGiveUp) {
+    private static boolean agree(List<Status> heard, List<Operation> got, boolean storesIds, boolean mayGiveUp, boolean repeated) {
         if (heard.isEmpty() || (!storesIds && got.size() > 1)) {
             return false;
         }
@@ -117,7 +125,7 @@ final class EffectChecks {
             case EXPIRED -> heard.size() == 1 && got.isEmpty();
             // The second outcome is the operator's word. A refusal is not final after an attempt that got no answer.
             case UNKNOWN ->
-                (mayGiveUp || count(got, Reaction.REFUSED) == 1)
+                (mayGiveUp || (repeated && count(got, Reaction.REFUSED) == 1))
                         && heard.size() == 2
                         && heard.getLast() != Status.UNKNOWN;
         };

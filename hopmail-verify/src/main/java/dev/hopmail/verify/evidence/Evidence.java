@@ -190,7 +190,9 @@ public record Evidence(
         REPLIED_BYTES,
         LISTING,
         /** A lane was opened again after an operator had closed it. */
-        CLOSED_LANE
+        CLOSED_LANE,
+        /** An effect was seen with an unknown outcome. The answer is how many attempts had been made. */
+        UNKNOWN_OUTCOME
     }
 
     /** The answer to such a call: a problem's name, a receipt's status, or {@link #ACCEPTED}. */
