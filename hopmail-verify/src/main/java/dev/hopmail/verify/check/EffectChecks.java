@@ -1,21 +1,21 @@
 package dev.hopmail.verify.check;
 
-import dev.hopmail.verify.evidence.Evidence.Trial;
-import dev.hopmail.verify.evidence.Evidence.Guard;
-import java.util.stream.Collectors;
-import java.util.Set;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Outcome.Status;
 import dev.hopmail.verify.agent.Errand.Verb;
 import dev.hopmail.verify.agent.Step.Cause;
 import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.verify.check.Ledger.Output;
+import dev.hopmail.verify.evidence.Evidence.Guard;
 import dev.hopmail.verify.evidence.Evidence.Operation;
 import dev.hopmail.verify.evidence.Evidence.Reaction;
+import dev.hopmail.verify.evidence.Evidence.Trial;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Compares the effects that agents recorded, and the outcomes that they heard, with what a device did. */
 final class EffectChecks {
@@ -59,7 +59,14 @@ final class EffectChecks {
                 }
                 verdict.require(
                         got.stream().allMatch(operation -> isFor(effect, operation))
-                                && agree(heard, got, storesIds, mayGiveUp, got.size() > 1 || repeated.contains(effect.act().effect())),
+                                && agree(
+                                        heard,
+                                        got,
+                                        storesIds,
+                                        mayGiveUp,
+                                        got.size() > 1
+                                                || repeated.contains(
+                                                        effect.act().effect())),
                         () -> effect + " ended as " + heard + ", and the device got " + got);
             }
         }
@@ -112,7 +119,8 @@ final class EffectChecks {
                 && operation.incarnation() >= effect.step().incarnation();
     }
 
-    private static boolean agree(List<Status> heard, List<Operation> got, boolean storesIds, boolean mayGiveUp, boolean repeated) {
+    private static boolean agree(
+            List<Status> heard, List<Operation> got, boolean storesIds, boolean mayGiveUp, boolean repeated) {
         if (heard.isEmpty() || (!storesIds && got.size() > 1)) {
             return false;
         }

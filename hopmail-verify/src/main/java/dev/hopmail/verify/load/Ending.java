@@ -45,7 +45,8 @@ final class Ending {
         AgentInfo info = watcher.inspect(client, agent);
         for (AgentInfo.PendingEffect effect : info.effects()) {
             if (effect.unknown()) {
-                watcher.recorder().tried(Via.JAVA, Trial.UNKNOWN_OUTCOME, effect.id(), Integer.toString(effect.attempts()));
+                watcher.recorder()
+                        .tried(Via.JAVA, Trial.UNKNOWN_OUTCOME, effect.id(), Integer.toString(effect.attempts()));
                 resolve(agent, effect.id());
             } else if (effect.device().equals(Witness.STUBBORN) && effect.deadline() == null && effect.attempts() > 1) {
                 JavaDoor.await(client.withdraw(agent, effect.id()));
