@@ -123,11 +123,12 @@ class HopCrashTest {
         assertThat(client.read(agent).get().get(Diarist.DIARY).orElseThrow())
                 .asString(StandardCharsets.UTF_8)
                 .isEqualTo(mail.sent.toString());
+        // Only residents count here, so it asks for no departures.
         List<AgentInfo> copies = topology.depots().stream()
                 .map(depot -> client.call(
                                 depot,
                                 new ServerRequest.ListResidents(
-                                        new ServerRequest.ListAgents("", 10, agent, "", "", null), 0))
+                                        new ServerRequest.ListAgents("", 10, agent, "", "", null), Long.MAX_VALUE))
                         .join())
                 .flatMap(answer -> ((ServerAnswer.Agents) answer).agents().stream())
                 .toList();
