@@ -61,6 +61,12 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [The outside check of 0.2.0](verification-0.2.0.md) |
 | | [Timers under a jumped clock](jumped-timers.md) |
 | | [Checks side by side](parallel-checks.md) |
+| **Correctness** | [One file for each bug that was fixed](bugs) |
+| | [What the fixes cost together](cost-of-fixes.md) |
+| | [Rollbacks that nothing can detect](undetectable-rollbacks.md) |
+| | [Waiting for an operator](waiting-for-an-operator.md) |
+| | [What a host's key can still do](host-key.md) |
+| | [Agents from before commands were bound](upgrading-unbound-agents.md) |
 | **The product** | [Bundles](bundles.md) |
 | | [Values that come back as written](values.md) |
 | | [Connectors](connectors.md) |
