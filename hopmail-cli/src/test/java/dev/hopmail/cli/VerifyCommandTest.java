@@ -46,7 +46,7 @@ class VerifyCommandTest {
 
     /** Each of the first three jumps of this seed puts a host's clock ahead by 44 minutes or more. */
     @Test
-    void timersSetByAClockThatRanAheadFireOnceTheClocksAreAdvanced(@TempDir Path folder) {
+    void timersSetOnAHostWhoseClockRanAheadFireWithNoHelp(@TempDir Path folder) {
         int status = hopmail(
                 "verify",
                 "--seed=229",
@@ -56,7 +56,9 @@ class VerifyCommandTest {
                 "--rate=60",
                 "--keep=" + folder);
         assertThat(status).as(printed.toString()).isZero();
-        assertThat(printed.toString()).contains("the clocks of all hosts jump by +");
+        assertThat(printed.toString())
+                .containsPattern("the clock of host-\\d jumps by \\+\\d{4} s")
+                .containsPattern("Timers fire once +HOLDS");
     }
 
     @Test
