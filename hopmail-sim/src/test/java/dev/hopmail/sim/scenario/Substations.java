@@ -11,6 +11,7 @@ import dev.hopmail.api.Turn;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Sender;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.log.LogTuning;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.cluster.Shape;
@@ -48,6 +49,9 @@ final class Substations {
 
     final Set<Outcome> outcomes = new LinkedHashSet<>();
     final Set<DeviceReading> readings = new LinkedHashSet<>();
+    /** What each host reports from its next start. */
+    final Map<String, HostProfile> profiles = new HashMap<>();
+
     long answerNanos = 20 * World.MILLI;
     long readNanos;
     /** While it is set, each attempt fails with it. */
@@ -87,7 +91,8 @@ final class Substations {
                                 UNIT,
                                 new Device(host.machine().name(), false),
                                 host.machine().name().equals("host-5") ? RARE : "spare",
-                                new Device(host.machine().name(), false))));
+                                new Device(host.machine().name(), false)),
+                        profiles));
         cluster.start();
         client = cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(30));
         sender = client.sender("ops");
