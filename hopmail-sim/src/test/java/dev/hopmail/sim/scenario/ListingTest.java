@@ -1,10 +1,12 @@
 package dev.hopmail.sim.scenario;
 
+import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.Event;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -54,8 +56,8 @@ class ListingTest {
         assertThat(list("", 10, "host-3")).containsExactly("new");
     }
 
-    @Test
-    void aServerWithAnOldMapHidesNoDistrict() {
+    /** Adds a district with the agent b, which the map that servers give out lacks. Returns its depot. */
+    private int addDistrictBehindOldMaps() {
         rig.create("a", "host-1");
         RosterDesk roster = new RosterDesk(rig);
         ServerAnswer old = new ServerAnswer.CurrentMap(roster.current().map());
@@ -76,6 +78,12 @@ class ListingTest {
                     ? CallFrame.Return.of(answer.id(), old)
                     : frame;
         });
+        return depot;
+    }
+
+    @Test
+    void aServerWithAnOldMapHidesNoDistrict() {
+        int depot = addDistrictBehindOldMaps();
 
         List<AgentInfo> listed =
                 rig.await(rig.newClient().agents(new ServerRequest.ListAgents("", 10, "", "", "", null)));
@@ -124,6 +132,19 @@ class ListingTest {
         for (int i = 0; i < 100; i++) {
             assertThat(list("", 100, "")).isEqualTo(names);
             assertThat(list("a2", 3, "")).containsExactly("a3", "a4", "a5");
+        }
+    }
+
+    @KnownIssue
+    void eventsLeaveOutNoDistrictInSilenceWhileTheRosterDoesNotAnswer() {
+        String depot = "depot " + addDistrictBehindOldMaps();
+        assertThat(rig.await(rig.newClient().events())).map(Event::subject).contains(depot);
+        rig.drop(frame -> frame instanceof CallFrame.Call call && call.request() instanceof RosterRequest.ReadMap);
+
+        var events = rig.newClient().events();
+
+        if (Calling.problem(rig, events) == null) {
+            rightBehaviour(() -> assertThat(events.join()).map(Event::subject).contains(depot));
         }
     }
 }

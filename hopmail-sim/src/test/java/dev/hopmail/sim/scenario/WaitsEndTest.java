@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
@@ -143,5 +144,50 @@ class WaitsEndTest {
         rig.create("hub", "host-3");
         assertThat(rig.awaitDiary("planner", 2)).endsWith("timer call out");
         assertThat(rig.alerts()).noneMatch(alert -> alert.startsWith("senders-held"));
+    }
+
+    /** Sends a missing crew that many megabytes, and has it created when a timer fires. */
+    private void planFor(String crew, int megabytes) {
+        rig.on("plan", (turn, _) -> {
+            for (int i = 0; i < megabytes; i++) {
+                turn.send(crew, padded("sheet", 1_000_000));
+            }
+            turn.setTimer("call out", Duration.ofSeconds(3));
+        });
+        rig.on("timer call out", (turn, _) -> turn.send("office", "hire"));
+        rig.on("hire", (turn, _) -> turn.create(crew, Rig.TYPE, "host-5", "hired"));
+        rig.send("planner", "plan");
+        rig.runSeconds(10);
+    }
+
+    @KnownIssue
+    void aTimerFiresThoughItsAgentsMailWaitsForTheReceiverThatItWouldCreate() {
+        rig.create("planner", "host-1");
+        rig.create("office", "host-3");
+        planFor("small-crew", 1);
+        assertThat(rig.diary("small-crew")).containsExactly("hired", "sheet");
+
+        planFor("large-crew", 9);
+        rig.runSeconds(600);
+        List<String> diary = rig.diary("planner");
+
+        rightBehaviour(() -> assertThat(diary).containsExactly("plan", "timer call out", "plan", "timer call out"));
+    }
+
+    @KnownIssue
+    void oneLargeTurnDoesNotKeepItsAgentFromEmptyingTheMailboxThatFillsMemory() {
+        int saved = fillMemory(padded("order", 50_000));
+        rig.on("order", (turn, _) -> {
+            if (turn.get(Rig.COUNT, 0) == 1) {
+                turn.send("sink", padded("report", 2_000_000));
+            }
+        });
+        rig.await(rig.client.resume("forwarder"));
+        rig.runSeconds(600);
+        List<String> handled = rig.diary("forwarder");
+        List<String> alerts = rig.alerts();
+
+        rightBehaviour(
+                () -> assertThat(handled).as("with the alerts %s", alerts).hasSize(saved));
     }
 }
