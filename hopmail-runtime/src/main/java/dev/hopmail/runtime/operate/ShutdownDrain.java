@@ -55,6 +55,7 @@ public final class ShutdownDrain {
 
     /** Asks to be drained, and returns once no agent is here and no command under way, or the time is up. */
     public synchronized void drain(Duration timeout) {
+        stopping = true;
         cancelUndo.run();
         long deadline = System.nanoTime() + timeout.toNanos();
         boolean draining = agents.getAsInt() > 0 && askForDrain(timeout);

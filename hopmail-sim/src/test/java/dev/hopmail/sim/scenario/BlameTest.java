@@ -1,5 +1,7 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.core.uplink.HostFrame;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
@@ -96,6 +98,22 @@ class BlameTest {
 
         rig.until(() -> paused("bad") || killed.size() > 8);
         assertThat(killed).hasSize(4);
+    }
+
+    @Test
+    void aTimerThatIsDueOnlyByAFastClockMakesNoSuspect() {
+        rig.machine("host-1").skewClock(3_600_000_000L);
+        rig.runSeconds(3);
+        createToStay("idle");
+        rig.on("begin", (turn, _) -> turn.setTimer("report", Duration.ofMinutes(30)));
+        rig.await(rig.sender.ask("idle", "begin"));
+        restartHost(3);
+        AtomicInteger announced = new AtomicInteger();
+        rig.network.tap((_, _, frame, _) -> announced.addAndGet(frame instanceof HostFrame.Starting ? 1 : 0) >= 0);
+
+        rig.await(rig.sender.ask("idle", "hello"));
+
+        assertThat(announced).hasValue(0);
     }
 
     @Test

@@ -136,13 +136,21 @@ final class Places {
         // Going back for an effect looks like any hop, but leaves a request standing.
         boolean mayHaveGoneBack =
                 asking && wasDisplaced && (chosen.contains(step.host()) || chosen.contains(UNRECORDED));
-        if (!mayHaveGoneBack) {
+        if (!mayHaveGoneBack && wasSentTo(step)) {
             aimAt(step.host());
         }
         asking = !goals.equals(Set.of(step.host()));
         chosen.clear();
         chosen.addAll(goals);
         chosen.add(step.host());
+    }
+
+    /** Arriving somewhere makes it the goal only if the agent or an operator had named it. */
+    private boolean wasSentTo(Step arrival) {
+        return goals.contains(arrival.host())
+                || chosen.contains(arrival.host())
+                || chosen.contains(UNRECORDED)
+                || moves.stream().anyMatch(move -> move.host().equals(arrival.host()));
     }
 
     private void take(Step step, Map<String, Place> places) {

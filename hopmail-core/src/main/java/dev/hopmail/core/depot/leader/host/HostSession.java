@@ -55,9 +55,12 @@ public final class HostSession {
         return ready && uplink != null && uplink.open;
     }
 
+    // A host's turns keep to within a second of its depot, though the first beats of a new process do not show it yet.
+    private static final long MOST_AHEAD_MICROS = 2_000_000;
+
     /** Never under 0, since a beat that was slow to come makes a clock seem behind. */
     public long clockAheadMicros() {
-        return uplink == null ? 0 : Math.max(0, uplink.clockOffsetMicros);
+        return uplink == null ? 0 : Math.clamp(uplink.turnOffsetMicros, 0, MOST_AHEAD_MICROS);
     }
 
     long backlogBytes() {
