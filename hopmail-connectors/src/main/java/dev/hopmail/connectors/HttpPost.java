@@ -25,6 +25,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -32,12 +33,14 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
@@ -111,6 +114,11 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
         engine.setUseClientMode(true);
         SSLParameters parameters = engine.getSSLParameters();
         parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        // The JDK would name only a host that has a dot.
+        String name = url.getHost().replaceFirst("\\.$", "");
+        if (!NetUtil.isValidIpV4Address(name) && !name.startsWith("[")) {
+            parameters.setServerNames(List.of(new SNIHostName(name)));
+        }
         engine.setSSLParameters(parameters);
         SslHandler tls = new SslHandler(engine);
         tls.setHandshakeTimeoutMillis(0);

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -57,6 +58,21 @@ class WebhookBytesTest {
                     .isInstanceOfSatisfying(
                             AttemptException.class,
                             failure -> assertThat(failure.reach()).isEqualTo(AttemptException.Reach.NOT_SENT));
+        }
+    }
+
+    @Test
+    void aNameWithoutADotIsSentInTheHandshake() throws IOException {
+        var _ = Connectors.open(Map.of("hook.url", "https://localhost:" + endpoint.getLocalPort()))
+                .get("hook")
+                .perform(TRIP);
+        try (Socket connection = endpoint.accept()) {
+            byte[] header = connection.getInputStream().readNBytes(5);
+            byte[] hello = connection
+                    .getInputStream()
+                    .readNBytes(ByteBuffer.wrap(header).getShort(3));
+
+            assertThat(hello).asString(US_ASCII).contains("localhost");
         }
     }
 

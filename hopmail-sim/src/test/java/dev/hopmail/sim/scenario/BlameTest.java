@@ -1,18 +1,18 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.core.uplink.HostFrame;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.Counter;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,20 @@ class RingsTest {
         rig.move("ring-1", "host-5");
 
         assertThat(rig.awaitDiary("ring-0", 288)).hasSize(288);
+    }
+
+    @Test
+    void aMemberThatNeverRestsAndChangesDistrictStillLeavesItsRing() {
+        rig.on("timer tick", (turn, _) -> turn.setTimer("tick", Duration.ofMillis(500)));
+        rig.on("token 2", (turn, _) -> turn.setTimer("tick", Duration.ofMillis(500)));
+        startRing(2, 144);
+
+        for (int i = 0; i < 8; i++) {
+            rig.runSeconds(15);
+            var _ = rig.client.move("ring-0", i % 2 == 0 ? "host-5" : "host-1");
+        }
+
+        assertThat(rig.diary("ring-0")).filteredOn("order"::equals).hasSize(144);
     }
 
     @Test

@@ -5,5 +5,6 @@ package dev.hopmail.core.depot.state;
  * mail that is in the ring already, and has more room for that, so the ring drains.
  *
  * @param caps how many times the usual cap its queue for {@code to} may hold
+ * @param micros when it was given. Each new leader and each hop starts a leader's own count afresh
  */
-public record Ring(String from, String to, int caps) {}
+public record Ring(String from, String to, int caps, long micros) {}

@@ -102,8 +102,10 @@ final class Rings {
             watch.turns = agent.turns;
             watch.busyAt = now;
         }
+        long longest = context.tuning().handlerMillis() * 1_000_000L + LONGEST_NANOS;
         return now - watch.busyAt > QUIET_NANOS
-                || now - watch.relievedAt > context.tuning().handlerMillis() * 1_000_000L + LONGEST_NANOS;
+                || now - watch.relievedAt > longest
+                || Math.abs(context.env().micros() - ring.micros()) > longest / 1_000;
     }
 
     void take(Resident agent, Body.RingProbe probe) {
@@ -133,8 +135,10 @@ final class Rings {
         String from = members.get(Math.floorMod(place - 1, members.size()));
         String to = members.get((place + 1) % members.size());
         for (ReceiverQueue queue : Stall.of(agent).awaited(context)) {
-            Ring ring = new Ring(from, to, caps(agent, queue));
-            if (queue.receiver().equals(to) && !ring.equals(agent.ring)) {
+            Ring ring = new Ring(from, to, caps(agent, queue), context.env().micros());
+            Ring old = agent.ring;
+            if (queue.receiver().equals(to)
+                    && (old == null || !old.equals(new Ring(from, to, ring.caps(), old.micros())))) {
                 watch.relievedAt = context.env().nanos();
                 context.propose(new DepotRecord.SetRing(agent.name, agent.incarnation, ring));
             }
