@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,11 +26,7 @@ public final class NeverLost extends Checker {
     private final Map<Long, Letter> underWay = new LinkedHashMap<>();
     private final Map<Long, String> fates = new HashMap<>();
     private final Set<Pair> creations = new HashSet<>();
-    /** What each recall covers that may yet take effect. */
-    private final List<Consumer<Letter>> recalls = new ArrayList<>();
-
-    private final Set<Long> recalled = new HashSet<>();
-    private final Set<Long> discarded = new HashSet<>();
+    private final List<Recall> recalls = new ArrayList<>();
     private final Set<String> creatable = new HashSet<>();
     private final Set<Long> gone = new HashSet<>();
 
@@ -47,7 +43,7 @@ public final class NeverLost extends Checker {
             Letter letter = new Letter(id, agent, agent, receiver);
             letters.put(id, letter);
             underWay.put(id, letter);
-            recalls.forEach(recall -> recall.accept(letter));
+            recalls.forEach(recall -> recall.cover(letter));
         } else if (deed instanceof Step.Created created) {
             creations.add(new Pair(agent, created.name()));
             if (created.knownType()) {
@@ -66,26 +62,52 @@ public final class NeverLost extends Checker {
     }
 
     private boolean mayReturn(String sender, String receiver, long id) {
-        return retiring.contains(receiver) || recalled.contains(id) || creations.contains(new Pair(sender, receiver));
+        return retiring.contains(receiver) || recallsOf(id).findAny().isPresent() || creations.contains(new Pair(sender, receiver));
     }
 
-    /**
-     * An operator is about to recall the sender's mail for that receiver, or for all. Run the result once the order is
-     * answered: it covers no mail that is sent after that.
-     */
-    public Runnable recalling(String sender, @Nullable String receiver, boolean discard) {
-        Consumer<Letter> recall = letter -> {
-            if (letter.sender().equals(sender)
-                    && (receiver == null || letter.receiver().equals(receiver))) {
-                recalled.add(letter.id());
-                if (discard) {
-                    discarded.add(letter.id());
-                }
-            }
-        };
-        underWay.values().forEach(recall);
+    /** An operator is about to recall the sender's mail for that receiver, or for all. */
+    public Recall recalling(String sender, @Nullable String receiver, boolean discard) {
+        Recall recall = new Recall(sender, receiver, discard);
+        underWay.values().forEach(recall::cover);
         recalls.add(recall);
-        return () -> recalls.remove(recall);
+        return recall;
+    }
+
+    /** One order, with the letters that it may take back. */
+    public final class Recall {
+        private final String sender;
+        private final @Nullable String receiver;
+        private final boolean discard;
+        private final Set<Long> covered = new HashSet<>();
+        private boolean answered;
+
+        private Recall(String sender, @Nullable String receiver, boolean discard) {
+            this.sender = sender;
+            this.receiver = receiver;
+            this.discard = discard;
+        }
+
+        private void cover(Letter letter) {
+            if (!answered
+                    && letter.sender().equals(sender)
+                    && (receiver == null || letter.receiver().equals(receiver))) {
+                covered.add(letter.id());
+            }
+        }
+
+        /** It covers no mail that is sent from now on. */
+        public void answered() {
+            answered = true;
+        }
+
+        /** It excuses nothing. */
+        public void refused() {
+            recalls.remove(this);
+        }
+    }
+
+    private Stream<Recall> recallsOf(long id) {
+        return recalls.stream().filter(recall -> recall.covered.contains(id));
     }
 
     /** The agents' letters that are neither applied nor returned. */
@@ -145,7 +167,7 @@ public final class NeverLost extends Checker {
     @Override
     Optional<String> owed() {
         return underWay.values().stream()
-                .filter(letter -> !purges.cover(letter) && !discarded.contains(letter.id()))
+                .filter(letter -> !purges.cover(letter) && recallsOf(letter.id()).noneMatch(recall -> recall.discard))
                 .findFirst()
                 .map(letter -> letter + " was neither applied nor returned");
     }

@@ -91,7 +91,12 @@ public final class SimHost {
                 cluster.shape().tuning());
         node.run(host);
         HostProfile profile = software.profiles().get(machine.name());
-        described = profile == null ? null : host.describe(profile);
+        described = profile == null ? null : describe(profile);
+    }
+
+    /** As {@link Host#describe}. */
+    public CompletableFuture<Void> describe(HostProfile profile) {
+        return Objects.requireNonNull(host).describe(profile);
     }
 
     private final class Threads implements Handlers {

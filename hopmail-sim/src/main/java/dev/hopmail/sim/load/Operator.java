@@ -5,6 +5,7 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.sim.check.Letter;
+import dev.hopmail.sim.check.NeverLost;
 import dev.hopmail.sim.world.World;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,12 +52,12 @@ final class Operator {
         String sender = letter.sender();
         String receiver = stage.dice.chance(0.5) ? letter.receiver() : null;
         boolean discard = stage.dice.chance(0.3);
-        Runnable answered = stage.ledger.neverLost().recalling(sender, receiver, discard);
+        NeverLost.Recall recall = stage.ledger.neverLost().recalling(sender, receiver, discard);
         stage.call(
                 sender,
                 () -> client.recall(sender, receiver, discard),
                 _ -> {
-                    answered.run();
+                    recall.answered();
                     stage.world.reach(discard ? "mail discarded" : "recall finished");
                     if (discard && stage.busy()) {
                         pauseAndPurge(letter);
@@ -64,7 +65,7 @@ final class Operator {
                 },
                 problem -> {
                     if (problem == Problem.CONFLICT) {
-                        answered.run();
+                        recall.refused();
                     }
                 });
     }

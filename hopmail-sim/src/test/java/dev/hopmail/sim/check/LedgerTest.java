@@ -123,7 +123,7 @@ class LedgerTest {
     @Test
     void mailThatComesBackThoughItWasSentAfterTheRecall() {
         commit("s", new Step.Sent("a", 1));
-        ledger.neverLost().recalling("s", "a", false).run();
+        ledger.neverLost().recalling("s", "a", false).answered();
         commit("s", new Step.Sent("a", 2), new Step.Returned("a", 1));
         world.runFor(1);
         commit("s", new Step.Returned("a", 2));
@@ -133,11 +133,22 @@ class LedgerTest {
     @Test
     void recalledMailThatIsLostOrHasBothFates() {
         commit("s", new Step.Sent("a", 1));
-        ledger.neverLost().recalling("s", null, false).run();
+        ledger.neverLost().recalling("s", null, false).answered();
         assertThat(ledger.owed().orElseThrow()).contains("neither applied nor returned");
         commit("s", new Step.Returned("a", 1));
         commit("a", new Step.Applied("s", 1));
         expect("returned and then applied");
+    }
+
+    @Test
+    void mailThatIsLostOrComesBackAfterARefusedDiscard() {
+        commit("s", new Step.Sent("a", 1));
+        NeverLost.Recall discard = ledger.neverLost().recalling("s", null, true);
+        assertThat(ledger.neverLost().owed()).isEmpty();
+        discard.refused();
+        assertThat(ledger.owed().orElseThrow()).contains("neither applied nor returned");
+        commit("s", new Step.Returned("a", 1));
+        expect("nobody recalled it");
     }
 
     @Test

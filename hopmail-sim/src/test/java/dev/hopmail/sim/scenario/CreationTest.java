@@ -126,11 +126,12 @@ class CreationTest {
         rig.send("parent", "write");
         rig.runSeconds(1);
         Runnable mend = rig.drop(frame -> Rig.carries(frame, Body.Barred.class));
-        var _ = rig.client.recall("parent", "child", false);
+        var recalled = rig.client.recall("parent", "child", false);
         rig.runSeconds(1);
         rig.send("parent", "create");
         rig.runSeconds(10);
         mend.run();
+        rig.await(recalled);
         rig.until(() -> rig.inspect("parent").outbox() == 0);
         assertThat(rig.awaitDiary("child", 1)).containsExactly("first");
         assertThat(rig.diary("parent")).contains("returned recalled");

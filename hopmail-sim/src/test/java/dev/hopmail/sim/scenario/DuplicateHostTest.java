@@ -2,8 +2,10 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.World;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Two processes under one host's name. */
@@ -28,5 +30,16 @@ class DuplicateHostTest {
         rig.send("a", "slow");
         assertThat(rig.awaitDiary("a", 2)).hasSize(2);
         assertThat(rig.alerts()).isEmpty();
+    }
+
+    @Test
+    void theSecondReportsItsLabelsOnlyOnceItTakesOver() {
+        rig.create("a", "host-1");
+        var reported = rig.cluster.host("host-1").duplicate().describe(new HostProfile(List.of("second"), List.of()));
+        rig.runSeconds(5);
+        assertThat(reported).isNotDone();
+
+        rig.machine("host-1").cutPower();
+        rig.await(reported);
     }
 }

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Mail that an operator takes back either was saved already, or never is, whatever copies are still on their way. */
 class RecallTest {
@@ -119,7 +121,7 @@ class RecallTest {
         Runnable resume = delayMail();
         send("one");
         Runnable answer = rig.drop(frame -> Rig.carries(frame, Body.Barred.class));
-        var _ = rig.client.recall("s", "r", false);
+        var recalled = rig.client.recall("s", "r", false);
         rig.runSeconds(1);
         resume.run();
         deliverTheDelayedCopies(rig.depotOf("host-3"));
@@ -127,6 +129,7 @@ class RecallTest {
         rig.runSeconds(5);
         assertThat(rig.diary("r")).isEmpty();
         answer.run();
+        rig.await(recalled);
 
         assertThat(rig.awaitDiary("r", 1)).containsExactly("two");
         assertThat(returned()).containsExactly("returned one");
@@ -166,7 +169,7 @@ class RecallTest {
     void theOrderOutlastsAHopAndAChangeOfLeaderAndLetsARetiringAgentEnd() {
         send("one");
         Runnable ask = rig.drop(frame -> Rig.carries(frame, Body.Bar.class));
-        var _ = rig.client.recall("s", "r", true);
+        var recalled = rig.client.recall("s", "r", true);
         rig.runSeconds(1);
         rig.move("s", "host-5");
         rig.await(rig.client.retire("s"));
@@ -174,7 +177,26 @@ class RecallTest {
         rig.runSeconds(3);
         ask.run();
 
+        rig.await(recalled);
         rig.until(() -> rig.copies() == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mailThatIsBeingRecalledKeepsItsFate(boolean discard) {
+        send("one");
+        Runnable ask = rig.drop(frame -> Rig.carries(frame, Body.Bar.class));
+        var first = rig.client.recall("s", "r", discard);
+        rig.runSeconds(1);
+        var contrary = List.of(rig.client.recall("s", "r", !discard), rig.client.recall("s", null, !discard));
+        var alike = rig.client.recall("s", null, discard);
+        rig.runSeconds(1);
+        ask.run();
+        rig.await(first);
+        rig.await(alike);
+
+        assertThat(returned()).hasSize(discard ? 0 : 1);
+        contrary.forEach(order -> assertThatThrownBy(() -> rig.await(order)).hasMessageContaining("an earlier recall"));
     }
 
     @Test

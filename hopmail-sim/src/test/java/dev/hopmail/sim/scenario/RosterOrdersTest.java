@@ -25,6 +25,7 @@ import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -130,11 +131,40 @@ class RosterOrdersTest {
     @Test
     void ordersThatComeTogetherAreEachObeyedOnce() {
         Rig.numbered("note ", 20).stream()
-                .map(note -> rig.client.call(ClusterMap.ROSTER, new RosterRequest.Note(note, "", "")))
+                .map(this::note)
                 .toList()
                 .forEach(rig::await);
 
         assertThat(audit()).containsExactlyInAnyOrderElementsOf(Rig.numbered("note ", 20));
+    }
+
+    @Test
+    void aBurstOfOrdersIsObeyedInTurnAndSoon() {
+        rig.network.lengthen(rig.leaderOf(ClusterMap.ROSTER).machine(), 5 * World.MILLI);
+        var orders = Rig.numbered("note ", 70).stream().map(this::note).toList();
+        rig.runSeconds(10);
+
+        assertThat(orders).allMatch(CompletableFuture::isDone);
+        assertThat(audit()).containsExactlyElementsOf(Rig.numbered("note ", 70));
+    }
+
+    @Test
+    void anOrdersWaitForItsTurnCountsAgainstItsTime() {
+        Runnable mend = rig.drop(
+                frame -> frame instanceof CallFrame.Call call && call.request() instanceof RosterRequest.Order);
+        var first = note("first");
+        var second = note("second");
+        assertThatThrownBy(() -> rig.await(first)).hasMessageContaining("no answer");
+        rig.runSeconds(0.1);
+        mend.run();
+        rig.runSeconds(5);
+
+        assertThat(second).isCompletedExceptionally();
+        assertThat(audit()).isEmpty();
+    }
+
+    private CompletableFuture<Answer> note(String text) {
+        return rig.client.call(ClusterMap.ROSTER, new RosterRequest.Note(text, "", ""));
     }
 
     @Test
