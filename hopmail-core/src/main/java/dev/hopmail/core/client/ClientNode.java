@@ -55,6 +55,7 @@ public final class ClientNode implements Node, Client {
 
     private final Env env;
     private final Calls calls;
+    private final RosterOrders rosterOrders;
     private final Runnable onClose;
     private final Map<String, Map<String, LaneWriter>> senders = new HashMap<>();
     private final Object closeLock = new Object();
@@ -69,6 +70,7 @@ public final class ClientNode implements Node, Client {
     public ClientNode(Env env, List<String> seeds, Duration timeout, @Nullable Identity onBehalfOf, Runnable onClose) {
         this.env = env;
         this.calls = new Calls(env, seeds, onBehalfOf, timeout.toNanos());
+        this.rosterOrders = new RosterOrders(env, calls);
         this.onClose = onClose;
     }
 
@@ -158,7 +160,7 @@ public final class ClientNode implements Node, Client {
     /** Calls a group's leader. */
     public CompletableFuture<Answer> call(int group, Request request) {
         if (request instanceof RosterRequest.Change change) {
-            return submit(() -> new RosterOrder(calls, change, env.random().nextLong()).give());
+            return submit(() -> rosterOrders.give(change));
         }
         return submit(() -> calls.start(calls.to(new Attempt.Leader(group), request)));
     }

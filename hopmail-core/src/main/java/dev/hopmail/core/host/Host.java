@@ -95,10 +95,13 @@ public final class Host implements Node {
         env.execute(() -> depotLinks.onDistrict(listener));
     }
 
-    /** Tells the roster its labels and devices, and completes once agents can find it by them. From any thread. */
+    /**
+     * Tells the roster its labels and devices, and completes once agents can find it by them. It waits for its first
+     * session, which a second process under a running host's name is refused. From any thread.
+     */
     public CompletableFuture<Void> describe(HostProfile profile) {
         CompletableFuture<Void> done = new CompletableFuture<>();
-        env.execute(() -> fleet.describe(profile, done));
+        var _ = ready.thenRun(() -> env.execute(() -> fleet.describe(profile, done)));
         return done;
     }
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -407,9 +408,15 @@ public final class Outbox {
 
     /** Whether mail for that receiver, or for any if it is empty, is recalled and still here. */
     public boolean awaitsRecall(String receiver) {
+        return awaitsRecall(receiver, _ -> true);
+    }
+
+    /** As {@link #awaitsRecall(String)}, under such an order. */
+    public boolean awaitsRecall(String receiver, Predicate<Recall> such) {
         return hasRecalls()
                 && (receiver.isEmpty() ? queues().stream() : Stream.ofNullable(queueFor(receiver)))
-                        .anyMatch(queue -> recallOf(queue, queue.seq(0)) != null);
+                        .map(queue -> recallOf(queue, queue.seq(0)))
+.anyMatch(order -> order != null && such.test(order));
     }
 
     /** The latest order that covers that message, if any. */

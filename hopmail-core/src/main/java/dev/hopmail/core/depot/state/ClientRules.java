@@ -298,7 +298,12 @@ public final class ClientRules {
                     return "no mail waits in the outbox of " + agent.name
                             + (receiver.isEmpty() ? "" : " for " + receiver);
                 }
-                agent.outbox().orderRecall(receiver, command.verb() == AgentRequest.Verb.DISCARD);
+                boolean discard = command.verb() == AgentRequest.Verb.DISCARD;
+                if (rules.format >= 4 && agent.outbox().awaitsRecall(receiver, order -> order.discard() != discard)) {
+                    return "an earlier recall is still " + (discard ? "returning" : "dropping")
+                            + " some of this mail; repeat that recall to wait for its end, and then give this one";
+                }
+                agent.outbox().orderRecall(receiver, discard);
             }
             case PURGE -> {
                 if (!agent.health.isPaused()) {

@@ -1,0 +1,43 @@
+package dev.hopmail.core.client;
+
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.RosterRequest;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gives a client's orders to the roster one at a time, since of those that name one count only one is obeyed. An order's
+ * wait and all its calls share one timeout.
+ */
+final class RosterOrders {
+    private final Env env;
+    private final Calls calls;
+    private CompletableFuture<?> lastEnded = CompletableFuture.completedFuture(null);
+
+    RosterOrders(Env env, Calls calls) {
+        this.env = env;
+        this.calls = calls;
+    }
+
+    CompletableFuture<Answer> give(RosterRequest.Change change) {
+        long token = env.random().nextLong();
+        long startedAt = env.nanos();
+        CompletableFuture<Answer> answer =
+                lastEnded.thenCompose(_ -> call(new RosterRequest.CountOrders(), change, token, startedAt));
+        lastEnded = answer.handle((_, _) -> null);
+        return answer;
+    }
+
+    /** Each count has a call of its own, so a late answer cannot renew an order that was obeyed. */
+    private CompletableFuture<Answer> call(Request request, RosterRequest.Change change, long token, long startedAt) {
+        Attempt call = calls.to(new Attempt.Leader(ClusterMap.ROSTER), request);
+        call.spentNanos = env.nanos() - startedAt;
+        return calls.start(call)
+                .thenCompose(answer -> answer instanceof RosterAnswer.Count(long count)
+                        ? call(new RosterRequest.Order(change, token, count), change, token, startedAt)
+                        : CompletableFuture.completedFuture(answer));
+    }
+}
