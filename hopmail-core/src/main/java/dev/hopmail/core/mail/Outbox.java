@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -416,7 +416,7 @@ public final class Outbox {
         return hasRecalls()
                 && (receiver.isEmpty() ? queues().stream() : Stream.ofNullable(queueFor(receiver)))
                         .map(queue -> recallOf(queue, queue.seq(0)))
-.anyMatch(order -> order != null && such.test(order));
+                        .anyMatch(order -> order != null && such.test(order));
     }
 
     /** The latest order that covers that message, if any. */

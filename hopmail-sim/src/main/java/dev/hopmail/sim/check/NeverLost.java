@@ -62,7 +62,9 @@ public final class NeverLost extends Checker {
     }
 
     private boolean mayReturn(String sender, String receiver, long id) {
-        return retiring.contains(receiver) || recallsOf(id).findAny().isPresent() || creations.contains(new Pair(sender, receiver));
+        return retiring.contains(receiver)
+                || recallsOf(id).findAny().isPresent()
+                || creations.contains(new Pair(sender, receiver));
     }
 
     /** An operator is about to recall the sender's mail for that receiver, or for all. */
@@ -167,7 +169,8 @@ public final class NeverLost extends Checker {
     @Override
     Optional<String> owed() {
         return underWay.values().stream()
-                .filter(letter -> !purges.cover(letter) && recallsOf(letter.id()).noneMatch(recall -> recall.discard))
+                .filter(letter ->
+                        !purges.cover(letter) && recallsOf(letter.id()).noneMatch(recall -> recall.discard))
                 .findFirst()
                 .map(letter -> letter + " was neither applied nor returned");
     }

@@ -130,10 +130,7 @@ class RosterOrdersTest {
 
     @Test
     void ordersThatComeTogetherAreEachObeyedOnce() {
-        Rig.numbered("note ", 20).stream()
-                .map(this::note)
-                .toList()
-                .forEach(rig::await);
+        Rig.numbered("note ", 20).stream().map(this::note).toList().forEach(rig::await);
 
         assertThat(audit()).containsExactlyInAnyOrderElementsOf(Rig.numbered("note ", 20));
     }
