@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -141,7 +142,10 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
                         if (tls != null) {
                             opened.pipeline().addLast(tls);
                         }
-                        HttpDecoderConfig limits = new HttpDecoderConfig().setMaxHeaderSize(HEADER_BYTES);
+                        HttpDecoderConfig limits = new HttpDecoderConfig()
+                                .setMaxHeaderSize(HEADER_BYTES)
+                                .setStrictLineParsing(false)
+                                .setAllowDuplicateContentLengths(true);
                         opened.pipeline().addLast(new HttpClientCodec(limits, false, false), HttpPost.this);
                     }
                 })
@@ -194,6 +198,14 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         fail(": the connection was closed");
+    }
+
+    /** An answer with no length ends with its connection, and under TLS its sender may wait for this end to close first. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (!ended && event instanceof SslCloseCompletionEvent closed && closed.isSuccess()) {
+            var _ = context.close();
+        }
     }
 
     @Override

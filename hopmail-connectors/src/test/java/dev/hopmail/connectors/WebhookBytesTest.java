@@ -81,6 +81,8 @@ class WebhookBytesTest {
         "204 No Content|Transfer-Encoding: chunked||, confirmed",
         "204 No Content|Content-Length: 5||, confirmed",
         "100 Continue||HTTP/1.1 422 No|Content-Length: 0||, refused",
+        "200 OK~Content-Length: 2~~ok, confirmed",
+        "200 OK|Content-Length: 2|Content-Length: 2||ok, confirmed",
         "100 Continue||, unknown",
         "200 OK|Content-Le, unknown"
     })
@@ -114,13 +116,15 @@ class WebhookBytesTest {
                 .matches(expected);
     }
 
-    /** A bar stands for the end of a line. */
+    /** A bar stands for the end of a line, and a tilde for a bare line feed. */
     private <T> CompletableFuture<T> answer(CompletableFuture<T> attempt, String text) throws IOException {
         try (Socket connection = endpoint.accept()) {
             for (int read = 0; read != '}'; read = connection.getInputStream().read()) {
                 assertThat(read).isNotNegative();
             }
-            connection.getOutputStream().write(("HTTP/1.1 " + text.replace("|", "\r\n")).getBytes(US_ASCII));
+            connection
+                    .getOutputStream()
+                    .write(("HTTP/1.1 " + text.replace("|", "\r\n").replace("~", "\n")).getBytes(US_ASCII));
         }
         return attempt;
     }

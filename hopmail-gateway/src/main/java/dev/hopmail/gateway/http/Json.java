@@ -1,7 +1,9 @@
 package dev.hopmail.gateway.http;
 
 import io.javalin.http.Context;
+import java.io.IOException;
 import java.util.Locale;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.EnumNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -19,8 +21,11 @@ public final class Json {
         try {
             MAPPER.writeValue(
                     context.status(status).contentType("application/json").outputStream(), body);
-        } catch (JacksonIOException _) {
-            // The caller has hung up.
+        } catch (JacksonException e) {
+            // Unless the caller has hung up.
+            if (!(e.getCause() instanceof IOException || e.getCause() instanceof JacksonIOException)) {
+                throw e;
+            }
         }
     }
 

@@ -30,7 +30,9 @@ public record Suspicion(long micros, int entries, List<String> timers) {
                 .sorted(Comparator.comparingLong(Action.SetTimer::dueMicros))
                 .map(Action.SetTimer::name);
         List<String> timers = due.limit(MOST_TIMERS).toList();
-        int entries = Math.min(agent.mailbox().size(), MOST_ENTRIES);
+        // A suspect runs only the turn that it has announced, so a further loss casts no doubt on the mail behind it.
+        Suspicion earlier = agent.health.careful() ? agent.health.suspicion() : null;
+        int entries = Math.min(agent.mailbox().size(), earlier == null ? MOST_ENTRIES : Math.max(1, earlier.entries()));
         return entries == 0 && timers.isEmpty() && agent.arrival == null && agent.health.starting() == null
                 ? null
                 : new Suspicion(micros, entries, timers);
