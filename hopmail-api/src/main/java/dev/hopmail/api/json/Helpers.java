@@ -67,21 +67,22 @@ final class Helpers {
         return name.startsWith("get") ? name.substring(3) : name.startsWith("is") ? name.substring(2) : "";
     }
 
+    static Stream<Method> gettersOf(Class<?> type) {
+        return Arrays.stream(type.getMethods())
+                .filter(method -> method.getParameterCount() == 0
+                        && method.getReturnType() != void.class
+                        && !Kinds.inJdk(method.getDeclaringClass())
+                        && !Modifier.isStatic(method.getModifiers())
+                        && !propertyOf(method).isEmpty());
+    }
+
     /** The helpers whose values the JSON of a class may hold, by the property's name in any case. */
     static Map<String, Method> of(BeanDescription bean) {
         Map<String, Method> helpers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-        for (Method method : bean.getBeanClass().getMethods()) {
-            if (method.getParameterCount() == 0
-                    && method.getReturnType() != void.class
-                    && !Kinds.inJdk(method.getDeclaringClass())
-                    && !Modifier.isStatic(method.getModifiers())) {
-                helpers.put(propertyOf(method), method);
-            }
-        }
+        gettersOf(bean.getBeanClass()).forEach(method -> helpers.put(propertyOf(method), method));
         computed(bean)
                 .forEach(property ->
                         helpers.put(property.getName(), property.getGetter().getAnnotated()));
-        helpers.remove("");
         // getAmps() beside a field amps is no helper, and "Amps" is a misspelling.
         fieldsOf(bean.getBeanClass()).map(Field::getName).forEach(helpers::remove);
         return helpers;

@@ -3,11 +3,13 @@ package dev.hopmail.api.json;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.AnnotatedParameter;
 
@@ -38,6 +40,20 @@ final class RequiredFields {
         JsonIgnoreProperties ignored = type.getAnnotation(JsonIgnoreProperties.class);
         return (ignored != null && List.of(ignored.value()).contains(name))
                 || Helpers.fieldsOf(type).anyMatch(field -> field.getName().equals(name) && Helpers.isLeftOut(field));
+    }
+
+    /** Whether a class, or the member that holds its value, lists properties to leave out or to keep. */
+    static boolean listsProperties(Annotated annotated) {
+        return annotated.hasAnnotation(JsonIgnoreProperties.class)
+                || annotated.hasAnnotation(JsonIncludeProperties.class);
+    }
+
+    /** Whether such a list leaves the property out of writing or of reading. */
+    static boolean ignores(Annotated annotated, String name) {
+        JsonIgnoreProperties ignored = annotated.getAnnotation(JsonIgnoreProperties.class);
+        JsonIncludeProperties included = annotated.getAnnotation(JsonIncludeProperties.class);
+        return (ignored != null && List.of(ignored.value()).contains(name))
+                || (included != null && !List.of(included.value()).contains(name));
     }
 
     static boolean omitsDefaults(Class<?> type) {

@@ -89,7 +89,8 @@ public final class Values {
             throw new IllegalArgumentException(name + path(e) + " could not be written: " + e.getOriginalMessage(), e);
         }
         if (!codec.exact().test(value)) {
-            String difference = new Difference(forOutside).between(value, readBack(codec.reader(), json, name));
+            ObjectReader reader = forOutside ? WholeObjects.trustingHelpers(codec.reader()) : codec.reader();
+            String difference = new Difference(forOutside).between(value, readBack(reader, json, name));
             if (difference != null) {
                 throw new IllegalArgumentException(name + difference);
             }

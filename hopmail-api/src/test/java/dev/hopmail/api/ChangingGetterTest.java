@@ -1,0 +1,79 @@
+package dev.hopmail.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** A getter's value is compared only as far as the stored fields decide it. */
+class ChangingGetterTest {
+    static final class Status {
+        private static final AtomicInteger SERIAL = new AtomicInteger();
+
+        Instant since = Instant.EPOCH;
+        transient int cached;
+
+        public Duration getAge() {
+            return Duration.between(since, Instant.now());
+        }
+
+        public int getHits() {
+            return cached;
+        }
+
+        public int getSerial() {
+            return SERIAL.incrementAndGet();
+        }
+    }
+
+    static final class Site {
+        Status main = new Status();
+
+        public List<Status> getAll() {
+            return List.of(main);
+        }
+    }
+
+    static final class Round {
+        List<String> visits = List.of();
+
+        public Set<String> getHosts() {
+            return new LinkedHashSet<>(visits);
+        }
+
+        public List<String> getRoute() {
+            return visits.stream().filter(visit -> !visit.isEmpty()).toList();
+        }
+    }
+
+    @Test
+    void aReplyWithAChangingGetterIsWrittenAndRead() {
+        Site site = new Site();
+        site.main.cached = 3;
+
+        Payload reply = Payload.forOutside(site.main);
+
+        assertThat(reply.toString()).contains("\"age\"", "\"hits\":3", "\"serial\"");
+        assertThat(reply.as(Status.class).since).isEqualTo(Instant.EPOCH);
+        assertThat(Payload.forOutside(site).as(Site.class).main.since).isEqualTo(Instant.EPOCH);
+    }
+
+    @Test
+    void aSetMayComeInAnyOrder() {
+        assertThat(round("'hosts':['b','a']").visits).containsExactly("a", "b");
+        assertThatThrownBy(() -> round("'hosts':['b','c']")).hasMessageContaining("hosts");
+        assertThatThrownBy(() -> round("'route':['b','a']")).hasMessageContaining("route");
+    }
+
+    private static Round round(String computed) {
+        String json = "{'visits':['a','b']," + computed + "}";
+        return StateKey.of("round", Round.class).decode(json.replace('\'', '"').getBytes(UTF_8));
+    }
+}
