@@ -15,8 +15,8 @@ public final class AuditCommand extends HistoryCommand<AuditEntry> {
     }
 
     @Override
-    String subjectOf(AuditEntry entry) {
-        return entry.subject();
+    boolean concerns(AuditEntry entry, String subject) {
+        return entry.subject().equals(subject);
     }
 
     @Override

@@ -15,8 +15,8 @@ public final class EventsCommand extends HistoryCommand<Event> {
     }
 
     @Override
-    String subjectOf(Event event) {
-        return event.subject();
+    boolean concerns(Event event, String subject) {
+        return event.subject().equals(subject) || event.kind().equals(Event.INCOMPLETE);
     }
 
     @Override

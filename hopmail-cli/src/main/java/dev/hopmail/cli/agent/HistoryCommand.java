@@ -18,7 +18,7 @@ abstract class HistoryCommand<T> extends ClientCommand {
     /** Oldest first. */
     abstract List<T> fetch(ClientNode client);
 
-    abstract String subjectOf(T entry);
+    abstract boolean concerns(T entry, String subject);
 
     abstract Table table(List<T> entries);
 
@@ -30,7 +30,7 @@ abstract class HistoryCommand<T> extends ClientCommand {
     @Override
     protected void run(ClientNode client) {
         List<T> all = fetch(client).stream()
-                .filter(entry -> subject == null || subjectOf(entry).equals(subject))
+                .filter(entry -> subject == null || concerns(entry, subject))
                 .toList();
         List<T> latest = all.subList(Math.max(0, all.size() - limit.value()), all.size());
         output.print(latest, () -> table(latest).print(output.out()));

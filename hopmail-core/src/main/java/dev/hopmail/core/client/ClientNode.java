@@ -196,23 +196,9 @@ public final class ClientNode implements Node, Client {
                         .toList());
     }
 
-    /** The events that the members which answer soon remember, oldest first. */
+    /** The events that members remember, oldest first. The last is {@link Event#INCOMPLETE} if some may be missing. */
     public CompletableFuture<List<Event>> events() {
-        return topology()
-                .thenCompose(_ -> submit(this::newestTopologySoon))
-                .thenCompose(topology -> submit(() -> RollCall.take(
-                        env, calls, topology.map(), new ServerRequest.GetEvents(), ServerAnswer.Events.class)))
-                .thenApply(answers -> answers.stream()
-                        .flatMap(answer -> answer.events().stream())
-                        .sorted(Comparator.comparingLong(Event::micros))
-                        .toList());
-    }
-
-    /** The roster's map if that answers soon. Events matter most while it does not. */
-    private CompletableFuture<Topology> newestTopologySoon() {
-        Attempt read = calls.to(new Attempt.Leader(ClusterMap.ROSTER), new RosterRequest.ReadMap());
-        read.timeoutNanos = Math.min(read.timeoutNanos, 2 * STATUS_QUIET.toNanos());
-        return calls.start(read).handle((_, _) -> calls.knownTopology());
+        return topology().thenCompose(_ -> submit(() -> EventList.take(env, calls)));
     }
 
     private static <T> CompletableFuture<List<T>> gather(Stream<CompletableFuture<List<T>>> parts) {

@@ -46,16 +46,20 @@ final class RollCall<A> {
     static <A> CompletableFuture<List<A>> take(
             Env env, Calls calls, ClusterMap map, ServerRequest request, Class<A> type) {
         RollCall<A> roll = new RollCall<>(env, calls, type);
-        for (ClusterMap.Group group : map.groups()) {
-            // One that is leaving may still lead.
-            Stream.concat(group.members().stream(), group.leaving().stream())
-                    .forEach(server -> roll.asked.add(calls.to(new Attempt.OneMember(server, group.id()), request)));
-        }
+        members(map).forEach(member -> roll.asked.add(calls.to(member, request)));
         roll.finishIfQuiet(FIRST_ANSWER_NANOS);
         for (Attempt call : roll.asked) {
             var _ = calls.start(call).whenComplete((answer, _) -> roll.hear(answer));
         }
         return roll.result;
+    }
+
+    /** With those that are leaving, since one may still lead. */
+    static List<Attempt.OneMember> members(ClusterMap map) {
+        return map.groups().stream()
+                .flatMap(group -> Stream.concat(group.members().stream(), group.leaving().stream())
+                        .map(server -> new Attempt.OneMember(server, group.id())))
+                .toList();
     }
 
     private void hear(@Nullable Answer answer) {

@@ -1,6 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.client.AgentInfo;
@@ -135,16 +134,28 @@ class ListingTest {
         }
     }
 
-    @KnownIssue
+    @Test
     void eventsLeaveOutNoDistrictInSilenceWhileTheRosterDoesNotAnswer() {
         String depot = "depot " + addDistrictBehindOldMaps();
-        assertThat(rig.await(rig.newClient().events())).map(Event::subject).contains(depot);
+        List<Event> whole = rig.await(rig.newClient().events());
+        assertThat(whole).map(Event::subject).contains(depot);
+        assertThat(whole).map(Event::kind).doesNotContain("incomplete");
         rig.drop(frame -> frame instanceof CallFrame.Call call && call.request() instanceof RosterRequest.ReadMap);
 
-        var events = rig.newClient().events();
+        Event last = rig.await(rig.newClient().events()).getLast();
 
-        if (Calling.problem(rig, events) == null) {
-            rightBehaviour(() -> assertThat(events.join()).map(Event::subject).contains(depot));
-        }
+        assertThat(last.kind()).isEqualTo("incomplete");
+        assertThat(last.text()).contains("roster");
+    }
+
+    @Test
+    void eventsSayThatSomeMembersDidNotAnswer() {
+        rig.leaderOf(rig.depotOf("host-1")).machine().kill();
+        rig.runSeconds(5);
+
+        Event last = rig.await(rig.newClient().events()).getLast();
+
+        assertThat(last.kind()).isEqualTo("incomplete");
+        assertThat(last.text()).contains("members did not answer");
     }
 }

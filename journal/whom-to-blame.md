@@ -1,0 +1,23 @@
+# Whom to blame for a host's death
+
+Two aims conflict: one agent ends few hosts, and an innocent agent is never paused. Take two runs.
+
+1. A handler ends its host: it halts the JVM, reboots the machine, or opens the breaker that feeds it.
+2. The handler is harmless, and the process is killed or the power fails at the same moment.
+
+The depot gets the same frames in both, and the host comes back with the same disk. So any rule treats them alike. It pauses
+some innocent agent, or lets some killer go on, and can only choose where. The line is at four deaths on one input. A handler
+that calls `System.exit` leaves evidence, and is paused at the first. `KnownBlameIssuesTest` has a case on each side of the line.
+
+| Considered | Why not |
+|---|---|
+| Excuse a death after which the machine has rebooted | A message that asks an agent to reboot its host would never commit, and would reboot it for ever. A wrong pause loses nothing, raises an alert, and ends with one `retry` |
+| Keep strikes across inputs, to catch an agent whose messages each end one host and then pass | An innocent agent with slow handlers is nearly always in a turn, so any four kills of its hosts would pause it. A killer of this kind makes progress, and ends at most three hosts for each input |
+| Pause after many inputs in a row that each ended a host | One harmless message between them defeats it |
+
+## A suspect's backlog is slow
+
+Turns do not wait for each other's commits, so any of the 256 entries that a host was sent may have ended it. After two deaths
+each of those is announced in the log before it runs. That costs an innocent agent 256 commits, once
+(`faults/suspect-backlog-crawls`). Announcing only the first few would let a killer deeper in the mailbox end another host, and
+would only move the same cost to the third death.
