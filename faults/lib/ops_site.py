@@ -10,9 +10,10 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent))
-from trial import Broken, run, until  # noqa: E402,F401
+from trial import Broken, Wrong, run, until  # noqa: E402,F401
 
 CONTROL = "--control" in sys.argv[2:]
+RELEASES = {"0.2.0": "0a91659", "0.3.0": "c82deb7"}
 
 
 def tally(version="1"):
@@ -45,15 +46,16 @@ public final class Tally implements Agent {
 }""" % (stay, version)}
 
 
-def old_release(trial):
-    """A built checkout of 0.2.0."""
-    if os.environ.get("HOPMAIL_020"):
-        return Path(os.environ["HOPMAIL_020"]).resolve()
-    folder = trial.folder / "release-0.2.0"
-    for command in (["git", "clone", "-q", trial.checkout, folder], ["git", "-C", folder, "checkout", "-q", "0a91659"],
+def old_release(trial, version):
+    """A built checkout of that release."""
+    given = os.environ.get("HOPMAIL_" + version.replace(".", ""))
+    if given:
+        return Path(given).resolve()
+    folder = trial.folder / f"release-{version}"
+    for command in (["git", "clone", "-q", trial.checkout, folder], ["git", "-C", folder, "checkout", "-q", RELEASES[version]],
                     [folder / "hopmail", "--version"]):
         if subprocess.run(command, capture_output=True, timeout=900).returncode:
-            raise Broken("could not build 0.2.0")
+            raise Broken(f"could not build {version}")
     return folder
 
 
@@ -168,7 +170,14 @@ class Site:
             subprocess.run(["cp", "-a", "--sparse=always", self.trial.folder / f"{label}-{name}", self.data(name)], check=True)
 
     def say_restored(self):
-        """The operator's step after a restore. A release without it, or a refusal, leaves the cluster as it is."""
+        """The operator's step after a restore, which must succeed."""
+        done = self.try_restored()
+        if done.returncode:
+            raise Wrong(f"hopmail restored exited with {done.returncode}: {(done.stdout + done.stderr).strip()}")
+        return done
+
+    def try_restored(self):
+        """The same, for a caller that judges a refusal itself."""
         self.await_door()  # A command gives up soon if no server listens yet.
         done = self.trial.cli("restored", "--timeout", "60s", check=False)
         print(f"hopmail restored exited with {done.returncode}: {(done.stdout + done.stderr).strip()}", flush=True)

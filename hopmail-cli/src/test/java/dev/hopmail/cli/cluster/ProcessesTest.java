@@ -188,7 +188,7 @@ class ProcessesTest {
             for (String server : servers) {
                 PrivateFiles.deleteTree(data.resolve(server));
                 copy(temp.resolve(server), data.resolve(server));
-                PrivateFiles.deleteTree(data.resolve(server).resolve("anchors"));
+                Files.createFile(data.resolve(server).resolve("copied"));
             }
             startAll(cluster, servers);
             while (!Run.in(folder, "status").out().contains("hopmail restored")) {

@@ -15,23 +15,30 @@ import java.util.UUID;
  * <p>Each start makes an empty file, the anchor, and notes when the file system says that it was born. A copy of a file is
  * born later. A new name each time shows up a copy that is put back over the folder, too. Inode and device numbers would
  * not do, since some file systems change them at a reboot, and a power cut must need no operator.
+ *
+ * <p>An image of a disk keeps its anchor, and a folder of an earlier release has none. So the steps for a restore also put
+ * a file named {@code copied} in the folder.
  */
 final class CopyMarks {
     private final Path root;
     private final Path anchors;
     private final Path note;
 
-    /** Marks those groups if the folder is a copy. One without a note, from an earlier release, is taken not to be. */
+    /** Marks those groups if the folder is a copy. */
     CopyMarks(DataFolder folder, Set<Integer> groups) throws IOException {
         root = folder.root();
         anchors = PrivateFiles.folder(root.resolve("anchors"));
         // With the log, so that even a copy of only the files that seem to matter has it.
         note = folder.wal().resolve("last-start");
-        if (Files.exists(note) && !anchored()) {
+        Path declared = root.resolve("copied");
+        if (Files.exists(declared) || (Files.exists(note) ? !anchored() : folder.predatesItsAdoption())) {
             for (int group : groups) {
                 Files.write(mark(group), new byte[0]);
             }
             PrivateFiles.sync(root);
+            if (Files.deleteIfExists(declared)) {
+                PrivateFiles.sync(root);
+            }
         }
         // A full disk must not stop the start, and the last anchor serves nearly as well.
         FileStorage.attempt("make a new anchor", this::renew);

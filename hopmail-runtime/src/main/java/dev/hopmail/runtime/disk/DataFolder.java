@@ -76,7 +76,7 @@ final class DataFolder implements AutoCloseable {
             PrivateFiles.sync(draft);
             Files.move(draft, formatFile(), StandardCopyOption.ATOMIC_MOVE);
         }
-        String found = new String(Files.readAllBytes(formatFile()), StandardCharsets.UTF_8).strip();
+        String found = read(formatFile());
         if (!found.equals(FORMAT)) {
             throw new IOException(formatFile() + " says \"" + found + "\", and this release reads \"" + FORMAT
                     + "\"; run the release that wrote it, or empty the folder so that peers refill it");
@@ -91,9 +91,7 @@ final class DataFolder implements AutoCloseable {
 
     /** Raft takes entries of equal index and term for equal, so another cluster's log would pass for a prefix of this one's. */
     private void checkOwner() throws IOException {
-        String found = Files.notExists(identityFile())
-                ? owner
-                : new String(Files.readAllBytes(identityFile()), StandardCharsets.UTF_8).strip();
+        String found = Files.notExists(identityFile()) ? owner : read(identityFile());
         if (!found.equals(owner)) {
             throw new IOException("the data folder " + root + " belongs to " + found + ", not to " + owner
                     + "; give this server its own folder, or an empty one that its peers will fill");
@@ -102,8 +100,35 @@ final class DataFolder implements AutoCloseable {
 
     void adopt() throws IOException {
         if (Files.notExists(identityFile())) {
-            PrivateFiles.replace(identityFile(), (owner + "\n").getBytes(StandardCharsets.UTF_8));
+            writeOwner(identityFile());
         }
+        FileStorage.attempt("note beside the data folder that it is in use", () -> {
+            if (!adoptedHere()) {
+                writeOwner(adoptionFile());
+            }
+        });
+    }
+
+    /** Whether an earlier release's copy has taken the place of a folder that this release has run on. */
+    boolean predatesItsAdoption() throws IOException {
+        return Files.notExists(identityFile()) && adoptedHere();
+    }
+
+    private boolean adoptedHere() throws IOException {
+        return Files.isReadable(adoptionFile()) && read(adoptionFile()).equals(owner);
+    }
+
+    /** Beside the folder, so that a restore does not take it back. */
+    private Path adoptionFile() {
+        return root.resolveSibling("." + root.getFileName() + ".adopted");
+    }
+
+    private void writeOwner(Path file) throws IOException {
+        PrivateFiles.replace(file, (owner + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static String read(Path file) throws IOException {
+        return new String(Files.readAllBytes(file), StandardCharsets.UTF_8).strip();
     }
 
     private Path identityFile() {
