@@ -72,6 +72,9 @@ final class Guest {
     long lastWeight;
 
     boolean timersHeld;
+    /** How many may fire although they are held, or it has a backlog. */
+    int timerPasses;
+
     boolean timerPassedOver;
     TimerState timer = TimerState.ARMED;
     long firedMicros = Long.MIN_VALUE;

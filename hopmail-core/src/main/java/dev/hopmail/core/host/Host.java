@@ -199,6 +199,7 @@ public final class Host implements Node {
                 guest.inbox = null;
                 guest.backlogs = Map.of();
                 guest.timersHeld = false;
+                guest.timerPasses = 0;
                 guest.turnsStayed = guest.turns;
                 pairs[2 * i] = guest.attachment;
                 pairs[2 * i + 1] = guest.turns;
@@ -220,6 +221,13 @@ public final class Host implements Node {
                 Guest guest = guestFor(attachment, frame);
                 if (guest != null) {
                     guest.timersHeld = hold;
+                    scheduler.wake(guest);
+                }
+            }
+            case DepotFrame.PassTimers(long attachment, int timers) -> {
+                Guest guest = guestFor(attachment, frame);
+                if (guest != null) {
+                    guest.timerPasses = timers;
                     scheduler.wake(guest);
                 }
             }
@@ -371,7 +379,10 @@ public final class Host implements Node {
 
         @Override
         public void rested(Guest guest) {
-            lodging.measure(guest);
+            if (lodging.outgrown(guest)) {
+                send(new HostFrame.NoRoom(guest.attachment));
+                drop(guest);
+            }
         }
     }
 }

@@ -132,8 +132,14 @@ final class Lodging {
         onLoaded.accept(guest, deferred);
     }
 
-    /** Only while it has no job. */
-    void measure(Guest guest) {
+    /** Measures a guest whose job has ended, and says whether it has grown past the heap's room. */
+    boolean outgrown(Guest guest) {
+        long before = guest.heapBytes;
+        measure(guest);
+        return guest.heapBytes > before && !fits(0);
+    }
+
+    private void measure(Guest guest) {
         long bytes = GUEST_BYTES + guest.memory.bytes() + (long) ITEM_BYTES * guest.memory.items();
         usedBytes += bytes - guest.heapBytes;
         guest.heapBytes = bytes;

@@ -34,7 +34,7 @@ final class Scheduler implements Job.Listener {
 
         void drop(Guest guest);
 
-        /** A job of that guest has ended, and may have changed its size. */
+        /** A job of that guest has ended, and may have changed its size. If it no longer fits, it is dropped. */
         void rested(Guest guest);
     }
 
@@ -255,7 +255,8 @@ final class Scheduler implements Job.Listener {
             return false;
         }
         timerDue(guest);
-        return guest.timer == Guest.TimerState.ADMITTED && guest.backlogs.isEmpty() && !guest.timersHeld;
+        return guest.timer == Guest.TimerState.ADMITTED
+                && (guest.timerPasses > 0 || (guest.backlogs.isEmpty() && !guest.timersHeld));
     }
 
     private Step fire(Guest guest) {
@@ -308,8 +309,11 @@ final class Scheduler implements Job.Listener {
     public void turned(Guest guest, HostFrame.Turned turn) {
         long weight = turn.weight();
         guest.lastWeight = weight;
-        if (turn.input().kind() == Input.Kind.TIMER && !TurnWindow.isHeavy(weight)) {
-            due.fired(guest, weight);
+        if (turn.input().kind() == Input.Kind.TIMER) {
+            guest.timerPasses = Math.max(0, guest.timerPasses - 1);
+            if (!TurnWindow.isHeavy(weight)) {
+                due.fired(guest, weight);
+            }
         }
         reruns.ended(guest, turn.input());
         if (!guest.dropped) {
@@ -322,6 +326,10 @@ final class Scheduler implements Job.Listener {
         Guest guest = job.guest;
         if (outboxFull && suspects.announced(guest.attachment) != null) {
             abandon(guest);
+        }
+        if (outboxFull && job.steps.first().timer != null) {
+            // Or it would be tried again and again, ahead of the mail.
+            guest.timerPasses = 0;
         }
         end(job);
         if (!guest.dropped) {

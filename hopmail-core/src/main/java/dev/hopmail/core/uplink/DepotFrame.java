@@ -40,6 +40,15 @@ public sealed interface DepotFrame extends Frame {
         }
     }
 
+    /** That many of the agent's timers may fire, whatever mail of its waits. */
+    @Tag(104)
+    record PassTimers(long attachment, int timers) implements DepotFrame {
+        @Override
+        public long orderKey() {
+            return attachment;
+        }
+    }
+
     /** The frame of the last {@link HostFrame.AskRoom} may be sent. */
     @Tag(161)
     record Room() implements DepotFrame {}

@@ -199,9 +199,14 @@ public sealed interface HostFrame extends Frame {
         }
     }
 
-    /** A working copy does not fit in the host's heap, and has not been loaded. */
+    /** A working copy does not fit in the host's heap. It has not been loaded, or has been dropped after its last turn. */
     @Tag(102)
-    record NoRoom(long attachment) implements HostFrame, Control {}
+    record NoRoom(long attachment) implements HostFrame {
+        @Override
+        public long orderKey() {
+            return attachment;
+        }
+    }
 
     /** A piece of a working copy has come, and was not the last. The next may follow at once. */
     @Tag(77)

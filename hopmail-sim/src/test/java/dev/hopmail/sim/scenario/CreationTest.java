@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +94,27 @@ class CreationTest {
 
         rig.create("child", "host-3");
         assertThat(rig.awaitDiary("child", 3)).containsExactly("earlier", "same turn", "later");
+    }
+
+    @Test
+    void aCreatorThatKeepsTryingBehindItsOwnMailSucceedsOnceThatIsRecalled() {
+        rig.create("parent", "host-1");
+        Rig.Reaction create = (turn, _) -> turn.create("child", Rig.TYPE, "host-3", "first");
+        rig.on("write", (turn, _) -> turn.send("child", "earlier"));
+        rig.on("returned first", (turn, _) -> turn.setTimer("again", Duration.ofSeconds(1)));
+        rig.on("timer again", create);
+        rig.on("create", create);
+        rig.on("returned earlier", (turn, _) -> turn.setTimer("write again", Duration.ofSeconds(3)));
+        rig.on("timer write again", (turn, _) -> turn.send("child", "earlier"));
+        rig.send("parent", "write");
+        rig.send("parent", "create");
+        rig.runSeconds(20);
+        assertThat(rig.alerts()).containsExactly("unknown-receiver parent");
+
+        rig.await(rig.client.recall("parent", "child", false));
+        rig.runSeconds(5);
+
+        assertThat(rig.awaitDiary("child", 2)).containsExactly("first", "earlier");
     }
 
     @Test

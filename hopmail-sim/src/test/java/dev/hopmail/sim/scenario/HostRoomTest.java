@@ -56,4 +56,34 @@ class HostRoomTest {
         assertThat(rig.awaitDiary("agent-0", 2)).containsExactly("grow", "next");
         assertThat(rig.hostOf("agent-0")).isEqualTo("host-1");
     }
+
+    @Test
+    void agentsThatOutgrowTheirHostMoveToOthers() {
+        rig.cluster.hosts().forEach(each -> each.limitHeap(16 << 20));
+        rig.on("grow", (turn, _) -> turn.set(StateKey.bytes("page " + turn.get(Rig.COUNT, 0)), new byte[100 << 10]));
+        List<String> agents = Rig.numbered("agent-", 8);
+        agents.forEach(agent -> rig.create(agent, "host-1"));
+
+        for (int i = 0; i < 10; i++) {
+            agents.forEach(agent -> rig.await(rig.sender.ask(agent, "grow")));
+        }
+
+        assertThat(agents).allSatisfy(agent -> assertThat(rig.diary(agent)).hasSize(10));
+        assertThat(agents).map(rig::hostOf).filteredOn("host-1"::equals).hasSizeBetween(4, 6);
+    }
+
+    @Test
+    void anAgentThatStaysAndOutgrowsItsHostWaitsWithAnAlert() {
+        rig.on("arrival", (turn, _) -> turn.stay());
+        Rig.numbered("agent-", 4).forEach(agent -> createLarge(agent, "host-1"));
+        rig.send("agent-3", "next");
+        rig.runSeconds(10);
+        assertThat(rig.alerts()).containsExactly("no-room agent-3");
+
+        rig.await(rig.client.retire("agent-0"));
+        rig.await(rig.client.retire("agent-1"));
+
+        assertThat(rig.awaitDiary("agent-3", 2)).containsExactly("grow", "next");
+        assertThat(rig.hostOf("agent-3")).isEqualTo("host-1");
+    }
 }

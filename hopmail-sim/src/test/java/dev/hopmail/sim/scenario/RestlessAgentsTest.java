@@ -63,4 +63,19 @@ class RestlessAgentsTest {
                 .containsExactly("open", "close");
         assertThat(rig.inspect("a").unfinishedEffects()).isZero();
     }
+
+    @Test
+    void aMessageThatIsPutOffUntilAfterAHopDoesNotDelayIt() {
+        Substations grid = new Substations(1, 2);
+        grid.on("arrival", turn -> {
+            if (turn.host().equals("host-3")) {
+                turn.hop("host-5");
+            }
+        });
+        grid.run(turn -> turn.hop("host-3"));
+        grid.run(turn -> turn.effect(Effect.of(Substations.UNIT, "breaker", "open")));
+        grid.runSeconds(0.9);
+
+        assertThat(grid.operated).containsExactly("open@host-5");
+    }
 }

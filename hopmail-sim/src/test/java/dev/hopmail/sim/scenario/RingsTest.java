@@ -7,6 +7,8 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.Counter;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +72,51 @@ class RingsTest {
         }
 
         assertThat(rig.diary("ring-0")).filteredOn("order"::equals).hasSize(144);
+    }
+
+    /** Two agents answer each message with three, for as long as {@code multiplying} holds. */
+    private void multiplyUntilJammed(BooleanSupplier multiplying) {
+        WaitsEndTest.limitMemory(rig, 400 << 20);
+        for (int i = 0; i < 2; i++) {
+            String next = "ring-" + (1 - i);
+            rig.create("ring-" + i, "host-" + (1 + 2 * i));
+            rig.on("ring-" + i, (turn, _) -> {
+                for (int copy = 0; copy < 3 && multiplying.getAsBoolean(); copy++) {
+                    turn.send(next, padded(next, 1_000_000));
+                }
+            });
+        }
+        rig.send("ring-0", "ring-0");
+        rig.runSeconds(60);
+    }
+
+    @Test
+    void aRingThatMultipliesItsMailSaysWhyItStaysJammedAndKeepsAllOfItForNewCode() {
+        AtomicBoolean multiplying = new AtomicBoolean(true);
+        multiplyUntilJammed(multiplying::get);
+        assertThat(rig.depots().stream().flatMap(depot -> depot.alerts().stream()))
+                .filteredOn(alert -> alert.kind().equals("jammed"))
+                .hasSize(2)
+                .allMatch(alert -> alert.detail().contains("over half of a server's memory budget is used"));
+        int sentByFirst = 3 * rig.diary("ring-0").size();
+        int sentBySecond = 3 * rig.diary("ring-1").size();
+
+        multiplying.set(false);
+
+        assertThat(rig.awaitDiary("ring-0", 1 + sentBySecond)).hasSize(1 + sentBySecond);
+        assertThat(rig.awaitDiary("ring-1", sentByFirst)).hasSize(sentByFirst);
+        assertThat(rig.alerts()).isEmpty();
+    }
+
+    @Test
+    void retiringOneMemberEndsARingThatMultipliesItsMail() {
+        multiplyUntilJammed(() -> true);
+
+        var _ = rig.client.retire("ring-0");
+        rig.runSeconds(120);
+
+        assertThat(rig.copies()).isOne();
+        assertThat(rig.alerts()).isEmpty();
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
@@ -18,6 +17,10 @@ class WaitsEndTest {
     private final Rig rig = new Rig();
 
     private void limitMemory(long budget) {
+        limitMemory(rig, budget);
+    }
+
+    static void limitMemory(Rig rig, long budget) {
         for (SimServer server : rig.cluster.servers()) {
             server.memory(budget);
             server.machine().kill();
@@ -160,7 +163,7 @@ class WaitsEndTest {
         rig.runSeconds(10);
     }
 
-    @KnownIssue
+    @Test
     void aTimerFiresThoughItsAgentsMailWaitsForTheReceiverThatItWouldCreate() {
         rig.create("planner", "host-1");
         rig.create("office", "host-3");
@@ -171,10 +174,58 @@ class WaitsEndTest {
         rig.runSeconds(600);
         List<String> diary = rig.diary("planner");
 
-        rightBehaviour(() -> assertThat(diary).containsExactly("plan", "timer call out", "plan", "timer call out"));
+        assertThat(diary).containsExactly("plan", "timer call out", "plan", "timer call out");
     }
 
-    @KnownIssue
+    @Test
+    void timersBehindMailForAMissingNameFireEverMoreRarely() {
+        rig.create("planner", "host-1");
+        rig.on("tick", (turn, _) -> turn.setTimer("tick", Duration.ofSeconds(1)));
+        rig.on("timer tick", (turn, _) -> turn.setTimer("tick", Duration.ZERO));
+        rig.on(
+                "write",
+                (turn, _) -> Rig.numbered("", Limits.OUTBOX_MESSAGES / 10).forEach(text -> turn.send("nobody", text)));
+        rig.send("planner", "write");
+        rig.send("planner", "tick");
+        rig.runSeconds(200);
+
+        assertThat(rig.diary("planner")).filteredOn("timer tick"::equals).hasSizeBetween(3, 5);
+    }
+
+    @Test
+    void aTimerThatFindsTheQueueForAMissingNameFullLetsItsAgentHandleMail() {
+        rig.create("planner", "host-1");
+        rig.on("write", (turn, _) -> {
+            Rig.numbered("", Limits.OUTBOX_MESSAGES).forEach(text -> turn.send("nobody", text));
+            turn.setTimer("one more", Duration.ofSeconds(1));
+            turn.setTimer("later", Duration.ofDays(1));
+        });
+        rig.on("timer one more", (turn, _) -> turn.send("nobody", "last"));
+        rig.send("planner", "write");
+        rig.runSeconds(30);
+        rig.send("planner", "hello");
+
+        assertThat(rig.awaitDiary("planner", 2)).containsExactly("write", "hello");
+    }
+
+    @Test
+    void aTimerFiresThoughMailAheadOfItWaitsForRoomInTheQueueForAMissingName() {
+        rig.create("planner", "host-1");
+        rig.create("office", "host-3");
+        rig.on("write", (turn, _) -> turn.send("crew", padded("sheet", 1_000_000)));
+        rig.on("plan", (turn, _) -> turn.setTimer("call out", Duration.ofSeconds(8)));
+        rig.on("timer call out", (turn, _) -> turn.send("office", "hire"));
+        rig.on("hire", (turn, _) -> turn.create("crew", Rig.TYPE, "host-5", "hired"));
+        rig.send("planner", "plan");
+        rig.send("planner", "write");
+        rig.runSeconds(1);
+        sendWhilePaused("planner", "write", 39);
+        rig.runSeconds(60);
+
+        assertThat(rig.awaitDiary("crew", 41)).hasSize(41);
+    }
+
+    @Test
     void oneLargeTurnDoesNotKeepItsAgentFromEmptyingTheMailboxThatFillsMemory() {
         int saved = fillMemory(padded("order", 50_000));
         rig.on("order", (turn, _) -> {
@@ -187,7 +238,43 @@ class WaitsEndTest {
         List<String> handled = rig.diary("forwarder");
         List<String> alerts = rig.alerts();
 
-        rightBehaviour(
-                () -> assertThat(handled).as("with the alerts %s", alerts).hasSize(saved));
+        assertThat(handled).as("with the alerts %s", alerts).hasSize(saved);
+    }
+
+    @Test
+    void oneLargeValueDoesNotKeepItsAgentFromEmptyingTheMailboxThatFillsMemory() {
+        int saved = fillMemory(padded("order", 50_000));
+        rig.on("order", (turn, _) -> {
+            if (turn.get(Rig.COUNT, 0) == 1) {
+                turn.set(StateKey.bytes("table"), new byte[2_000_000]);
+            }
+        });
+        rig.await(rig.client.resume("forwarder"));
+
+        assertThat(rig.awaitDiary("forwarder", saved)).hasSize(saved);
+    }
+
+    @Test
+    void oneMessageToItselfDoesNotKeepAnAgentFromEmptyingTheMailboxThatFillsMemory() {
+        int saved = fillMemory(padded("order", 50_000));
+        rig.on("order", (turn, _) -> {
+            if (turn.get(Rig.COUNT, 0) == 1) {
+                turn.send("forwarder", padded("note", 500_000));
+            }
+        });
+        rig.await(rig.client.resume("forwarder"));
+
+        assertThat(rig.awaitDiary("forwarder", saved + 1)).hasSize(saved + 1);
+    }
+
+    @Test
+    void anAgentThatGrowsWithEachMessageIsLentRoomForOnlyOne() {
+        fillMemory(padded("order", 50_000));
+        rig.on("order", (turn, _) -> turn.set(StateKey.bytes("copy " + turn.get(Rig.COUNT, 0)), new byte[500_000]));
+        rig.await(rig.client.resume("forwarder"));
+        rig.runSeconds(30);
+
+        assertThat(rig.diary("forwarder")).hasSize(1);
+        assertThat(rig.alerts()).contains("memory-held forwarder");
     }
 }

@@ -66,6 +66,8 @@ public final class AgentSession implements Resident.LeaderData {
     public int shortage;
 
     public long footprintBeforeShortage;
+    /** Its last turn that was let in for the sake of its mailbox. */
+    public HeldTurns.@Nullable Loan loan;
     /** A departure or a hop's failure has been proposed and not applied. */
     public boolean leaving;
     /** Whether its home has acknowledged an incarnation of this stay. */

@@ -41,6 +41,12 @@ public final class MemoryGuard {
         return headroom.left() - footprint >= headroom.budget() / 16 * 3;
     }
 
+    /** Whether that much would fit but for the agent's own mailbox, and leaves a quarter of the reserve meanwhile. */
+    public boolean lendsAgainstMailbox(Resident agent, long footprint) {
+        return footprint <= headroom.spare() + agent.mailbox().footprint()
+                && headroom.left() - footprint >= headroom.budget() / 16;
+    }
+
     /** Whether a mailbox may grow by that much. */
     public boolean admits(Resident agent, long footprint) {
         return !isShort() || agent.mailbox().footprint() + footprint <= allowance();

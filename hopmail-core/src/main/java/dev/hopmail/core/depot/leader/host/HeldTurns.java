@@ -67,6 +67,9 @@ public final class HeldTurns {
         }
     }
 
+    /** Until that shortage is over, the agent gets no other unless it is back at that footprint. */
+    public record Loan(int shortage, long repaidAt) {}
+
     private final GroupContext<DepotRecord> context;
     private final DepotState state;
     private final MemoryGuard memory;
@@ -110,7 +113,7 @@ public final class HeldTurns {
         Hold hold =
                 new Hold(agent, turn.attachment(), growth, passedOn, fullNeighbour(actions), causeOf(input), bundle());
         boolean yields = sent > 0 && hold.cause() != Cause.OTHER && crowded(agent);
-        if (!yields && hold.receiver() == null && fits(hold, 0)) {
+        if (!yields && ((hold.receiver() == null && fits(hold, 0)) || lend(hold))) {
             if (turn.actions() > FEW_ACTIONS || outgrows(agent, growth + UNCOMMITTED_BYTES)) {
                 uncommittedGrowth += growth;
                 context.afterCommit(() -> uncommittedGrowth -= growth);
@@ -209,7 +212,7 @@ public final class HeldTurns {
     private boolean fits(Hold hold, long margin) {
         Resident agent = hold.agent();
         long growth = hold.growth();
-        if (outgrows(agent, growth + Math.min(uncommittedGrowth, UNCOMMITTED_BYTES))) {
+        if (outgrows(hold)) {
             return false;
         } else if (growth + uncommittedGrowth + margin <= context.headroom().spare()) {
             return true;
@@ -225,6 +228,34 @@ public final class HeldTurns {
         // Its own mailbox may be what fills memory, and then nothing but its turns can end the shortage.
         boolean lent = agent.outbox().isEmpty() && memory.lends(growth + uncommittedGrowth + margin / 2);
         return used - (lent ? hold.passedOn() : 0) <= memory.allowance();
+    }
+
+    private boolean outgrows(Hold hold) {
+        return outgrows(hold.agent(), hold.growth() + Math.min(uncommittedGrowth, UNCOMMITTED_BYTES));
+    }
+
+    /** A turn must not wait for the room that the mail behind it takes. One loan at a time stops an agent that only grows. */
+    private boolean mayBorrow(Hold hold, long margin) {
+        Resident agent = hold.agent();
+        Loan last = AgentSession.of(agent).loan;
+        return !hold.timer()
+                && (hold.receiver() == null || hold.receiver() == agent)
+                && (last == null || last.shortage() < shortages || agent.footprint() <= last.repaidAt())
+                && !outgrows(hold)
+                && memory.lendsAgainstMailbox(agent, hold.growth() + uncommittedGrowth + margin / 2);
+    }
+
+    private boolean lend(Hold hold) {
+        if (!mayBorrow(hold, 0)) {
+            return false;
+        }
+        AgentSession stay = AgentSession.of(hold.agent());
+        // If memory is not short yet, this turn will make it so.
+        Loan loan = new Loan(wasShort ? shortages : shortages + 1, hold.agent().footprint());
+        // Until it commits, the agent's footprint would make it seem repaid.
+        stay.loan = new Loan(loan.shortage(), 0);
+        context.afterCommit(() -> stay.loan = loan);
+        return true;
     }
 
     private long bundle() {
@@ -265,7 +296,8 @@ public final class HeldTurns {
         return hold.bundle() != bundle()
                 || hold.growth() <= 0
                 || returnsMayPass(hold)
-                || (receiverHasRoom && fits(hold, margin));
+                || (receiverHasRoom && fits(hold, margin))
+                || mayBorrow(hold, margin);
     }
 
     /** Returned mail may take the very memory that the message ahead of it waits for. */

@@ -8,6 +8,7 @@ import dev.hopmail.core.mail.ReceiverQueue;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Tells an agent whose handler cannot go on from one that is merely slow. Its time counts from the first look. */
 public final class Stall {
@@ -19,6 +20,8 @@ public final class Stall {
     private long attachment;
     private long turns;
     private long sinceNanos;
+    private @Nullable String ringLimit;
+    private long turnsAtRingLimit;
 
     private Stall(Resident agent) {
         this.agent = agent;
@@ -39,6 +42,18 @@ public final class Stall {
         } else {
             backlogs.remove(queue);
         }
+    }
+
+    /** Its ring has jammed again, and that keeps it from getting more room. */
+    public void noteRingLimit(String why) {
+        ringLimit = why;
+        turnsAtRingLimit = agent.turns;
+    }
+
+    /** What was last noted so, unless it has had a turn since. */
+    public static @Nullable String ringLimit(Resident agent) {
+        Stall stall = agent.session == null ? null : AgentSession.of(agent).stall;
+        return stall != null && stall.turnsAtRingLimit == agent.turns ? stall.ringLimit : null;
     }
 
     /** The queues in which its handler may be waiting for room. */

@@ -54,6 +54,7 @@ public final class OutboxSender {
     private final Waitlists waitlists;
     private final Backstop backstop;
     private final SenderShares shares;
+    private final TimerPasses timerPasses;
     private final Rings rings;
     private final Int2ObjectHashMap<Channel> channelsByKey = new Int2ObjectHashMap<>();
     private final List<Channel> channels = new ArrayList<>();
@@ -66,6 +67,7 @@ public final class OutboxSender {
         this.router = router;
         this.waitlists = new Waitlists(context.env(), new Parked());
         this.shares = new SenderShares(context.headroom());
+        this.timerPasses = new TimerPasses(context.env(), waitlists);
         this.rings = new Rings(context, router);
         this.backstop = new Backstop(context, router);
     }
@@ -430,7 +432,11 @@ public final class OutboxSender {
                     goBack(transmission, response);
                 }
             }
-            case DOUBT, RETIRED, NAME_TAKEN, BAD_SPAWN, OVERTAKES -> dispute(transmission, envelope, response.seq());
+            case OVERTAKES -> {
+                Waitlists.noteUnknownName(transmission);
+                dispute(transmission, envelope, response.seq());
+            }
+            case DOUBT, RETIRED, NAME_TAKEN, BAD_SPAWN -> dispute(transmission, envelope, response.seq());
         }
         if (channel != null) {
             serve(channel);
@@ -564,6 +570,7 @@ public final class OutboxSender {
         backstop.tick(channels, now, transmission -> proceed(transmission, false));
         waitlists.tick(now);
         shares.tick();
+        timerPasses.tick(now);
         rings.tick(now);
     }
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds agents whose handlers all wait for room in their queues for each other, and gives each a {@link Ring} until its
@@ -135,24 +136,34 @@ final class Rings {
         String from = members.get(Math.floorMod(place - 1, members.size()));
         String to = members.get((place + 1) % members.size());
         for (ReceiverQueue queue : Stall.of(agent).awaited(context)) {
-            Ring ring = new Ring(from, to, caps(agent, queue), context.env().micros());
+            if (!queue.receiver().equals(to)) {
+                continue;
+            }
+            String limit = limit(agent);
+            int caps = limit == null ? oneCapMore(agent, queue) : Math.max(agent.caps(to), 2);
             Ring old = agent.ring;
-            if (queue.receiver().equals(to)
-                    && (old == null || !old.equals(new Ring(from, to, ring.caps(), old.micros())))) {
+            if (old == null || !old.equals(new Ring(from, to, caps, old.micros()))) {
                 watch.relievedAt = context.env().nanos();
+                Ring ring = new Ring(from, to, caps, context.env().micros());
                 context.propose(new DepotRecord.SetRing(agent.name, agent.incarnation, ring));
+            } else if (limit != null) {
+                Stall.of(agent).noteRingLimit(limit);
             }
         }
     }
 
-    /** One cap more than it has. Agents may multiply mail without end, so that stops well before memory is short. */
-    private int caps(Resident agent, ReceiverQueue queue) {
-        int present = agent.caps(queue.receiver());
-        if (context.headroom().spare() < context.headroom().budget() / 4
-                || HeldTurns.outgrows(agent, 2L * Limits.QUEUE_BYTES)) {
-            return Math.max(present, 2);
+    /** Why it may have no more room, or null. Agents may multiply mail without end, so that stops well before memory is short. */
+    private @Nullable String limit(Resident agent) {
+        if (HeldTurns.outgrows(agent, 2L * Limits.QUEUE_BYTES)) {
+            return "it nears the " + (Limits.AGENT_BYTES >> 20) + " MiB that one agent may hold";
         }
+        return context.headroom().spare() < context.headroom().budget() / 4
+                ? "over half of a server's memory budget is used"
+                : null;
+    }
+
+    private static int oneCapMore(Resident agent, ReceiverQueue queue) {
         long filled = Math.max(queue.size() / Limits.OUTBOX_MESSAGES, queue.bytes() / Limits.QUEUE_BYTES);
-        return 1 + (int) Math.max(present, filled);
+        return 1 + (int) Math.max(agent.caps(queue.receiver()), filled);
     }
 }

@@ -117,10 +117,19 @@ final class Waitlists {
     void park(Transmission transmission, boolean unknownName) {
         Waitlist list = lists.computeIfAbsent(key(transmission), key -> new Waitlist(key, env.nanos()));
         list.senders.addLast(transmission);
-        list.unknownName |= unknownName;
+        // A queue that backs up moves to a list of its own, and sends nothing more that could be refused.
+        Waitlist shared = transmission.creates ? null : lists.get(new Key(list.key.receiver(), ""));
+        list.unknownName |= unknownName || (shared != null && shared.unknownName);
         transmission.waitlist = list;
         if (list.requests == 0 && list.released == 0) {
             request(list);
+        }
+    }
+
+    /** Its own list may never hear this otherwise, since a creation is all that such a list sends. */
+    static void noteUnknownName(Transmission transmission) {
+        if (transmission.waitlist != null) {
+            transmission.waitlist.unknownName = true;
         }
     }
 

@@ -12,6 +12,7 @@ import dev.hopmail.core.depot.leader.Distributions;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Parking;
+import dev.hopmail.core.depot.leader.host.Stall;
 import dev.hopmail.core.depot.leader.mail.Transmission;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotItem;
@@ -200,10 +201,7 @@ public final class Census {
                         "jammed",
                         agent.name,
                         "its mailbox is refusing mail, and " + queue.size() + " of its messages wait for "
-                                + queue.receiver()
-                                + "; a ring of such agents is freed by itself, unless it multiplies its mail"
-                                + " past what memory allows: then it waits until one is retired,"
-                                + " or gets code that catches OutboxFullException"));
+                                + queue.receiver() + "; " + outlook(agent)));
             } else if (queue.backlogged()) {
                 alerts.add(new DepotStatus.Alert(
                         "backlog", agent.name, queue.size() + " of its messages wait for " + queue.receiver()));
@@ -212,6 +210,14 @@ public final class Census {
         if (agent.mailbox().full()) {
             alerts.add(new DepotStatus.Alert("backlog", agent.name, "its mailbox is full"));
         }
+    }
+
+    private static String outlook(Resident jammed) {
+        String limit = Stall.ringLimit(jammed);
+        return limit == null
+                ? "a ring of such agents is freed by itself, while memory allows"
+                : "its ring multiplies its mail, and gets no more room because " + limit
+                        + ". Nothing is dropped. Retire one member, or deploy code that catches OutboxFullException";
     }
 
     public static DepotStatus status(
