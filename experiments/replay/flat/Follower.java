@@ -19,6 +19,8 @@ final class Follower implements GroupContext<DepotRecord> {
     public boolean leading() { return false; }
     public boolean elected() { return false; }
     public long term() { return 1; }
+    public dev.hopmail.core.log.Landmark landmark() { return null; }
+    public boolean lacks(dev.hopmail.core.log.Landmark landmark) { return false; }
     public void propose(DepotRecord record) {}
     public void proposeLazily(DepotRecord record) {}
     public OpenEntry proposeInPlace(boolean awaited) { return null; }

@@ -26,7 +26,7 @@ public final class RestoredCommand extends OperatorCommand {
     @Option(
             names = "--accept-loss",
             description =
-                    "Go on although only some groups went back. Mail between them and the others may be lost or repeated.")
+                    "Go on although groups went back to different moments, or some not at all. Mail between them may be lost or repeated.")
     private boolean acceptLoss;
 
     @Option(

@@ -1,6 +1,7 @@
 package dev.hopmail.core.call;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.LogPosition;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -10,11 +11,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sent its parcels, by the depot that they were for
  * @param landed the parcels that it has taken, by the group that sent them
+ * @param heard by group, the last entry on which its own log may rest
  * @param map the roster's, once it has one
  */
 public record Holdings(
         Map<Integer, Sent> sent,
         Map<Integer, Landed> landed,
+        Map<Integer, LogPosition> heard,
         @Nullable ClusterMap map) {
     /** Numbers from 1 to {@code issued} have been used, and all but those {@code kept} are known to have landed. */
     public record Sent(long issued, List<Long> kept) {

@@ -13,11 +13,13 @@ import dev.hopmail.core.depot.state.DepotEvents;
 import dev.hopmail.core.depot.state.DepotItem;
 import dev.hopmail.core.depot.state.DepotMachine;
 import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.group.Service;
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.node.Identity;
@@ -30,6 +32,7 @@ import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +100,13 @@ public final class Depot implements Service<DepotRecord> {
 
     @Override
     public Holdings holdings() {
-        return new Holdings(machine.rules.state.outbound.sent(), machine.rules.state.inbound.taken(), null);
+        DepotState state = machine.rules.state;
+        return new Holdings(state.outbound.sent(), state.inbound.taken(), state.heard, null);
+    }
+
+    @Override
+    public DepotRecord recordOf(Map<Integer, LogPosition> heard) {
+        return new DepotRecord.Heard(heard);
     }
 
     @Override

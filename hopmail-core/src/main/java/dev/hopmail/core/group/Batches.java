@@ -4,12 +4,14 @@ import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.store.Footprint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Gathers a leader's records into log entries, and applies committed entries on every member.
@@ -28,6 +30,7 @@ final class Batches<R> implements OpenEntry {
     private final Service<R> service;
     private final RecordLayout<R> layout;
     private final BatchPace pace;
+    private final Positions positions;
     private final ArrayDeque<Batch> full = new ArrayDeque<>();
     private final ArrayDeque<Batch> uncommitted = new ArrayDeque<>();
     private Out open = new Out(4096);
@@ -41,7 +44,8 @@ final class Batches<R> implements OpenEntry {
     private long proposedEntries;
     private long proposedBytes;
 
-    Batches(GroupContext<R> context, Service<R> service) {
+    Batches(GroupContext<R> context, Service<R> service, Positions positions) {
+        this.positions = positions;
         this.context = context;
         this.service = service;
         this.layout = service.layout();
@@ -55,6 +59,7 @@ final class Batches<R> implements OpenEntry {
 
     OpenEntry addInPlace(boolean awaited) {
         if (open.size() >= FULL_BYTES) {
+            addPositions();
             close(Slice.of(open.toBytes()));
         }
         begin();
@@ -88,6 +93,15 @@ final class Batches<R> implements OpenEntry {
         }
     }
 
+    /** Only into an entry that is cut anyway, so that hearing from another group costs no commit. */
+    private void addPositions() {
+        Map<Integer, LogPosition> heard = context.leading() ? positions.takeUnlogged() : null;
+        R record = heard == null ? null : service.recordOf(heard);
+        if (record != null) {
+            layout.write(open, record, micros);
+        }
+    }
+
     private void close(Slice entry) {
         full.add(new Batch(entry, records, afterwards));
         pendingBytes += open.size();
@@ -110,6 +124,7 @@ final class Batches<R> implements OpenEntry {
             long wait = pace.untilCut(now, uncommitted.size(), context.gatherNanos());
             if (wait <= 0) {
                 pace.cut(now, records);
+                addPositions();
                 // The log takes its copy below, before anything else is added.
                 close(new Slice(open.array(), 0, open.size()));
             } else if (!wakeScheduled) {

@@ -3,6 +3,7 @@ package dev.hopmail.core.group;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.flow.Grant;
+import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Observer;
@@ -30,6 +31,12 @@ public interface GroupContext<R> {
     boolean elected();
 
     long term();
+
+    /** As {@code ReplicatedLog.landmark}. */
+    Landmark landmark();
+
+    /** As {@code ReplicatedLog.lacks}. */
+    boolean lacks(Landmark landmark);
 
     /** Adds a record to the next batch. A batch commits whole or not at all. Only while leading. */
     void propose(R record);

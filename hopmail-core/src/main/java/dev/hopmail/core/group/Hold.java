@@ -23,6 +23,7 @@ final class Hold {
     Answer standing() {
         return new ServerAnswer.Standing(
                 log.heldSince(),
+                log.heldAfter(),
                 log.restoreStamp(),
                 context.env().micros(),
                 log.status().mapVersion(),

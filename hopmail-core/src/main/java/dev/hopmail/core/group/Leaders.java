@@ -3,6 +3,7 @@ package dev.hopmail.core.group;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Link;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -44,13 +45,15 @@ final class Leaders {
 
     private final GroupContext<?> context;
     private final Peers peers;
+    private final Positions positions;
     private final Int2ObjectHashMap<Leader> leaders = new Int2ObjectHashMap<>(8, 0.5f, false);
     private List<String> ownHostsDown = List.of();
     private Grant ownGrant = Grant.NONE;
     private long ledSince;
     private long tickedAt;
 
-    Leaders(GroupContext<?> context, Peers peers) {
+    Leaders(GroupContext<?> context, Peers peers, Positions positions) {
+        this.positions = positions;
         this.context = context;
         this.peers = peers;
     }
@@ -93,7 +96,7 @@ final class Leaders {
     void send(int group, Frame frame) {
         Leader leader = leaders.get(group);
         if (leader != null) {
-            peers.send(leader.peer, frame, Math.max(leader.gatherNanos, context.gatherNanos()));
+            transmit(leader.peer, frame, Math.max(leader.gatherNanos, context.gatherNanos()));
             if (!leader.confirmed) {
                 leader.kept.keep(frame, context.env().nanos());
             }
@@ -101,6 +104,14 @@ final class Leaders {
                 peers.send(leader.peer, announcement(), Frame.PATIENCE_NANOS);
                 leader.announceAt = tickedAt + ANNOUNCE_NANOS;
             }
+        }
+    }
+
+    private void transmit(Peers.Peer peer, Frame frame, long waitNanos) {
+        Link link = peers.linkTo(peer);
+        if (link != null) {
+            positions.tell(peer.group, link, frame.basis());
+            peers.send(peer, frame, waitNanos);
         }
     }
 
@@ -138,7 +149,7 @@ final class Leaders {
         }
         boolean news = !leader.confirmed || leading.term() != leader.term;
         // Even a right guess may have been an early one.
-        leader.kept.passOn(frame -> peers.send(from, frame));
+        leader.kept.passOn(frame -> transmit(from, frame, 0));
         leader.peer = from;
         leader.term = leading.term();
         leader.confirmed = true;

@@ -12,6 +12,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.flow.Grant;
+import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.log.MembershipGoal;
@@ -43,6 +44,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final Observer observer;
     private final Tuning tuning;
     private final Peers peers;
+    private final Positions positions;
     private final Leaders leaders;
     private final StandbyLinks standbyLinks;
     private final Succession succession = new Succession();
@@ -78,10 +80,11 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.tuning = tuning;
         this.events = new EventLog(env, server);
         this.peers = new Peers(env, server, this::addressOf);
-        this.leaders = new Leaders(this, peers);
+        this.positions = new Positions(this, this::appliedIndex);
+        this.leaders = new Leaders(this, peers, positions);
         this.standbyLinks = new StandbyLinks(leaders);
         this.service = services.apply(this);
-        this.batches = new Batches<>(this, service);
+        this.batches = new Batches<>(this, service, positions);
 
         this.headroom = new Headroom(this, memory, () -> service.footprint() + batches.pendingFootprint());
         this.log = logs.create(env, new Fellows(), new Machine());
@@ -221,6 +224,7 @@ public final class Member<R> implements Node, GroupContext<R> {
                     service.briefed(briefing.piece());
                 }
             }
+            case GroupFrame.Reached reached -> positions.hear(reached);
             case GroupFrame.MemoryUse use -> headroom.heard(peer.server, use);
             case GroupFrame.Scouting _ -> {
                 if (leading) {
@@ -390,6 +394,20 @@ public final class Member<R> implements Node, GroupContext<R> {
         return log.term();
     }
 
+    private long appliedIndex() {
+        return log.appliedIndex();
+    }
+
+    @Override
+    public Landmark landmark() {
+        return log.landmark();
+    }
+
+    @Override
+    public boolean lacks(Landmark landmark) {
+        return log.lacks(landmark);
+    }
+
     @Override
     public void propose(R record) {
         Invariant.check(inOffice, "only a leader proposes");
@@ -523,6 +541,7 @@ public final class Member<R> implements Node, GroupContext<R> {
                     label(),
                     server + (leads ? " leads" : " no longer leads") + ", in term " + log.term());
             if (leading) {
+                positions.lead();
                 leaders.lead();
                 leaders.tick(List.of(), usualGrant());
                 service.lead();

@@ -75,7 +75,7 @@ public final class Peers {
 
     /** As {@link Link#send(Frame, long)}. */
     public boolean send(Peer peer, Frame frame, long waitNanos) {
-        Link link = peer.link != null ? peer.link : dial(peer);
+        Link link = linkTo(peer);
         if (link == null) {
             return false;
         }
@@ -88,6 +88,12 @@ public final class Peers {
             peer.linkUnansweredSince = now;
         }
         return true;
+    }
+
+    /** The one that the next frame will take, dialled if need be. */
+    @Nullable
+    Link linkTo(Peer peer) {
+        return peer.link != null ? peer.link : dial(peer);
     }
 
     public long backlogBytes(Peer peer) {

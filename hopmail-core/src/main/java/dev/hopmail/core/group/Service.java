@@ -5,12 +5,14 @@ import dev.hopmail.core.call.Holdings;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.flow.Grant;
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,11 @@ public interface Service<R> {
 
     /** For comparing groups after a restore. Also while held. */
     Holdings holdings();
+
+    /** A record that adds those positions of other groups to its {@link #holdings}. Null if it exchanges nothing with them. */
+    default @Nullable R recordOf(Map<Integer, LogPosition> heard) {
+        return null;
+    }
 
     /**
      * Proposes what makes its state safe to go on from after a restore. Only on a held leader, which has not been told to

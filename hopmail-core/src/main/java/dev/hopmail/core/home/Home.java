@@ -8,6 +8,7 @@ import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.group.Service;
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ public final class Home implements Service<HomeRecord> {
     private final GroupContext<HomeRecord> context;
     private final Map<String, HomeItem.Name> names = new HashMap<>();
     private final Set<HomeItem.Denied> denied = new HashSet<>();
+    private final Map<Integer, LogPosition> heard = new TreeMap<>();
     private final MapCheck mapCheck;
     private Outbound outbound = new Outbound();
     /** At least the number of all mail that was recalled from names that did not exist. */
@@ -68,6 +71,7 @@ public final class Home implements Service<HomeRecord> {
                         name -> new HomeItem.Name(name.agent(), name.location(), name.creator(), name.token(), lanes));
             case HomeRecord.Landed(Parcel.Id id) -> outbound.landed(id);
             case HomeRecord.RaiseFloor raise -> floor = Math.max(floor, raise.floor());
+            case HomeRecord.Heard news -> LogPosition.raise(heard, news.positions());
             case HomeRecord.Deny deny -> denied.add(deny.denied());
         }
     }
@@ -98,6 +102,7 @@ public final class Home implements Service<HomeRecord> {
         List<HomeItem> items = new ArrayList<>(names.values());
         items.addAll(denied);
         items.add(new HomeItem.Floor(floor));
+        items.add(new HomeItem.Heard(new TreeMap<>(heard)));
         items.add(new HomeItem.Issued(outbound.issued()));
         outbound.parcels().forEach(parcel -> items.add(new HomeItem.Shipping(parcel)));
         return new Chunks<>(HomeItem.class, stepBytes, items.iterator());
@@ -107,6 +112,7 @@ public final class Home implements Service<HomeRecord> {
     public void clear() {
         names.clear();
         denied.clear();
+        heard.clear();
         floor = 0;
         outbound = new Outbound();
     }
@@ -118,6 +124,7 @@ public final class Home implements Service<HomeRecord> {
                 case HomeItem.Name name -> names.put(name.agent(), name);
                 case HomeItem.Floor raised -> floor = raised.floor();
                 case HomeItem.Denied refusal -> denied.add(refusal);
+                case HomeItem.Heard kept -> heard.putAll(kept.positions());
                 case HomeItem.Issued issued -> outbound.restore(issued.numbers());
                 case HomeItem.Shipping shipping -> outbound.restore(shipping.parcel());
             }
@@ -126,7 +133,12 @@ public final class Home implements Service<HomeRecord> {
 
     @Override
     public Holdings holdings() {
-        return new Holdings(outbound.sent(), Map.of(), null);
+        return new Holdings(outbound.sent(), Map.of(), heard, null);
+    }
+
+    @Override
+    public HomeRecord recordOf(Map<Integer, LogPosition> positions) {
+        return new HomeRecord.Heard(positions);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.hopmail.core.home;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.route.Place;
 import java.util.List;
@@ -45,4 +46,7 @@ public sealed interface HomeItem {
 
     @Tag(5)
     record Floor(long floor) implements HomeItem {}
+
+    @Tag(31)
+    record Heard(Map<Integer, LogPosition> positions) implements HomeItem {}
 }

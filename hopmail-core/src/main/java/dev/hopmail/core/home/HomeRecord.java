@@ -1,9 +1,11 @@
 package dev.hopmail.core.home;
 
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.route.RouteFrame;
+import java.util.Map;
 
 /** What a home logs. */
 public sealed interface HomeRecord {
@@ -28,4 +30,8 @@ public sealed interface HomeRecord {
     /** Raises the floor with which new agents' lanes start. */
     @Tag(6)
     record RaiseFloor(long floor) implements HomeRecord {}
+
+    /** The rest of its entry, and later ones, may rest on these entries of depots. */
+    @Tag(31)
+    record Heard(Map<Integer, LogPosition> positions) implements HomeRecord {}
 }

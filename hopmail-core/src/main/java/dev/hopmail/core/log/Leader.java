@@ -34,6 +34,9 @@ final class Leader implements Role {
     /** In microseconds, or 0. A hold lasts as long as the term, so that the group serves again only in a later one. */
     final long heldSince;
 
+    /** Where the copy's log ended. The rolls of a hold may take indexes and terms that the lost future used. */
+    final LogPosition heldAfter;
+
     private long restoreStamp;
     private boolean released;
     private boolean leading;
@@ -58,6 +61,7 @@ final class Leader implements Role {
         this.heldSince = DiskOrigin.suggestRestore(disks, roll.voters().size())
                 ? Math.max(1, replica.env.micros())
                 : roll.heldSince();
+        this.heldAfter = roll.heldSince() > 0 ? roll.heldAfter() : log.end();
         this.restoreStamp = roll.restoreStamp();
         admit(roll.voters(), roll.learners());
         peers.forEach((name, peer) -> {
@@ -96,6 +100,8 @@ final class Leader implements Role {
         }
         if (heldSince > 0 && !released) {
             boots.put(MembershipEntry.HELD, heldSince);
+            boots.put(MembershipEntry.HELD_INDEX, heldAfter.index());
+            boots.put(MembershipEntry.HELD_TERM, heldAfter.term());
         }
         if (restoreStamp > 0) {
             boots.put(MembershipEntry.RESTORED, restoreStamp);

@@ -145,6 +145,14 @@ final class LocalLog {
         return index < base || (index <= last && termAt(index) == term);
     }
 
+    /** Also true if its place has gone into a snapshot. */
+    boolean holds(Landmark landmark) {
+        long index = landmark.position().index();
+        return index < Math.max(1, base)
+                || (holds(index, landmark.position().term())
+                        && rollAt(index).boots().containsValue(landmark.boot()));
+    }
+
     /** The highest index, up to the one given, whose term is at most the one given. Below the base if none is known. */
     long lastAtMost(long index, long term) {
         long found = Math.min(index, last);

@@ -14,11 +14,20 @@ public record MembershipEntry(List<String> voters, List<String> learners, Map<St
     /** Another, which is present while the group is held. Its value is when the hold began, in microseconds. */
     static final String HELD = "(held)";
 
+    /** Two more that are present then: where the log ended before the hold. */
+    static final String HELD_INDEX = "(held-index)";
+
+    static final String HELD_TERM = "(held-term)";
+
     /** Another, whose value is the stamp of the group's last restore. Every later term is at least that. */
     static final String RESTORED = "(restored)";
 
     long heldSince() {
         return boots.getOrDefault(HELD, 0L);
+    }
+
+    LogPosition heldAfter() {
+        return new LogPosition(boots.getOrDefault(HELD_INDEX, 0L), boots.getOrDefault(HELD_TERM, 0L));
     }
 
     long restoreStamp() {

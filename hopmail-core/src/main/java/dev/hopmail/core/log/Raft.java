@@ -155,6 +155,26 @@ public final class Raft implements ReplicatedLog {
     }
 
     @Override
+    public LogPosition heldAfter() {
+        return replica().role() instanceof Leader leader ? leader.heldAfter : LogPosition.START;
+    }
+
+    @Override
+    public long appliedIndex() {
+        return replica().applier.applied();
+    }
+
+    @Override
+    public Landmark landmark() {
+        return new Landmark(new LogPosition(appliedIndex(), term()), replica().boot);
+    }
+
+    @Override
+    public boolean lacks(Landmark landmark) {
+        return landmark.position().term() >= restoreStamp() && !replica().log.holds(landmark);
+    }
+
+    @Override
     public void release(long stamp) {
         if (replica().role() instanceof Leader leader) {
             leader.release(stamp);

@@ -81,6 +81,17 @@ public interface ReplicatedLog {
      */
     long heldSince();
 
+    /** Where the log ended before its hold. Only while {@link #heldSince} is not 0. */
+    LogPosition heldAfter();
+
+    long appliedIndex();
+
+    /** The last entry applied. Only while the state machine has been told that it leads. */
+    Landmark landmark();
+
+    /** Whether this log is known to lack that entry, and no restore since has given it up. */
+    boolean lacks(Landmark landmark);
+
     /** Commits the end of the hold, and then stands again, in a term of at least that stamp. */
     void release(long stamp);
 

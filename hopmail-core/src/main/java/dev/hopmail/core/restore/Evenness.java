@@ -57,6 +57,18 @@ final class Evenness {
         }
     }
 
+    /** What could lose or repeat mail: logs that rest on entries which a held group's copy lacks. */
+    List<String> gaps() {
+        List<String> found = new ArrayList<>();
+        standings.forEach((group, standing) -> standing.holdings().heard().forEach((source, position) -> {
+            Standing other = standings.get(source);
+            if (other != null && other.held() && position.after(other.heldAfter())) {
+                found.add(later(group, source));
+            }
+        }));
+        return found;
+    }
+
     /** The groups that never went back, as against those that an interrupted run of this step has released. */
     List<String> unheld() {
         long lastHold =

@@ -26,7 +26,7 @@ public final class Restoration {
         BACKUP,
         /** Nothing has happened since they were made, as when disks have been moved. */
         EXACT,
-        /** Only some groups have gone back, and mail between them and the others may be lost or repeated. */
+        /** Groups have gone back to different moments, or some not at all, and mail between them may be lost or repeated. */
         PARTIAL
     }
 
@@ -103,6 +103,11 @@ public final class Restoration {
                     + " did not go back with " + String.join(", ", evenness.held())
                     + ". Restore every server; or see --exact and --accept-loss");
         }
+        List<String> gaps = evenness.gaps();
+        if (claim != Claim.PARTIAL && !gaps.isEmpty()) {
+            throw refusal("the copies are of different moments: " + String.join("; ", gaps)
+                    + ". Restore every server from copies that were made while all were stopped; or see --accept-loss");
+        }
     }
 
     private static HopmailException refusal(String why) {
@@ -122,7 +127,7 @@ public final class Restoration {
         return switch (claim) {
             case BACKUP -> "from a backup";
             case EXACT -> "from copies of the latest data";
-            case PARTIAL -> "from a backup, accepting that other groups did not go back";
+            case PARTIAL -> "from a backup, accepting that groups are of different moments";
         };
     }
 }

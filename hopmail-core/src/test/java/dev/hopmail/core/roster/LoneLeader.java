@@ -12,6 +12,7 @@ import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.Headroom;
 import dev.hopmail.core.group.OpenEntry;
+import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -244,6 +245,16 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
     @Override
     public boolean elected() {
         return true;
+    }
+
+    @Override
+    public Landmark landmark() {
+        return Landmark.NONE;
+    }
+
+    @Override
+    public boolean lacks(Landmark landmark) {
+        return false;
     }
 
     @Override

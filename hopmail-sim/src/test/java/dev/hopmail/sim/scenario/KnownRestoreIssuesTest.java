@@ -2,10 +2,7 @@ package dev.hopmail.sim.scenario;
 
 import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import dev.hopmail.client.HopmailException;
-import dev.hopmail.core.restore.Restoration.Claim;
 import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimServer;
 import java.util.List;
@@ -18,52 +15,6 @@ class KnownRestoreIssuesTest {
 
     private void startServers() {
         servers.forEach(server -> rig.cluster.restart(server.machine()));
-    }
-
-    /** Has a letter cross depots, and restores that host's depot from before it. False if that is refused. */
-    private boolean restoreWithOneDepotBehind(String host) {
-        rig.create("writer", "host-1");
-        rig.create("reader", "host-3");
-        rig.on("write", (turn, _) -> turn.send("reader", "letter"));
-        rig.await(rig.client.pause("writer"));
-        rig.send("writer", "write");
-        rig.runSeconds(3);
-        List<Folder> early =
-                servers.stream().map(each -> each.folder().copyFiles()).toList();
-        rig.await(rig.client.resume("writer"));
-        assertThat(rig.awaitDiary("reader", 1)).containsExactly("letter");
-
-        servers.forEach(server -> server.machine().kill());
-        int depot = rig.depotOf(host);
-        for (int i = 0; i < servers.size(); i++) {
-            Folder mixed = servers.get(i).folder().copyFiles();
-            mixed.put(depot, early.get(i).disks().get(depot));
-            servers.get(i).swapFolder(mixed);
-        }
-        startServers();
-        return catchThrowableOfType(HopmailException.class, () -> Backup.step(rig.cluster, Claim.BACKUP)) == null;
-    }
-
-    @KnownIssue
-    void copiesOfDifferentMomentsLoseNoMailBetweenDepots() {
-        if (restoreWithOneDepotBehind("host-3")) {
-            rig.runSeconds(60);
-            assertThat(rig.diary("writer")).containsExactly("write");
-            List<String> read = rig.diary("reader");
-
-            rightBehaviour(() -> assertThat(read).containsExactly("letter"));
-        }
-    }
-
-    @KnownIssue
-    void copiesOfDifferentMomentsRepeatNoMailBetweenDepots() {
-        if (restoreWithOneDepotBehind("host-1")) {
-            rig.await(rig.client.resume("writer"));
-            rig.runSeconds(60);
-            List<String> read = rig.diary("reader");
-
-            rightBehaviour(() -> assertThat(read).containsExactly("letter"));
-        }
     }
 
     /** Unless the depot does not serve, or has raised an alert. */

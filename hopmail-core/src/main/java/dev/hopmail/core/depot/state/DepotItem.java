@@ -4,6 +4,7 @@ import dev.hopmail.client.Location;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.parcel.Inbound;
@@ -41,6 +42,9 @@ public sealed interface DepotItem {
 
     @Tag(4)
     record Shipping(Parcel parcel) implements DepotItem {}
+
+    @Tag(31)
+    record Heard(Map<Integer, LogPosition> positions) implements DepotItem {}
 
     /** The depot's last restore. Work from before {@code stamp} may have been done already, in the future that was lost. */
     @Tag(10)

@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.store.Name;
 
 /** Hands each committed record to its rule. */
@@ -69,6 +70,7 @@ public final class DepotMachine {
             case DepotRecord.Landed landed -> rules.state.outbound.landed(landed.parcel());
             case DepotRecord.Expire expire -> hops.expire(expire);
             case DepotRecord.Bury bury -> hops.bury(bury);
+            case DepotRecord.Heard heard -> LogPosition.raise(rules.state.heard, heard.positions());
             case DepotRecord.Restored restored -> rules.restores.restored(restored);
             case DepotRecord.Release release -> effects.release(release);
             case DepotRecord.EndEffect end -> effects.end(end);

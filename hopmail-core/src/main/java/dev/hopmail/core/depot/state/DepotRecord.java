@@ -5,10 +5,12 @@ import dev.hopmail.api.HopFailure;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.uplink.HostFrame;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a depot logs. Each is checked again when it is applied, since others may have come between. */
@@ -135,6 +137,10 @@ public sealed interface DepotRecord {
     /** Forgets a lane, if its sender's mark covers all of it. */
     @Tag(41)
     record Forget(long attachment, String sender, long mark) implements DepotRecord {}
+
+    /** The rest of its entry, and later ones, may rest on these entries of other groups. */
+    @Tag(31)
+    record Heard(Map<Integer, LogPosition> positions) implements DepotRecord {}
 
     /** The operator's step after a restore. Its components are those of {@code ServerRequest.Resume}. */
     @Tag(30)

@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.group.Chunks;
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.parcel.Inbound;
 import dev.hopmail.core.parcel.Outbound;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,9 @@ public final class DepotState {
     public final Map<String, DepotItem.Pointer> pointers = new LinkedHashMap<>();
 
     public final ArrayDeque<AuditEntry> audit = new ArrayDeque<>();
+
+    /** As in {@code Holdings}. */
+    public final Map<Integer, LogPosition> heard = new TreeMap<>();
 
     public final Totals totals = new Totals();
 
@@ -205,6 +210,7 @@ public final class DepotState {
         List<DepotItem> fixed = new ArrayList<>(pointers.values());
         fixed.add(new DepotItem.Header(
                 attachments, outbound.issued(), inbound.landed(), inbound.partials(), List.copyOf(audit)));
+        fixed.add(new DepotItem.Heard(new TreeMap<>(heard)));
         if (restore != null) {
             fixed.add(restore);
         }
@@ -260,6 +266,7 @@ public final class DepotState {
                 AgentParts.restore(agent, part);
                 recount(agent);
             }
+            case DepotItem.Heard kept -> heard.putAll(kept.positions());
             case DepotItem.Restore last -> restore = last;
             case DepotItem.Pointer pointer -> pointers.put(pointer.agent(), pointer);
             case DepotItem.Shipping shipping -> outbound.restore(refrozen(shipping.parcel()));
