@@ -15,9 +15,8 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
@@ -54,7 +53,6 @@ import org.jspecify.annotations.Nullable;
  * after an ordinary close, even of a killed process, the kernel would go on resending the request for a minute.
  */
 final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
-    private static final int HEADER_BYTES = 384 << 10;
     private static final EventLoop LOOP = new MultiThreadIoEventLoopGroup(
                     1, new DefaultThreadFactory("webhook", true), NioIoHandler.newFactory())
             .next();
@@ -142,11 +140,7 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
                         if (tls != null) {
                             opened.pipeline().addLast(tls);
                         }
-                        HttpDecoderConfig limits = new HttpDecoderConfig()
-                                .setMaxHeaderSize(HEADER_BYTES)
-                                .setStrictLineParsing(false)
-                                .setAllowDuplicateContentLengths(true);
-                        opened.pipeline().addLast(new HttpClientCodec(limits, false, false), HttpPost.this);
+                        opened.pipeline().addLast(new HttpRequestEncoder(), new AnswerDecoder(), HttpPost.this);
                     }
                 })
                 .connect(address);

@@ -83,6 +83,7 @@ class WebhookBytesTest {
         "100 Continue||HTTP/1.1 422 No|Content-Length: 0||, refused",
         "200 OK~Content-Length: 2~~ok, confirmed",
         "200 OK|Content-Length: 2|Content-Length: 2||ok, confirmed",
+        "100 Continue||HTTP/1.0 200 OK|Transfer-Encoding: chunked||2|ok|0||, confirmed",
         "100 Continue||, unknown",
         "200 OK|Content-Le, unknown"
     })
@@ -98,6 +99,9 @@ class WebhookBytesTest {
     @ParameterizedTest
     @CsvSource({
         "Transfer-Encoding: chunked||3|230|0||, 230",
+        "Transfer-Encoding: chunked||1  |2|2\t|30|0 ||, 230",
+        "Transfer-Encoding: chunked||4 |2 ||0||, 2\\s*",
+        "Transfer-Encoding: chunked||1 2|2|0||, none",
         "Content-Length: 3||230, 230",
         "|230, 230",
         "Content-Length: 3|Transfer-Encoding: chunked||3|230|0||, 230|none",
