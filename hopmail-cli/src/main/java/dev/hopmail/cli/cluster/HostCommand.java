@@ -77,18 +77,18 @@ public final class HostCommand implements Callable<Integer> {
         Map<String, Connector> devices = Connectors.open(settings);
         HostProfile profile = HostProfile.of(labels, devices.values());
         Network network = process.network(Identity.Role.HOST);
-        try (var _ = HostLock.take(process.folder.folder().data(process.name))) {
-            return serve(network, servers, devices, profile, tuning);
+        try (HostLock lock = HostLock.take(process.folder.folder().data(process.name))) {
+            return serve(network, servers, devices, profile, lock, tuning);
         }
     }
 
     private int serve(
-            Network network, List<String> servers, Map<String, Connector> devices, HostProfile profile, Tuning tuning)
+            Network network, List<String> servers, Map<String, Connector> devices, HostProfile profile, HostLock lock, Tuning tuning)
             throws InterruptedException {
         KnownServers known = new KnownServers(servers, process.folder.folder().knownServers(process.name));
         known.followFile();
         BundleCode code = BundleCode.over(new BuiltInCode(), network, known.addresses());
-        HostProcess host = HostProcess.start(network, known.addresses(), code, devices, health, tuning);
+        HostProcess host = HostProcess.start(network, known.addresses(), code, devices, health, lock, tuning);
         host.describe(profile);
         ShutdownDrain drain = new ShutdownDrain(network, known.addresses(), host::agents, host::performing);
         StrayDrains strays = new StrayDrains(drain, host::inSession);

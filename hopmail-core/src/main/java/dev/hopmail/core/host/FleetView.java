@@ -1,10 +1,10 @@
 package dev.hopmail.core.host;
 
+import java.util.function.BooleanSupplier;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.Request;
-import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
@@ -18,7 +18,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,7 @@ import org.slf4j.LoggerFactory;
 final class FleetView {
     private static final long KEEP_NANOS = 10_000_000_000L;
     private static final long RETRY_NANOS = 1_000_000_000;
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+    static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
     private static final Logger LOG = LoggerFactory.getLogger(FleetView.class);
 
     private record Listing(List<String> hosts, long sinceNanos) {}
@@ -94,7 +93,7 @@ final class FleetView {
                 .distinct()
                 .limit(Limits.HOST_FILTERS)
                 .toList();
-        insist(new SupervisorRequest.FindHosts(filters), "list hosts for its agents", answer -> {
+        insist(new SupervisorRequest.FindHosts(filters), "list hosts for its agents", () -> true, answer -> {
             List<List<String>> lists = ((RosterAnswer.Hosts) answer).lists();
             for (int i = 0; i < lists.size(); i++) {
                 learn(filters.get(i), new Listing(List.copyOf(lists.get(i)), env.nanos()));
@@ -110,12 +109,11 @@ final class FleetView {
         waiters.forEach(waiter -> waiter.missing().remove(filter));
     }
 
-    /** Completes once the roster has it. */
-    void describe(HostProfile profile, CompletableFuture<Void> done) {
-        insist(new SupervisorRequest.Describe(profile), "report its labels and devices", _ -> done.complete(null));
-    }
-
-    private void insist(Request request, String purpose, Consumer<Answer> then) {
+    /** Calls the roster until it answers, or the answer is no longer wanted. */
+    void insist(Request request, String purpose, BooleanSupplier wanted, Consumer<Answer> then) {
+        if (!wanted.getAsBoolean()) {
+            return;
+        }
         if (caller == null) {
             caller = new SupervisorCaller(env, seeds);
             caller.start();
@@ -126,7 +124,7 @@ final class FleetView {
                         then.accept(answer);
                     } else {
                         LOG.warn("This host cannot {} yet: {}", purpose, error.getMessage());
-                        env.schedule(RETRY_NANOS, () -> insist(request, purpose, then));
+                        env.schedule(RETRY_NANOS, () -> insist(request, purpose, wanted, then));
                     }
                 }));
     }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.host;
 
+import java.util.List;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.AttemptException.Reach;
 import dev.hopmail.api.Connector;
@@ -54,6 +55,8 @@ final class Performer {
     private final DepotClock clock;
     private final String host;
     private final Map<String, Connector> connectors;
+    private final long boot;
+    private final List<Long> endedBoots;
     private final Consumer<HostFrame> uplink;
     /** The latest order for each attempt under way. */
     private final Map<Attempt, DepotFrame.Perform> underWay = new HashMap<>();
@@ -63,11 +66,13 @@ final class Performer {
     private long beatNanos;
     private boolean justWoke;
 
-    Performer(Env env, DepotClock clock, String host, Map<String, Connector> connectors, Consumer<HostFrame> uplink) {
-        this.env = env;
-        this.clock = clock;
-        this.host = host;
-        this.connectors = connectors;
+    Performer(Workshop workshop, List<Long> endedBoots, Consumer<HostFrame> uplink) {
+        this.env = workshop.env();
+        this.clock = workshop.clock();
+        this.host = workshop.host();
+        this.connectors = workshop.connectors();
+        this.boot = workshop.salt();
+        this.endedBoots = endedBoots;
         this.uplink = uplink;
         this.beatNanos = env.nanos();
     }
@@ -84,6 +89,10 @@ final class Performer {
 
     /** Stays silent while an attempt is under way, and is asked again. */
     void answer(DepotFrame.AskAttempts question) {
+        if (question.boot() != boot && !endedBoots.contains(question.boot())) {
+            // That process may be frozen, in another folder or on another machine.
+            return;
+        }
         boolean acted = false;
         for (int number = 1; number <= question.attempts(); number++) {
             Attempt attempt = new Attempt(question.id(), number);

@@ -32,5 +32,10 @@ public interface Link {
     /** Runs a task once, later and on the node's thread, when the backlog is at most that. Never if the link ends first. */
     void whenDrained(long bytes, Runnable task);
 
+    /** Whether a certificate that opened it ends about now, and with that the link, though both ends may be well. */
+    default boolean certificateEnding() {
+        return false;
+    }
+
     void close();
 }

@@ -3,53 +3,125 @@ package dev.hopmail.runtime.host;
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a second process from starting on a host's data folder. A host that has started anew vouches that it holds no
- * command for a device, which is untrue while a frozen one lives on beside it.
+ * Keeps a second process from starting on a host's data folder, and notes each that does start. Whoever has the lock
+ * knows that those have ended, and so can vouch that they will send no command.
  */
 public final class HostLock implements AutoCloseable {
+    /** Stops nobody, and knows of no process that has ended. */
+    static final HostLock NONE = new HostLock(null, List.of());
+
     // A process that has just been killed holds its lock until the kernel has cleared it away.
     private static final int TRIES = 30;
     private static final Duration PAUSE = Duration.ofMillis(100);
+    private static final int BOOTS_KEPT = 1_000;
     private static final Logger LOG = LoggerFactory.getLogger(HostLock.class);
 
-    private final @Nullable FileChannel file;
+    /** {@code identity} tells the locked file from a copy or a replacement, whose lock says nothing of this one's. */
+    private record Held(FileChannel file, String identity, Path boots) {}
 
-    private HostLock(@Nullable FileChannel file) {
-        this.file = file;
+    interface Locking {
+        boolean tryLock(FileChannel file) throws IOException;
     }
 
-    /** Throws if another process has it. A host needs no disk, so one that cannot write there runs without. */
+    private final @Nullable Held held;
+    private final List<Long> ended;
+
+    private HostLock(@Nullable Held held, List<Long> ended) {
+        this.held = held;
+        this.ended = ended;
+    }
+
+    /** Throws if another process has it. A host needs no disk, so one that cannot write or lock there runs without. */
     public static HostLock take(Path folder) throws IOException, InterruptedException {
-        FileChannel file;
+        return take(folder, file -> file.tryLock() != null);
+    }
+
+    static HostLock take(Path folder, Locking locking) throws IOException, InterruptedException {
+        FileChannel file = null;
+        HostLock lock = null;
         try {
-            file = FileChannel.open(
-                    PrivateFiles.folder(folder).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        } catch (IOException e) {
-            LOG.warn("cannot lock {}, so nothing here stops a second process of this host: {}", folder, e.toString());
-            return new HostLock(null);
-        }
-        for (int i = 0; i < TRIES; i++) {
-            if (file.tryLock() != null) {
-                return new HostLock(file);
+            Path path = PrivateFiles.folder(folder).resolve("lock");
+            file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            String identity = identityOf(path);
+            for (int i = 0; i < TRIES; i++) {
+                if (locking.tryLock(file)) {
+                    Held held = new Held(file, identity, folder.resolve("boots"));
+                    lock = new HostLock(held, readBoots(held));
+                    return lock;
+                }
+                Thread.sleep(PAUSE);
             }
-            Thread.sleep(PAUSE);
+        } catch (IOException e) {
+            LOG.warn("cannot lock {}, so this process cannot vouch that an earlier one has ended: {}", folder, e.toString());
+            return NONE;
+        } finally {
+            if (lock == null && file != null) {
+                file.close();
+            }
         }
-        file.close();
         throw new IOException("another process runs this host from " + folder + "; end that one first");
+    }
+
+    /** Without the device's number, which may change at a reboot. */
+    private static String identityOf(Path file) throws IOException {
+        Map<String, Object> attributes = Files.readAttributes(file, "unix:ino,creationTime");
+        return attributes.get("ino") + " " + attributes.get("creationTime");
+    }
+
+    private static List<Long> readBoots(Held held) {
+        try {
+            List<String> lines = Files.readAllLines(held.boots());
+            return lines.indexOf(held.identity()) == 0
+                    ? lines.stream().skip(1).map(Long::valueOf).toList()
+                    : List.of();
+        } catch (NoSuchFileException first) {
+            return List.of();
+        } catch (IOException | NumberFormatException e) {
+            LOG.warn("cannot read {}: {}", held.boots(), e.toString());
+            return List.of();
+        }
+    }
+
+    /** The boots of the processes that had this very lock before, the latest first. */
+    List<Long> ended() {
+        return ended;
+    }
+
+    /** Notes this process's boot for its successors, before it is given any command. */
+    void note(long boot) {
+        if (held == null) {
+            return;
+        }
+        String text = Stream.concat(Stream.of(boot), ended.stream())
+                .limit(BOOTS_KEPT)
+                .map(String::valueOf)
+                .collect(Collectors.joining("\n", held.identity() + "\n", "\n"));
+        try {
+            PrivateFiles.replace(held.boots(), text.getBytes(StandardCharsets.UTF_8));
+        } catch (IOException e) {
+            LOG.warn("cannot write {}, so no later process can vouch for this one: {}", held.boots(), e.toString());
+        }
     }
 
     @Override
     public void close() throws IOException {
-        if (file != null) {
-            file.close();
+        if (held != null) {
+            held.file().close();
         }
     }
 }

@@ -31,6 +31,7 @@ public final class HostProcess implements AutoCloseable {
             Code code,
             Map<String, Connector> connectors,
             @Nullable String healthAddress,
+            HostLock lock,
             Tuning tuning) {
         Identity identity = network.credentials().identity();
         if (identity.role() != Identity.Role.HOST) {
@@ -41,7 +42,8 @@ public final class HostProcess implements AutoCloseable {
         loop = network.loop(identity.name());
         handlers = new HandlerPool(loop, code::bundle);
         connectors.forEach((name, connector) -> connectorThreads.put(name, new ConnectorThread(name, connector)));
-        host = new Host(loop, identity.name(), seeds, code, Map.copyOf(connectorThreads), handlers, tuning);
+        host = new Host(loop, identity.name(), seeds, code, Map.copyOf(connectorThreads), handlers, lock.ended(), tuning);
+        lock.note(host.boot());
         health = healthAddress == null
                 ? null
                 : new HealthEndpoint(healthAddress, host::inSession, network.credentials()::hasExpired);
@@ -49,14 +51,14 @@ public final class HostProcess implements AutoCloseable {
         loop.start(host);
     }
 
-    /** Starts a host with the default tuning. The health endpoint is served only if it has an address. */
+    /** Starts a host with the default tuning and no lock. The health endpoint is served only if it has an address. */
     public static HostProcess start(
             Network network,
             List<String> seeds,
             Code code,
             Map<String, Connector> connectors,
             @Nullable String healthAddress) {
-        return start(network, seeds, code, connectors, healthAddress, Tuning.DEFAULT);
+        return start(network, seeds, code, connectors, healthAddress, HostLock.NONE, Tuning.DEFAULT);
     }
 
     public static HostProcess start(
@@ -65,8 +67,9 @@ public final class HostProcess implements AutoCloseable {
             Code code,
             Map<String, Connector> connectors,
             @Nullable String healthAddress,
+            HostLock lock,
             Tuning tuning) {
-        return new HostProcess(network, seeds, code, connectors, healthAddress, tuning);
+        return new HostProcess(network, seeds, code, connectors, healthAddress, lock, tuning);
     }
 
     /** Completes once its depot has first accepted it. */

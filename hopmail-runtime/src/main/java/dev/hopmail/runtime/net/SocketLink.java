@@ -1,5 +1,7 @@
 package dev.hopmail.runtime.net;
 
+import java.time.Duration;
+import java.time.Instant;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.link.StreamLink;
 import dev.hopmail.core.node.Frame;
@@ -17,6 +19,9 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     private static final int HEARTBEAT_SECONDS = 3;
     // The protocol notices a silent peer far sooner. This only frees what a vanished one leaves behind.
     private static final int DEAD_SECONDS = 12;
+
+    // The peer ends a link by its own clock.
+    private static final Duration CLOCK_LEEWAY = Duration.ofMinutes(10);
 
     // How often a dial that a fault has swallowed tries again, as a repeated SYN would.
     private static final long REDIAL_NANOS = 250_000_000;
@@ -39,6 +44,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     private final boolean dialled;
     private Identity peer;
     private @Nullable X509Certificate certificate;
+    private Instant firstExpiry = Instant.MAX;
     private Phase phase;
     private Conduit conduit;
     private boolean closedByNode;
@@ -81,6 +87,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     /** Starts an accepted link. A heartbeat stands in for its hello, so that a fault can hold the welcome back. */
     void greet() {
         certificate = connection.peerCertificate();
+        firstExpiry = connection.firstExpiry();
         conduit = network.hook().connected(connection, peer.name(), this);
         conduit.received(ByteBuffer.allocate(Short.BYTES));
     }
@@ -93,6 +100,11 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     @Override
     public int peerGroup() {
         return peerGroup;
+    }
+
+    @Override
+    public boolean certificateEnding() {
+        return firstExpiry.isBefore(Instant.now().plus(CLOCK_LEEWAY));
     }
 
     @Override
@@ -216,6 +228,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     @Override
     public void handshaken() {
         certificate = connection.peerCertificate();
+        firstExpiry = connection.firstExpiry();
         Identity proved = Credentials.identityOf(certificate);
         if (proved.role() != Identity.Role.SERVER || !(peer.name().isEmpty() || peer.equals(proved))) {
             refuse("the peer there is " + proved.name());

@@ -1,5 +1,8 @@
 package dev.hopmail.runtime.net;
 
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -95,6 +98,14 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
         } catch (SSLPeerUnverifiedException e) {
             throw new IllegalArgumentException("the peer showed no certificate", e);
         }
+    }
+
+    /** When the first ends of the certificates that were shown in the handshake, which may since have been renewed. */
+    Instant firstExpiry() {
+        return Stream.concat(Stream.of(peerCertificate()), Stream.ofNullable(engine.getSession().getLocalCertificates()).map(chain -> (X509Certificate) chain[0]))
+                .map(certificate -> certificate.getNotAfter().toInstant())
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
     }
 
     @Override

@@ -238,6 +238,26 @@ final class NetworkTest {
     }
 
     @Test
+    void bothEndsKnowWhenTheCertificateThatOpenedALinkIsEnding() throws Exception {
+        Link lasting = openLink();
+        assertThat(List.of(lasting, member.next().link())).noneMatch(Link::certificateEnding);
+
+        KeyPair keys = Credentials.newKeyPair();
+        Network ending = networks.open(Role.HOST, "host-1");
+        Credentials.save(
+                ending.credentials().folder(),
+                networks.authority().certificate(),
+                networks.authority()
+                        .sign(new Identity(Role.HOST, "host-1"), keys.getPublic(), List.of(), Duration.ofMinutes(5)),
+                keys.getPrivate());
+        host = new Probe(ending.loop("host"), false);
+        Link link = openLink();
+        networks.issue(Role.HOST, "host-1");
+
+        assertThat(List.of(link, member.next().link())).allMatch(Link::certificateEnding);
+    }
+
+    @Test
     void aRenewedCertificateIsServedWithoutARestart() throws Exception {
         openLink();
         X509Certificate before = server.credentials().certificate();

@@ -1,5 +1,7 @@
 package dev.hopmail.sim.cluster;
 
+import java.util.List;
+import java.util.ArrayList;
 import dev.hopmail.api.Agent;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
@@ -22,6 +24,7 @@ public final class SimHost {
     private final SimCluster cluster;
     private final Software software;
     private final SimMachine machine;
+    private final List<Long> boots = new ArrayList<>();
     private boolean blockingAllowed;
     private int coreSharers = 1;
     private long heapBytes = Long.MAX_VALUE;
@@ -88,7 +91,9 @@ public final class SimHost {
                 new Types(),
                 software.connectors().apply(process),
                 new Threads(process),
+                List.copyOf(boots),
                 cluster.shape().tuning());
+        boots.add(host.boot());
         node.run(host);
         HostProfile profile = software.profiles().get(machine.name());
         described = profile == null ? null : describe(profile);

@@ -28,6 +28,7 @@ final class SimLink extends StreamLink {
     private @Nullable SimLink far;
     private boolean open = true;
     private boolean broken;
+    private boolean certificateEnding;
     private boolean dirty;
     private boolean awaitsLine;
     // Written, and not yet read by the other end.
@@ -158,6 +159,21 @@ final class SimLink extends StreamLink {
                 world.after(world.dice().anyScale(World.MICRO, 500 * World.MILLI), side::fail);
             }
         }
+    }
+
+    /** Ends it as the other end does when this one's certificate runs out. */
+    void expire() {
+        if (far != null) {
+            certificateEnding = true;
+            far.certificateEnding = true;
+            far.fail();
+            world.after(network.delay(remote, local()), this::fail);
+        }
+    }
+
+    @Override
+    public boolean certificateEnding() {
+        return certificateEnding;
     }
 
     /** Tells the owner that the link has ended, after the frames that it has already been handed. */

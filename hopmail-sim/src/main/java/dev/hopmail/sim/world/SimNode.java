@@ -208,6 +208,10 @@ public final class SimNode implements LinkOwner {
         List.copyOf(links).forEach(link -> link.abandon(closingLinks));
     }
 
+    void expireLinks() {
+        List.copyOf(links).forEach(SimLink::expire);
+    }
+
     void breakLinks(double probability) {
         for (SimLink link : List.copyOf(links)) {
             if (world.dice().chance(probability)) {

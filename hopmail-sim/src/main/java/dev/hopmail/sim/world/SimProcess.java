@@ -81,6 +81,11 @@ public final class SimProcess {
         nodes.values().forEach(node -> node.breakLinks(probability));
     }
 
+    /** The certificate that opened its links runs out. It has a new one. */
+    public void expireLinks() {
+        nodes.values().forEach(SimNode::expireLinks);
+    }
+
     public int links() {
         return nodes.values().stream().mapToInt(SimNode::links).sum();
     }

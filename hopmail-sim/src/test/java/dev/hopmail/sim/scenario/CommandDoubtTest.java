@@ -1,5 +1,8 @@
 package dev.hopmail.sim.scenario;
 
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.sim.cluster.SimHost;
 import static dev.hopmail.api.Outcome.Status.CONFIRMED;
 import static dev.hopmail.api.Outcome.Status.REFUSED;
 import static dev.hopmail.api.Outcome.Status.UNKNOWN;
@@ -110,6 +113,65 @@ class CommandDoubtTest {
 
         resolveNotActed();
         assertThat(grid.statuses()).containsExactly(UNKNOWN, REFUSED);
+    }
+
+    private boolean resolvesNotActed() {
+        return catchThrowableOfType(HopmailException.class, this::resolveNotActed) == null;
+    }
+
+    @Test
+    void aSecondProcessDoesNotAnswerForAFrozenHost() {
+        SimProcess frozen =
+                Objects.requireNonNull(grid.cluster.host("host-1").machine().process());
+        grid.nextAttempt = _ -> {
+            frozen.pause(60 * World.SECOND);
+            frozen.background(0, () -> grid.operated.add("open, by the frozen process"));
+            return new CompletableFuture<>();
+        };
+        command(UNIT, "open");
+        grid.runSeconds(20);
+        assertThat(grid.statuses()).containsExactly(UNKNOWN);
+        assertThat(resolvesNotActed()).isFalse();
+
+        grid.cluster.host("host-1").duplicate();
+        grid.runSeconds(10);
+        assertThat(grid.operated).isEmpty();
+        if (resolvesNotActed()) {
+            command(UNIT, "open");
+        }
+        grid.runSeconds(40);
+
+        assertThat(grid.operated).hasSizeLessThan(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {UNIT, GATEWAY})
+    void aSecondProcessThatTakesOverAtOnceRulesNothingOut(String connector) {
+        grid.cluster.host("host-1").duplicate();
+        grid.runSeconds(2);
+        freezeBeforeWrite(60, new CompletableFuture<>());
+        grid.failure = AttemptException.notSent("no connection");
+        grid.run(turn -> turn.effect(
+                Effect.of(connector, "breaker-7", "open").before(turn.now().plusSeconds(10))));
+        grid.runSeconds(20);
+
+        assertThat(grid.statuses()).containsExactly(UNKNOWN);
+        assertThat(resolvesNotActed()).isFalse();
+    }
+
+    @Test
+    void theFirstProcessAnswersOnceTheSecondHasGone() {
+        CompletableFuture<Connector.Result> answer = new CompletableFuture<>();
+        freezeBeforeWrite(20, answer);
+        command(UNIT, "open");
+        grid.runSeconds(5);
+        SimHost second = grid.cluster.host("host-1").duplicate();
+        grid.runSeconds(20);
+        answer.complete(new Connector.Result(true, ""));
+        second.machine().kill();
+        grid.runSeconds(5);
+
+        assertThatThrownBy(this::resolveNotActed).hasMessageContaining("confirmed it to host-1");
     }
 
     @Test

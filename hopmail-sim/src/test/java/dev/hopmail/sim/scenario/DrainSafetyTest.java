@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.core.uplink.DepotFrame;
 import static dev.hopmail.api.Outcome.Status.CONFIRMED;
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static dev.hopmail.sim.scenario.Substations.GATEWAY;
@@ -127,5 +128,28 @@ class DrainSafetyTest {
 
         assertThat(grid.operated).containsExactly("open@host-1", "close@host-1");
         assertThat(grid.inspect().unfinishedEffects()).isZero();
+    }
+
+    @Test
+    void aDrainFinishesTheCommandsOfAnAgentThatArrivedPaused() {
+        grid.answerNanos = 6 * World.SECOND;
+        Runnable arrive = grid.cluster.network().hold(frame -> frame instanceof DepotFrame.Load);
+        grid.run(turn -> {
+            turn.effect(Effect.of(UNIT, "breaker-7", "open").at("host-5"));
+            turn.effect(Effect.of(UNIT, "breaker-7", "close").at("host-5"));
+            turn.hop("host-5");
+        });
+        grid.awaitAttempt();
+        grid.await(grid.client.pause(CREW));
+        arrive.run();
+        grid.runSeconds(1);
+        assertThat(grid.operated).containsExactly("open@host-5");
+
+        grid.cluster.administrator().drain(List.of("host-5"), true);
+        grid.runSeconds(30);
+        grid.await(grid.client.resume(CREW));
+        grid.runSeconds(10);
+
+        assertThat(grid.statuses()).as("%s", grid.outcomes).containsExactly(CONFIRMED, CONFIRMED);
     }
 }

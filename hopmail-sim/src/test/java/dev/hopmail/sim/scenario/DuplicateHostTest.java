@@ -1,5 +1,9 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.sim.cluster.SimHost;
+import java.util.ArrayList;
+import java.util.Objects;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.cluster.HostProfile;
@@ -41,5 +45,22 @@ class DuplicateHostTest {
 
         rig.machine("host-1").cutPower();
         rig.await(reported);
+    }
+
+    @Test
+    void theFirstHasItsDevicesBackOnceTheSecondHasGone() {
+        Substations grid = new Substations(1, 2);
+        SimHost first = grid.cluster.host("host-3");
+        grid.await(first.describe(new HostProfile(List.of(), List.of("breaker-1"))));
+        Objects.requireNonNull(first.machine().process()).pause(10 * World.SECOND);
+        SimHost second = first.duplicate();
+        grid.await(second.describe(new HostProfile(List.of(), List.of("breaker-2"))));
+        second.machine().kill();
+        grid.runSeconds(30);
+
+        List<Optional<String>> found = new ArrayList<>();
+        grid.run(turn -> found.addAll(List.of(turn.hostOf("breaker-1"), turn.hostOf("breaker-2"))));
+        grid.runSeconds(3);
+        assertThat(found).endsWith(Optional.of("host-3"), Optional.empty());
     }
 }

@@ -26,41 +26,6 @@ import java.util.concurrent.CompletableFuture;
 class KnownIssuesTest {
     private final Substations grid = new Substations(1, 2);
 
-    private void command(String text) {
-        grid.run(turn -> turn.effect(Effect.of(UNIT, "breaker-7", text)));
-    }
-
-    /** As an operator who has seen that the breaker did not move. False if that is refused. */
-    private boolean resolveNotActed() {
-        var resolved = grid.client.resolve(CREW, grid.attempts.getFirst().id(), false);
-        return catchThrowableOfType(HopmailException.class, () -> grid.await(resolved)) == null;
-    }
-
-    @KnownIssue
-    void aSecondProcessDoesNotAnswerForAFrozenHost() {
-        SimProcess frozen =
-                Objects.requireNonNull(grid.cluster.host("host-1").machine().process());
-        grid.nextAttempt = _ -> {
-            frozen.pause(60 * World.SECOND);
-            frozen.background(0, () -> grid.operated.add("open, by the frozen process"));
-            return new CompletableFuture<>();
-        };
-        command("open");
-        grid.runSeconds(20);
-        assertThat(grid.statuses()).containsExactly(UNKNOWN);
-        assertThat(resolveNotActed()).isFalse();
-
-        grid.cluster.host("host-1").duplicate();
-        grid.runSeconds(10);
-        assertThat(grid.operated).isEmpty();
-        if (resolveNotActed()) {
-            command("open");
-        }
-        grid.runSeconds(40);
-
-        rightBehaviour(() -> assertThat(grid.operated).hasSizeLessThan(2));
-    }
-
     private void claimBreaker(String host) {
         grid.profiles.put(host, new HostProfile(List.of(), List.of("breaker-7")));
         grid.kill(host);
@@ -93,28 +58,6 @@ class KnownIssuesTest {
         rightBehaviour(() -> assertThat(found).isEqualTo("host-3"));
     }
 
-    @KnownIssue
-    void aDrainFinishesTheCommandsOfAnAgentThatArrivedPaused() {
-        grid.answerNanos = 6 * World.SECOND;
-        Runnable arrive = grid.cluster.network().hold(frame -> frame instanceof DepotFrame.Load);
-        grid.run(turn -> {
-            turn.effect(Effect.of(UNIT, "breaker-7", "open").at("host-5"));
-            turn.effect(Effect.of(UNIT, "breaker-7", "close").at("host-5"));
-            turn.hop("host-5");
-        });
-        grid.awaitAttempt();
-        grid.await(grid.client.pause(CREW));
-        arrive.run();
-        grid.runSeconds(1);
-        assertThat(grid.operated).containsExactly("open@host-5");
-
-        grid.cluster.administrator().drain(List.of("host-5"), true);
-        grid.runSeconds(30);
-        grid.await(grid.client.resume(CREW));
-        grid.runSeconds(10);
-
-        rightBehaviour(() -> assertThat(grid.statuses()).as("%s", grid.outcomes).containsExactly(CONFIRMED, CONFIRMED));
-    }
 
     @KnownIssue
     void aWrongClockOnMostServersStretchesNoDeadline() {

@@ -76,7 +76,7 @@ public record AgentImage(
                 new Outbox.Image(Map.of(), 0, List.of()),
                 Map.of(),
                 0,
-                new Effects.Image(List.of(), 0),
+                new Effects.Image(List.of(), 0, 0),
                 Health.FINE,
                 new Arrival(Arrival.Cause.CREATED, ""),
                 "",

@@ -85,8 +85,9 @@ public sealed interface DepotRecord {
     @Tag(10)
     record Expire(String agent, long incarnation) implements DepotRecord {}
 
+    /** Gives an attempt to the process of the agent's host that has that boot. */
     @Tag(11)
-    record Release(String agent, long incarnation, long effect) implements DepotRecord {}
+    record Release(String agent, long incarnation, long effect, @Since(4) long boot) implements DepotRecord {}
 
     /** Only logs before format 3 hold it. */
     @Tag(12)
@@ -114,9 +115,9 @@ public sealed interface DepotRecord {
     record Abandon(String agent, long incarnation, long effect, boolean expired, String reason)
             implements DepotRecord {}
 
-    /** That host has said that it has no attempt at the effect under way, and whether the device confirmed one. */
+    /** That process has no attempt at the effect under way, by its host's word, which may add that one was confirmed. */
     @Tag(50)
-    record CloseAttempts(String agent, long effect, String host, boolean acted) implements DepotRecord {}
+    record CloseAttempts(String agent, long effect, Holders.Holder holder, boolean acted) implements DepotRecord {}
 
     /** The announced turn has stopped, and did not commit. */
     @Tag(33)

@@ -25,10 +25,13 @@ final class EffectRules {
             Effects.Attempts attempts =
                     rules.format < 3 ? effect.attempts() : effect.attempts().next();
             if (rules.format >= 4 && !effect.act().read()) {
-                attempts = attempts.with(attempts.holders().givenTo(agent.host));
+                attempts = attempts.with(attempts.holders().givenTo(new Holders.Holder(agent.host, release.boot())));
             }
             Effects.Pending released = effect.with(true, attempts);
             agent.effects.replace(released);
+            if (rules.format >= 4) {
+                agent.effects.noteRelease(agent.incarnation);
+            }
             rules.events.released(agent, released);
         }
     }
@@ -155,7 +158,7 @@ final class EffectRules {
             rules.state.edit(agent);
             Effects.Attempts attempts = effect.attempts();
             agent.effects.replace(
-                    effect.with(true, attempts.with(attempts.holders().closed(close.host(), close.acted()))));
+                    effect.with(true, attempts.with(attempts.holders().closed(close.holder(), close.acted()))));
         }
     }
 
@@ -172,8 +175,9 @@ final class EffectRules {
             return id + " has acted, since " + holders.doubt() + "; resolve it as acted";
         } else if (verb == AgentRequest.Verb.RESOLVE_NOT_ACTED
                 && !holders.open().isEmpty()) {
-            return id + " may yet act, since " + holders.doubt() + ". Once that host is back and has ended its attempt,"
-                    + " look at the device again. Or switch its machine off, look, and add --host-is-off";
+            return id + " may yet act, since " + holders.doubt() + ". Once the process that was given it has ended its"
+                    + " attempt, or been restarted on its own data folder, look at the device again. Or switch its"
+                    + " machine off, look, and add --host-is-off";
         }
         finish(agent, effect, acted ? Status.CONFIRMED : Status.REFUSED, "resolved by " + operator);
         return null;

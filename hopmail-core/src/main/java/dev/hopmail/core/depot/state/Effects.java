@@ -104,8 +104,12 @@ public final class Effects {
         }
     }
 
-    /** Effects as they travel, in the order of their numbers. */
-    public record Image(List<Pending> pending, long recorded) {}
+    /**
+     * Effects as they travel, in the order of their numbers.
+     *
+     * @param releasedUnder the incarnation of the latest release, or 0
+     */
+    public record Image(List<Pending> pending, long recorded, @Since(4) long releasedUnder) {}
 
     private record Device(String host, String connector, String name, boolean reads) {
         static Device of(Pending pending) {
@@ -128,16 +132,26 @@ public final class Effects {
     private SortedSet<Pending> expiring = Collections.emptySortedSet();
 
     private long recorded;
+    private long releasedUnder;
     private int size;
     private long footprint;
 
     Effects(Image image) {
         image.pending().forEach(this::enqueue);
         recorded = image.recorded();
+        releasedUnder = image.releasedUnder();
     }
 
     public Image image() {
-        return new Image(List.copyOf(byNumber.values()), recorded);
+        return new Image(List.copyOf(byNumber.values()), recorded, releasedUnder);
+    }
+
+    void noteRelease(long incarnation) {
+        releasedUnder = incarnation;
+    }
+
+    public boolean anyReleasedUnder(long incarnation) {
+        return releasedUnder == incarnation;
     }
 
     void record(Action.Act act, boolean behindBound) {

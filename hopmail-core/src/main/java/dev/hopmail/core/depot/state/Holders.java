@@ -1,37 +1,44 @@
 package dev.hopmail.core.depot.state;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The hosts that were given an effect. One may be frozen between its last check and its write, so time clears none.
+ * The processes that were given an effect. One may be frozen between its last check and its write, so time clears none,
+ * and nor does another process under its host's name.
  *
- * @param latest the host of the attempt under way, or empty
- * @param open those whose attempts were given up for lost, and which have yet to say that they have ended
- * @param confirmedTo one that has since said that the device acted, or empty
+ * @param latest that of the attempt under way
+ * @param open those whose attempts were given up for lost, and are not yet known to have ended
+ * @param confirmedTo a host that has since said that the device acted, or empty
  */
-public record Holders(String latest, List<String> open, String confirmedTo) {
-    static final Holders NONE = new Holders("", List.of(), "");
+public record Holders(@Nullable Holder latest, List<Holder> open, String confirmedTo) {
+    static final Holders NONE = new Holders(null, List.of(), "");
 
-    Holders givenTo(String host) {
-        return new Holders(host, open, confirmedTo);
+    /** One process of a host, by the number in its beats. */
+    public record Holder(String host, long boot) {}
+
+    Holders givenTo(Holder holder) {
+        return new Holders(holder, open, confirmedTo);
     }
 
     Holders answered() {
-        return givenTo("");
+        return new Holders(null, open, confirmedTo);
     }
 
     Holders lost() {
-        return latest.isEmpty() || open.contains(latest)
+        return latest == null || open.contains(latest)
                 ? answered()
                 : new Holders(
-                        "", Stream.concat(open.stream(), Stream.of(latest)).toList(), confirmedTo);
+                        null, Stream.concat(open.stream(), Stream.of(latest)).toList(), confirmedTo);
     }
 
-    Holders closed(String host, boolean acted) {
+    Holders closed(Holder holder, boolean acted) {
         return new Holders(
-                latest, open.stream().filter(other -> !other.equals(host)).toList(), acted ? host : confirmedTo);
+                latest,
+                open.stream().filter(other -> !other.equals(holder)).toList(),
+                acted ? holder.host() : confirmedTo);
     }
 
     /** Why nobody can say that it has not acted and never will, or null. */
@@ -39,6 +46,9 @@ public record Holders(String latest, List<String> open, String confirmedTo) {
         if (!confirmedTo.isEmpty()) {
             return "the device confirmed it to " + confirmedTo;
         }
-        return open.isEmpty() ? null : String.join(" and ", open) + " may still send it";
+        return open.isEmpty()
+                ? null
+                : open.stream().map(Holder::host).distinct().collect(Collectors.joining(" and "))
+                        + " may still send it";
     }
 }

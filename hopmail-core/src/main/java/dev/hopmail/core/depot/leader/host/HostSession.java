@@ -63,6 +63,11 @@ public final class HostSession {
         return uplink == null ? 0 : Math.clamp(uplink.turnOffsetMicros, 0, MOST_AHEAD_MICROS);
     }
 
+    /** That of the process which has the session. */
+    long boot() {
+        return uplink == null ? 0 : uplink.boot;
+    }
+
     long backlogBytes() {
         return uplink == null ? 0 : uplink.link.backlogBytes();
     }

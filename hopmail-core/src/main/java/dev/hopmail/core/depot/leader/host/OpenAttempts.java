@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.host;
 
+import dev.hopmail.core.depot.state.Holders;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
@@ -27,13 +28,15 @@ public final class OpenAttempts {
 
     /** Only for an unknown outcome, after which no attempt follows. So an answer stays true, however late it comes. */
     void ask(Resident agent, Effects.Pending effect) {
+        for (Holders.Holder holder : effect.attempts().holders().open()) {
         DepotFrame.AskAttempts question = new DepotFrame.AskAttempts(
                 context.group(),
                 agent.name,
                 effect.number(),
                 effect.act().id(agent.name, effect.number()),
-                effect.attempts().made());
-        for (String name : effect.attempts().holders().open()) {
+                effect.attempts().made(),
+                holder.boot());
+            String name = holder.host();
             ClusterMap.Host host = context.topology().host(name);
             if (host != null && host.depot() == context.group()) {
                 hosts.session(name).send(question);
@@ -62,11 +65,12 @@ public final class OpenAttempts {
         }
         Resident agent = state.agent(question.agent());
         Effects.Pending effect = agent == null ? null : agent.effects.get(question.number());
+        Holders.Holder holder = new Holders.Holder(host, question.boot());
         if (effect != null
                 && effect.unknown()
                 && effect.act().id(question.agent(), effect.number()).equals(question.id())
-                && effect.attempts().holders().open().contains(host)) {
-            context.propose(new DepotRecord.CloseAttempts(question.agent(), effect.number(), host, answer.acted()));
+                && effect.attempts().holders().open().contains(holder)) {
+            context.propose(new DepotRecord.CloseAttempts(question.agent(), effect.number(), holder, answer.acted()));
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.leader.host;
 
+import java.util.Objects;
+import dev.hopmail.core.depot.state.Holders;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
@@ -173,6 +175,10 @@ public final class Releases {
         return host != null && host.inSession();
     }
 
+    private static long boot(Resident agent) {
+        return Objects.requireNonNull(AgentSession.of(agent).host).boot();
+    }
+
     private void expire(Resident agent, Progress progress) {
         for (Effects.Pending effect : agent.effects.expiring()) {
             long leftMicros = effect.act().deadlineMicros() - context.env().micros();
@@ -242,7 +248,7 @@ public final class Releases {
             if (effect.act().read()) {
                 progress.reading.add(effect.number());
             }
-            context.propose(new DepotRecord.Release(agent.name, agent.incarnation, effect.number()));
+            context.propose(new DepotRecord.Release(agent.name, agent.incarnation, effect.number(), boot(agent)));
         }
     }
 
@@ -256,9 +262,10 @@ public final class Releases {
         return stay.parked || !mayStartDuringDrain(agent, effect);
     }
 
-    /** An agent that has yet to run here may have come after its host was called safe. */
+    /** An agent that has yet to run here, or to start an effect, may have come after its host was called safe. */
     private static boolean mayStartDuringDrain(Resident agent, Effects.Pending effect) {
-        return agent.arrival == null && effect.number() <= AgentSession.of(agent).lastBeforeDrain;
+        return (agent.arrival == null || agent.effects.anyReleasedUnder(agent.incarnation))
+ && effect.number() <= AgentSession.of(agent).lastBeforeDrain;
     }
 
     /** The time of the failure is committed, so that an agent that hops does not start its back-off afresh. */
@@ -293,10 +300,11 @@ public final class Releases {
     /** Only the commit of an attempt's release leads here, so no attempt is made twice. */
     public void released(Resident agent, Effects.Pending effect) {
         long deadline = effect.act().deadlineMicros();
+        Holders.Holder holder = effect.attempts().holders().latest();
         progress(agent).busy.add(effect.number());
         if (deadline != 0 && context.env().micros() > deadline) {
             unsent(agent, effect, HostFrame.Performed.Result.LATE, HostFrame.Performed.DEADLINE_PASSED);
-        } else if (!inSession(agent)) {
+        } else if (!inSession(agent) || (holder != null && holder.boot() != boot(agent))) {
             unsent(agent, effect, HostFrame.Performed.Result.FAILED, agent.host + " was out of reach");
         } else {
             perform(agent, effect, false);

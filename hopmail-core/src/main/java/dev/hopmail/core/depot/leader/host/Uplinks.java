@@ -44,7 +44,10 @@ public final class Uplinks {
 
         long timersHeldMicros;
 
-        private final long boot;
+        /** It was closed for its certificate, which says nothing of the host. */
+        public boolean expired;
+
+        final long boot;
         private long beats;
         /** The tick of its last beat, or of the last answer that stood in for one. */
         private long beatAt;
@@ -153,6 +156,7 @@ public final class Uplinks {
         Uplink uplink = on(link);
         if (uplink != null) {
             uplink.open = false;
+            uplink.expired = link.certificateEnding();
             uplink.silentTicks = 0;
         }
     }
