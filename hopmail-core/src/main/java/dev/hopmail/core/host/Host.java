@@ -38,6 +38,7 @@ public final class Host implements Node {
     private final Workshop workshop;
     private final Scheduler scheduler;
     private final Performer performer;
+    private final Description description;
     private final Long2ObjectHashMap<Guest> guests = new Long2ObjectHashMap<>();
     private final Lodging lodging;
     /** By attachment, those who wait to hear that a turn's failure has committed. */
@@ -66,6 +67,7 @@ public final class Host implements Node {
      *
      * @param seeds the addresses of any servers, which tell it where its depot is
      * @param handlers runs agents' code, which may block
+     * @param endedBoots each {@link #boot} of this host's earlier processes that are known to have ended
      */
     public Host(
             Env env,
@@ -74,6 +76,7 @@ public final class Host implements Node {
             Code code,
             Map<String, Connector> connectors,
             Handlers handlers,
+            List<Long> endedBoots,
             Tuning tuning) {
         this.env = env;
         this.window = new TurnWindow(env, large::turnBytes);
@@ -82,7 +85,13 @@ public final class Host implements Node {
         this.workshop = new Workshop(env, depotLinks.clock(), name, code, connectors, fleet);
         this.scheduler = new Scheduler(workshop, handlers, guests, new Front(), window, tuning);
         this.lodging = new Lodging(env, handlers, this::send, this::loaded);
-        this.performer = new Performer(env, depotLinks.clock(), name, connectors, this::send);
+        this.performer = new Performer(workshop, endedBoots, this::send);
+        this.description = new Description(env, fleet, this::inSession);
+    }
+
+    /** Tells this process from any other under its name. From any thread. */
+    public long boot() {
+        return workshop.salt();
     }
 
     /** Completes when its first session begins. */
@@ -96,12 +105,12 @@ public final class Host implements Node {
     }
 
     /**
-     * Tells the roster its labels and devices, and completes once agents can find it by them. It waits for its first
+     * Tells the roster its labels and devices, and completes once agents can find it by them. It waits for a
      * session, which a second process under a running host's name is refused. From any thread.
      */
     public CompletableFuture<Void> describe(HostProfile profile) {
         CompletableFuture<Void> done = new CompletableFuture<>();
-        var _ = ready.thenRun(() -> env.execute(() -> fleet.describe(profile, done)));
+        env.execute(() -> description.set(profile, done));
         return done;
     }
 
@@ -139,7 +148,7 @@ public final class Host implements Node {
 
     @Override
     public void start() {
-        depotLinks.start(workshop.salt());
+        depotLinks.start(boot());
         // One wake-up serves both. From a random phase, so that a fleet that starts together does not beat together.
         env.schedule(
                 env.random().nextLong(HostFrame.Beat.INTERVAL_NANOS),
@@ -280,6 +289,7 @@ public final class Host implements Node {
         }
         offered = List.of();
         inSession = true;
+        description.sessionBegan();
         ready.complete(null);
     }
 

@@ -117,11 +117,11 @@ public sealed interface DepotFrame extends Frame {
     }
 
     /**
-     * Asks for {@link HostFrame.AttemptsEnded}, for that depot, once no attempt at the effect is under way. It has the
-     * order key of {@link Perform}, so that it overtakes none.
+     * Asks for {@link HostFrame.AttemptsEnded}, for that depot, once the process with that boot has no attempt at the
+     * effect under way. It has the order key of {@link Perform}, so that it overtakes none.
      */
     @Tag(140)
-    record AskAttempts(int depot, String agent, long number, String id, int attempts) implements DepotFrame {
+    record AskAttempts(int depot, String agent, long number, String id, int attempts, long boot) implements DepotFrame {
         @Override
         public long orderKey() {
             return agent.hashCode();

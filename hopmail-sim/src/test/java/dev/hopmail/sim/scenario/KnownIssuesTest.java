@@ -1,8 +1,6 @@
 package dev.hopmail.sim.scenario;
 
-import static dev.hopmail.api.Outcome.Status.CONFIRMED;
 import static dev.hopmail.api.Outcome.Status.EXPIRED;
-import static dev.hopmail.api.Outcome.Status.UNKNOWN;
 import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static dev.hopmail.sim.scenario.Substations.GATEWAY;

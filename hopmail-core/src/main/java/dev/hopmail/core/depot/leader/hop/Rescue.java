@@ -162,7 +162,7 @@ public final class Rescue {
         if (uplink == null) {
             return uplinks.ticks() > UNHEARD_TICKS && ticks > RECONNECT_TICKS;
         }
-        if (!uplink.open) {
+        if (!uplink.open && !uplink.expired) {
             return uplink.silentTicks > CLOSED_TICKS && ticks > RECONNECT_TICKS;
         }
         long least = context.tuning().hostSilenceMillis() * 1_000_000L / GroupContext.TICK_NANOS;
