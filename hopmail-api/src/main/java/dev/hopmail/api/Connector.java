@@ -1,6 +1,7 @@
 package dev.hopmail.api;
 
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ public interface Connector {
      * @param host the host that makes this attempt
      * @param deadline after which it must not be sent or carried out, or null
      * @param traceparent that of the message whose turn recorded it, if any
+     * @param clock the time by which the deadline is judged, which is right even if this machine's clock is not
      */
     record Command(
             String id,
@@ -54,10 +56,29 @@ public interface Connector {
             Payload payload,
             String host,
             @Nullable Instant deadline,
-            @Nullable String traceparent) {
+            @Nullable String traceparent,
+            InstantSource clock) {
+        /** With this machine's clock, for testing a connector. */
+        public Command(
+                String id,
+                String agent,
+                long incarnation,
+                String device,
+                Payload payload,
+                String host,
+                @Nullable Instant deadline,
+                @Nullable String traceparent) {
+            this(id, agent, incarnation, device, payload, host, deadline, traceparent, InstantSource.system());
+        }
+
         /** With no host and no deadline, for testing a connector. */
         public Command(String id, String agent, long incarnation, String device, Payload payload) {
             this(id, agent, incarnation, device, payload, "", null, null);
+        }
+
+        /** Whether its deadline has passed, so that nothing of it may be sent. From any thread. */
+        public boolean late() {
+            return lateAt(clock.instant());
         }
 
         /** Whether its deadline has passed at that time. */

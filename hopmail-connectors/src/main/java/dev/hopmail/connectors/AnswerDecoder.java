@@ -29,7 +29,8 @@ final class AnswerDecoder extends HttpResponseDecoder {
     AnswerDecoder() {
         super(new HttpDecoderConfig()
                 .setMaxHeaderSize(HEADER_BYTES)
-                .setStrictLineParsing(false).setUseRfc9112TransferEncoding(false)
+                .setStrictLineParsing(false)
+                .setUseRfc9112TransferEncoding(false)
                 .setAllowDuplicateContentLengths(true));
     }
 

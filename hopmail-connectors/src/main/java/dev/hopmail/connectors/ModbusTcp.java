@@ -9,7 +9,6 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -114,7 +113,9 @@ final class ModbusTcp implements Connector {
         // Whichever comes first, the write or the deadline, rules out the other.
         AtomicBoolean decided = new AtomicBoolean();
         if (command.deadline() != null) {
-            long millis = 1 + TimeUnit.MILLISECONDS.convert(Duration.between(Instant.now(), command.deadline()));
+            long millis = 1
+                    + TimeUnit.MILLISECONDS.convert(
+                            Duration.between(command.clock().instant(), command.deadline()));
             CompletableFuture<Void> due =
                     new CompletableFuture<Void>().completeOnTimeout(null, millis, TimeUnit.MILLISECONDS);
             var _ = due.thenRun(() -> {
@@ -128,9 +129,7 @@ final class ModbusTcp implements Connector {
             try {
                 if (!answer.isDone()) {
                     answer.complete(line.exchange(
-                            request,
-                            () -> !command.lateAt(Instant.now()) && decided.compareAndSet(false, true),
-                            queuedNanos));
+                            request, () -> !command.late() && decided.compareAndSet(false, true), queuedNanos));
                 }
             } catch (RuntimeException e) {
                 answer.completeExceptionally(e);

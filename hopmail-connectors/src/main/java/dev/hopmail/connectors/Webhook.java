@@ -12,7 +12,6 @@ import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
@@ -101,8 +100,7 @@ final class Webhook implements Connector {
     }
 
     private CompletableFuture<WebhookAnswer> post(URI to, Command command, byte[] json, WebhookAnswer answer) {
-        return new HttpPost(to, timeout, () -> command.lateAt(Instant.now()), answer)
-                .send(() -> headers(command), json);
+        return new HttpPost(to, timeout, () -> command.late(), answer).send(() -> headers(command), json);
     }
 
     private HttpHeaders headers(Command command) {

@@ -52,6 +52,7 @@ public final class Simulation {
         Devices devices = new Devices(stage);
         SimCluster cluster = new SimCluster(
                 world, plan.shape(), new Software(Map.of(Worker.TYPE, _ -> new Worker(stage)), devices::connectors));
+        devices.serve(cluster);
         cluster.observe(ledger);
         cluster.observe(ledger.effectsOnce());
         Nemesis nemesis = new Nemesis(cluster, plan.faults());

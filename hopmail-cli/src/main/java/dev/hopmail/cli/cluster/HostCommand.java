@@ -83,7 +83,12 @@ public final class HostCommand implements Callable<Integer> {
     }
 
     private int serve(
-            Network network, List<String> servers, Map<String, Connector> devices, HostProfile profile, HostLock lock, Tuning tuning)
+            Network network,
+            List<String> servers,
+            Map<String, Connector> devices,
+            HostProfile profile,
+            HostLock lock,
+            Tuning tuning)
             throws InterruptedException {
         KnownServers known = new KnownServers(servers, process.folder.folder().knownServers(process.name));
         known.followFile();

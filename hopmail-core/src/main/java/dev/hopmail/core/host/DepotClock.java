@@ -32,6 +32,8 @@ final class DepotClock {
     private long askedNanos;
     private boolean settled;
     private volatile Lead agreed = new Lead(-UNBOUNDED, UNBOUNDED, 0);
+    /** The most that any member's clock leads by, once a majority is known. */
+    private volatile long furthestMicros = UNBOUNDED;
 
     DepotClock(Env env) {
         this.env = env;
@@ -40,6 +42,20 @@ final class DepotClock {
     /** From any thread. */
     long micros() {
         return corrected(env.micros());
+    }
+
+    /**
+     * The time for deadlines. If even one member is as far ahead as the host's own clock, that may be the right one. From
+     * any thread.
+     */
+    long latestMicros() {
+        long own = env.micros();
+        return Math.max(corrected(own), Math.min(own, env.nanos() / 1_000 + furthestMicros + TOLERANCE_MICROS));
+    }
+
+    /** Whether it knows the clocks of a majority. */
+    boolean checked() {
+        return furthestMicros != UNBOUNDED;
     }
 
     private long corrected(long own) {
@@ -93,6 +109,7 @@ final class DepotClock {
         int majority = members.size() / 2 + 1;
         if (leads.size() < majority) {
             agreed = new Lead(-UNBOUNDED, UNBOUNDED, 0);
+            furthestMicros = UNBOUNDED;
             return;
         }
         long[] least =
@@ -100,6 +117,7 @@ final class DepotClock {
         long[] most =
                 leads.values().stream().mapToLong(Lead::mostMicros).sorted().toArray();
         agreed = new Lead(least[least.length - majority], most[majority - 1], 0);
+        furthestMicros = most[most.length - 1];
         settled = true;
     }
 }

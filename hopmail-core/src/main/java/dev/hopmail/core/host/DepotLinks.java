@@ -188,6 +188,7 @@ final class DepotLinks {
                 timersHeldMicros,
                 boot,
                 clock.correctionMicros(),
+                clock.checked(),
                 wantsTime ? env.nanos() : 0);
     }
 

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Description {
     // By then that process has noticed its loss of the session, and its last report has timed out.
-    private static final long REPEAT_NANOS = FleetView.CALL_TIMEOUT.plusSeconds(5).toNanos();
+    private static final long REPEAT_NANOS =
+            FleetView.CALL_TIMEOUT.plusSeconds(5).toNanos();
 
     private final Env env;
     private final FleetView fleet;

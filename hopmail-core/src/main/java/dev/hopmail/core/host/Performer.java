@@ -1,6 +1,5 @@
 package dev.hopmail.core.host;
 
-import java.util.List;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.AttemptException.Reach;
 import dev.hopmail.api.Connector;
@@ -13,9 +12,11 @@ import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.HostFrame.Performed.Result;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,7 @@ final class Performer {
     private static final int REMEMBERED = 10_000;
     // About as long as a depot waits before it fences a silent host.
     private static final long PAUSE_NANOS = 4 * HostFrame.Beat.INTERVAL_NANOS;
+    private static final String SET_BACK = "its deadline may have passed: it was recorded by a clock that was ahead";
     private static final Logger LOG = LoggerFactory.getLogger(Performer.class);
 
     private record Attempt(String id, int number) {}
@@ -45,11 +47,11 @@ final class Performer {
     }
 
     /** An attempt that was made under that incarnation. One that was put off never reached its connector. */
-    private record Ended(long incarnation, Ending ending, boolean putOff) {
-        Ended(long incarnation, Ending ending) {
-            this(incarnation, ending, false);
-        }
-    }
+    private record Ended(
+            long incarnation,
+            Ending ending,
+            boolean putOff,
+            @Nullable InstantSource clock) {}
 
     private final Env env;
     private final DepotClock clock;
@@ -113,6 +115,8 @@ final class Performer {
         Action.Act effect = order.effect();
         Attempt attempt = new Attempt(effect.id(order.agent(), order.number()), order.attempt());
         Ended known = ended.get(attempt);
+        Ended before = ended.get(new Attempt(attempt.id(), attempt.number() - 1));
+        InstantSource earlier = before == null ? null : before.clock();
         if (underWay.containsKey(attempt)) {
             underWay.put(attempt, order);
         } else if (known != null) {
@@ -122,19 +126,27 @@ final class Performer {
                     order,
                     new Ended(
                             order.incarnation(),
-                            new Ending(Result.LOST, "its host or its link failed after it was released")));
+                            new Ending(Result.LOST, "its host or its link failed after it was released"),
+                            false,
+                            null));
         } else if (!effect.read() && (justWoke || missedBeats())) {
             // The order may have waited in the socket while its agent was fenced. If it still holds, it comes again.
-            Ended putOff = new Ended(order.incarnation(), Ending.notSent(host + " had been paused"), true);
-            remember(attempt, putOff);
-            report(order, putOff);
+            putOff(attempt, order, earlier, " had been paused");
+        } else if (!clock.settled()) {
+            putOff(attempt, order, earlier, " had yet to check its clock");
         } else {
             underWay.put(attempt, order);
-            start(attempt, order);
+            start(attempt, order, new EffectClock(env, clock, order, earlier));
         }
     }
 
-    private void start(Attempt attempt, DepotFrame.Perform order) {
+    private void putOff(Attempt attempt, DepotFrame.Perform order, @Nullable InstantSource earlier, String why) {
+        Ended putOff = new Ended(order.incarnation(), Ending.notSent(host + why), true, earlier);
+        remember(attempt, putOff);
+        report(order, putOff);
+    }
+
+    private void start(Attempt attempt, DepotFrame.Perform order, EffectClock time) {
         Action.Act effect = order.effect();
         Connector connector = connectors.get(effect.connector());
         Connector.Command command = new Connector.Command(
@@ -145,7 +157,8 @@ final class Performer {
                 effect.command(),
                 host,
                 deadline(effect, connector),
-                effect.traceparent());
+                effect.traceparent(),
+                time);
         if (connector == null) {
             finish(attempt, command, Ending.notSent(host + " has no connector named " + effect.connector()));
         } else if (!suits(connector, order)) {
@@ -156,7 +169,9 @@ final class Performer {
                             + (effect.predatesBinding()
                                     ? ", and an earlier release stored the effect without its host"
                                     : ", and the effect is not bound to that host")));
-        } else if (command.lateAt(now())) {
+        } else if (command.deadline() != null && time.setBack()) {
+            finish(attempt, command, new Ending(Result.LATE, SET_BACK));
+        } else if (command.late()) {
             finish(attempt, command, new Ending(Result.LATE, HostFrame.Performed.DEADLINE_PASSED));
         } else if (order.uncertain() && !connector.storesIds()) {
             finish(
@@ -210,18 +225,13 @@ final class Performer {
         return connector.shared() || order.host().equals(host);
     }
 
-    /** The later of the two clocks, since a connector checks the host's own. */
-    private Instant now() {
-        return Instant.EPOCH.plus(Math.max(env.micros(), clock.micros()), ChronoUnit.MICROS);
-    }
-
     private Ending failure(Connector.Command command, Throwable thrown) {
         Throwable cause = Objects.requireNonNullElse(thrown.getCause(), thrown);
         if (!(cause instanceof AttemptException failure)) {
             return new Ending(Result.FAILED, cause.toString());
         }
         String reason = String.valueOf(failure.getMessage());
-        if (failure.reach() == Reach.NOT_SENT && command.lateAt(now())) {
+        if (failure.reach() == Reach.NOT_SENT && command.late()) {
             return new Ending(Result.LATE, HostFrame.Performed.DEADLINE_PASSED + "; " + reason);
         }
         return new Ending(
@@ -245,7 +255,9 @@ final class Performer {
         }
         Ended known = new Ended(
                 command.incarnation(),
-                new Ending(ending.result(), ending.reach(), detail, ending.retryAfterMicros(), ending.value()));
+                new Ending(ending.result(), ending.reach(), detail, ending.retryAfterMicros(), ending.value()),
+                false,
+                command.clock());
         // A read may be large, and can simply be repeated.
         if (!order.effect().read()) {
             remember(attempt, known);

@@ -134,6 +134,7 @@ public sealed interface DepotFrame extends Frame {
      * @param host the one that it is bound to, or empty if it needs a shared connector
      * @param uncertain an earlier attempt may have acted
      * @param recall this attempt may have been released before and must not be again, so only say what is known of it
+     * @param ageMicros at least this long has passed since the effect was recorded, whatever the wall clocks say
      */
     @Tag(89)
     record Perform(
@@ -144,7 +145,8 @@ public sealed interface DepotFrame extends Frame {
             Action.Act effect,
             String host,
             boolean uncertain,
-            boolean recall)
+            boolean recall,
+            long ageMicros)
             implements DepotFrame {
         @Override
         public long orderKey() {

@@ -34,6 +34,7 @@ public sealed interface HostFrame extends Frame {
      * @param timersHeldMicros how late its timers are while it holds them back, and otherwise 0
      * @param boot drawn at each start, which tells two processes of one name apart
      * @param correctionMicros what it adds to its clock, for turns and timers
+     * @param checked that correction rests on a majority of the members
      * @param askedNanos its monotonic clock if it wants a {@link DepotFrame.Time}, and otherwise 0
      */
     @Tag(70)
@@ -44,6 +45,7 @@ public sealed interface HostFrame extends Frame {
             long timersHeldMicros,
             long boot,
             long correctionMicros,
+            boolean checked,
             long askedNanos)
             implements HostFrame, Control {
         public static final long INTERVAL_NANOS = 400_000_000;

@@ -2,7 +2,6 @@ package dev.hopmail.runtime.host;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
-import java.time.Instant;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -51,7 +50,7 @@ final class ConnectorThread implements Connector, AutoCloseable {
     private <T> CompletableFuture<T> inTurn(Command command, Function<Command, CompletableFuture<T>> attempt) {
         return CompletableFuture.completedFuture(command)
                 .thenComposeAsync(
-                        _ -> command.lateAt(Instant.now())
+                        _ -> command.late()
                                 ? CompletableFuture.failedFuture(AttemptException.notSent("its connector was busy"))
                                 : attempt.apply(command),
                         thread);

@@ -67,7 +67,10 @@ public final class HostLock implements AutoCloseable {
                 Thread.sleep(PAUSE);
             }
         } catch (IOException e) {
-            LOG.warn("cannot lock {}, so this process cannot vouch that an earlier one has ended: {}", folder, e.toString());
+            LOG.warn(
+                    "cannot lock {}, so this process cannot vouch that an earlier one has ended: {}",
+                    folder,
+                    e.toString());
             return NONE;
         } finally {
             if (lock == null && file != null) {

@@ -42,7 +42,8 @@ public final class HostProcess implements AutoCloseable {
         loop = network.loop(identity.name());
         handlers = new HandlerPool(loop, code::bundle);
         connectors.forEach((name, connector) -> connectorThreads.put(name, new ConnectorThread(name, connector)));
-        host = new Host(loop, identity.name(), seeds, code, Map.copyOf(connectorThreads), handlers, lock.ended(), tuning);
+        host = new Host(
+                loop, identity.name(), seeds, code, Map.copyOf(connectorThreads), handlers, lock.ended(), tuning);
         lock.note(host.boot());
         health = healthAddress == null
                 ? null

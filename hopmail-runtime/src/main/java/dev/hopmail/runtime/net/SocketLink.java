@@ -1,7 +1,5 @@
 package dev.hopmail.runtime.net;
 
-import java.time.Duration;
-import java.time.Instant;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.link.StreamLink;
 import dev.hopmail.core.node.Frame;
@@ -9,6 +7,8 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.tls.Credentials;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,8 +1,5 @@
 package dev.hopmail.runtime.net;
 
-import java.time.Instant;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -17,8 +14,11 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
@@ -102,7 +102,10 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
 
     /** When the first ends of the certificates that were shown in the handshake, which may since have been renewed. */
     Instant firstExpiry() {
-        return Stream.concat(Stream.of(peerCertificate()), Stream.ofNullable(engine.getSession().getLocalCertificates()).map(chain -> (X509Certificate) chain[0]))
+        return Stream.concat(
+                        Stream.of(peerCertificate()),
+                        Stream.ofNullable(engine.getSession().getLocalCertificates())
+                                .map(chain -> (X509Certificate) chain[0]))
                 .map(certificate -> certificate.getNotAfter().toInstant())
                 .min(Comparator.naturalOrder())
                 .orElseThrow();

@@ -1,7 +1,5 @@
 package dev.hopmail.sim.cluster;
 
-import java.util.List;
-import java.util.ArrayList;
 import dev.hopmail.api.Agent;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
@@ -15,6 +13,8 @@ import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,8 @@ package dev.hopmail.sim.load;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.sim.check.DeviceKind;
+import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
 import java.nio.charset.StandardCharsets;
@@ -10,10 +12,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each kind of device, once for all hosts if it is shared and otherwise once for each. Those that store ids also fence.
@@ -22,13 +26,32 @@ import java.util.stream.Collectors;
 public final class Devices {
     private static final long TIMEOUT_NANOS = 300 * World.MILLI;
     private static final long LONGEST_FREEZE_NANOS = 15 * World.SECOND;
+    // A host asks for its servers' clocks at least this often.
+    private static final long CLOCK_NEWS_NANOS = 10 * World.SECOND;
 
     private final Stage stage;
     /** By host, or under no name for the shared one. */
     private final Map<String, Gateway> gateways = new HashMap<>();
 
+    private @Nullable SimCluster cluster;
+
     public Devices(Stage stage) {
         this.stage = stage;
+    }
+
+    /** Lets that cluster's servers overrule a host's clock. */
+    public void serve(SimCluster served) {
+        cluster = served;
+    }
+
+    /** The host's own clock, unless it is ahead of what a whole majority of servers has lately shown. */
+    private long deadlineMicros(SimMachine host) {
+        SimCluster known = Objects.requireNonNull(cluster);
+        long overruling = known.servers().stream()
+                .mapToLong(server -> server.machine().lowestSkewMicros(CLOCK_NEWS_NANOS))
+                .sorted()
+                .toArray()[known.shape().groupSize() / 2];
+        return Math.min(host.micros(), SimMachine.trueMicros(stage.world) + overruling);
     }
 
     public Map<String, Connector> connectors(SimProcess host) {
@@ -84,7 +107,7 @@ public final class Devices {
                 return answer;
             }
             String place = host.machine().name();
-            stage.ledger.effectsOnce().attempted(command, place, host.machine().micros());
+            stage.ledger.effectsOnce().attempted(command, place, deadlineMicros(host.machine()));
             if (lost()) {
                 host.background(delay(), () -> answer.completeExceptionally(AttemptException.notSent("no connection")));
                 return answer;

@@ -3,6 +3,8 @@ package dev.hopmail.sim.world;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
 import java.time.Instant;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What outlives a process: a name, a place on the network, and a wall clock that can be wrong. */
@@ -13,6 +15,7 @@ public final class SimMachine {
     private final World world;
     private final String name;
     private final String region;
+    private final SortedMap<Long, Long> skewsUntil = new TreeMap<>();
     private long skewMicros;
     private int driftPerThousand;
     private boolean powered = true;
@@ -75,7 +78,13 @@ public final class SimMachine {
 
     /** Sets how far the wall clock is from true time. */
     public void skewClock(long micros) {
+        skewsUntil.merge(world.now(), skewMicros, Math::min);
         skewMicros = micros;
+    }
+
+    /** The furthest behind that its clock has been within that time. */
+    public long lowestSkewMicros(long withinNanos) {
+        return skewsUntil.tailMap(world.now() - withinNanos).values().stream().reduce(skewMicros, Math::min);
     }
 
     public long skewMicros() {

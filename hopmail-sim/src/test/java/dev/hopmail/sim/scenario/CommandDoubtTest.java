@@ -1,8 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import dev.hopmail.client.HopmailException;
-import dev.hopmail.sim.cluster.SimHost;
 import static dev.hopmail.api.Outcome.Status.CONFIRMED;
 import static dev.hopmail.api.Outcome.Status.REFUSED;
 import static dev.hopmail.api.Outcome.Status.UNKNOWN;
@@ -11,13 +8,16 @@ import static dev.hopmail.sim.scenario.Substations.GATEWAY;
 import static dev.hopmail.sim.scenario.Substations.UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Effect;
+import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.core.uplink.DepotFrame;
 import static dev.hopmail.api.Outcome.Status.CONFIRMED;
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static dev.hopmail.sim.scenario.Substations.GATEWAY;
@@ -10,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Turn;
+import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.World;
 import java.util.List;

@@ -1,15 +1,15 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.sim.cluster.SimHost;
-import java.util.ArrayList;
-import java.util.Objects;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.cluster.HostProfile;
+import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Two processes under one host's name. */

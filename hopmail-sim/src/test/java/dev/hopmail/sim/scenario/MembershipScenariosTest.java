@@ -142,7 +142,8 @@ class MembershipScenariosTest {
             @Override
             public void start() {
                 Link link = thread.connect(leader.name(), leader.address(), depot);
-                link.send(new HostFrame.Beat(thread.micros(), 1, thread.certificateExpiry(), 0, boots.get(host), 0, 0));
+                link.send(new HostFrame.Beat(
+                        thread.micros(), 1, thread.certificateExpiry(), 0, boots.get(host), 0, false, 0));
                 link.send(frame);
             }
 

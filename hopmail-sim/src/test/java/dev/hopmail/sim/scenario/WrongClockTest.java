@@ -3,19 +3,32 @@ package dev.hopmail.sim.scenario;
 import static dev.hopmail.api.Outcome.Status.CONFIRMED;
 import static dev.hopmail.api.Outcome.Status.EXPIRED;
 import static dev.hopmail.sim.scenario.Substations.GATEWAY;
+import static dev.hopmail.sim.scenario.Substations.UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.Connector;
+import dev.hopmail.api.DeviceRead;
+import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Effect;
+import dev.hopmail.api.Turn;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** One machine's wrong clock moves no deadline or timer by more than a second. */
+/** One machine's wrong clock moves no deadline or timer by more than a second, and several stretch no deadline. */
 class WrongClockTest {
     private static final long HOUR_MICROS = 3_600_000_000L;
 
@@ -72,5 +85,166 @@ class WrongClockTest {
         grid.runSeconds(1);
 
         assertThat(grid.statuses()).containsExactly(CONFIRMED);
+    }
+
+    @Test
+    void aWrongClockOnMostServersStretchesNoDeadline() {
+        grid.cluster.servers().subList(0, 2).forEach(server -> server.machine().skewClock(3_600_000_000L));
+        grid.runSeconds(30);
+        grid.failure = AttemptException.notSent("no connection");
+        grid.run(turn -> turn.effect(
+                Effect.of(GATEWAY, "breaker-7", "close").before(turn.now().plusSeconds(5))));
+        grid.runSeconds(1);
+        assertThat(grid.attempts).isNotEmpty();
+        // An operator mends the clocks.
+        grid.cluster.servers().forEach(server -> server.machine().skewClock(0));
+        grid.runSeconds(20);
+        assertThat(grid.operated).isEmpty();
+        grid.failure = null;
+        grid.runSeconds(40);
+
+        assertThat(grid.statuses()).as("%s", grid.operated).containsExactly(EXPIRED);
+    }
+
+    private void skewServers(int count, long micros) {
+        grid.cluster
+                .servers()
+                .subList(0, count)
+                .forEach(server -> server.machine().skewClock(micros));
+    }
+
+    private SimMachine leader() {
+        return grid.cluster
+                .leadingServer(grid.inspect().location().depot())
+                .orElseThrow()
+                .machine();
+    }
+
+    private void close(String host, int seconds) {
+        grid.run(turn -> turn.effect(Effect.of(GATEWAY, "breaker", "close")
+                .at(host)
+                .before(turn.now().plusSeconds(seconds))));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"host, 1", "host, -1", "leader, 1", "leader, -1"})
+    void oneWrongClockExpiresNothing(String whose, int hours) {
+        (whose.equals("host") ? grid.cluster.host("host-1").machine() : leader()).skewClock(hours * HOUR_MICROS);
+        grid.readNanos = 2 * World.SECOND;
+        close("host-1", 5);
+        grid.run(turn -> {
+            turn.effect(Effect.of(UNIT, "lamp", "on"));
+            turn.read(DeviceRead.of(UNIT, "volts"));
+        });
+        grid.runSeconds(4);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED, CONFIRMED);
+        assertThat(grid.readings).singleElement().matches(DeviceReading::answered);
+    }
+
+    @Test
+    void aFastHostThatRestartsJudgesNothingBeforeItHasCheckedItsClock() {
+        grid.run(Turn::stay);
+        grid.failure = AttemptException.notSent("no connection");
+        close("host-1", 60);
+        grid.awaitAttempt();
+        grid.runSeconds(0.1);
+        grid.kill("host-1");
+        grid.runSeconds(1);
+        grid.failure = null;
+        grid.cluster.host("host-1").machine().skewClock(HOUR_MICROS);
+        Runnable answer = grid.cluster.network().hold(frame -> frame instanceof DepotFrame.Time);
+        grid.restart("host-1");
+        grid.runSeconds(1);
+        answer.run();
+        grid.runSeconds(10);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "-1"})
+    void aConnectorsWaitEndsOnTimeWhenItsHostsClockIsMended(int hours) {
+        grid.cluster.host("host-1").machine().skewClock(hours * HOUR_MICROS);
+        grid.nextAttempt = _ -> new CompletableFuture<>();
+        close("host-1", 10);
+        grid.runSeconds(3);
+        grid.cluster.host("host-1").machine().skewClock(0);
+        grid.runSeconds(5);
+        assertThat(grid.attempts).singleElement().matches(command -> !command.late());
+
+        grid.runSeconds(3);
+        assertThat(grid.attempts).singleElement().matches(Connector.Command::late);
+    }
+
+    /** The step is less than the command's age, so no clock shows a time before it was recorded. */
+    @ParameterizedTest
+    @ValueSource(strings = {"nothing", "leader", "host"})
+    void aSmallStepBackStretchesNoDeadline(String restarts) {
+        skewServers(3, 30_000_000);
+        grid.run(Turn::stay);
+        grid.runSeconds(15);
+        grid.failure = AttemptException.notSent("no connection");
+        close("host-1", 60);
+        grid.runSeconds(35);
+        skewServers(3, 0);
+        if (!restarts.equals("nothing")) {
+            SimMachine machine = restarts.equals("leader")
+                    ? leader()
+                    : grid.cluster.host("host-1").machine();
+            machine.kill();
+            grid.cluster.restart(machine);
+        }
+        grid.runSeconds(26);
+        grid.failure = null;
+        grid.runSeconds(60);
+
+        assertThat(grid.statuses()).as("%s", grid.operated).containsExactly(EXPIRED);
+    }
+
+    @Test
+    void aCommandFromTheFutureExpiresWhenNobodyKnowsItsAge() {
+        skewServers(3, HOUR_MICROS);
+        grid.run(Turn::stay);
+        grid.runSeconds(15);
+        grid.failure = AttemptException.notSent("no connection");
+        close("host-1", 30);
+        grid.awaitAttempt();
+        grid.runSeconds(0.1);
+        grid.cluster.machines().forEach(machine -> machine.skewClock(0));
+        List<SimMachine> machines = Stream.concat(
+                        grid.cluster.servers().stream().map(SimServer::machine),
+                        Stream.of(grid.cluster.host("host-1").machine()))
+                .toList();
+        machines.forEach(SimMachine::kill);
+        grid.runSeconds(40);
+        grid.failure = null;
+        machines.forEach(grid.cluster::restart);
+        grid.runSeconds(20);
+
+        assertThat(grid.statuses()).as("%s", grid.operated).containsExactly(EXPIRED);
+        assertThat(grid.outcomes).allMatch(outcome -> outcome.detail().contains("a clock that was ahead"));
+    }
+
+    @Test
+    void whenTwoClocksStandAgainstTwoTheLaterCountsAndAnAlertSaysSo() {
+        SimMachine right = leader();
+        Instant past = Instant.EPOCH.plus(right.micros(), ChronoUnit.MICROS);
+        grid.cluster.servers().stream()
+                .map(SimServer::machine)
+                .filter(machine -> !machine.equals(right))
+                .forEach(machine -> machine.skewClock(-HOUR_MICROS));
+        grid.runSeconds(15);
+        grid.run(turn -> turn.effect(Effect.of(GATEWAY, "breaker", "close").before(past)));
+        grid.runSeconds(1);
+
+        assertThat(grid.statuses()).containsExactly(EXPIRED);
+        assertThat(grid.cluster
+                        .leader(grid.inspect().location().depot())
+                        .orElseThrow()
+                        .depotStatus()
+                        .alerts())
+                .anyMatch(alert ->
+                        alert.kind().equals("clock-skew") && alert.subject().equals("host-1"));
     }
 }

@@ -87,7 +87,11 @@ public sealed interface DepotRecord {
 
     /** Gives an attempt to the process of the agent's host that has that boot. */
     @Tag(11)
-    record Release(String agent, long incarnation, long effect, @Since(4) long boot) implements DepotRecord {}
+    record Release(
+            String agent,
+            long incarnation,
+            long effect,
+            @Since(4) long boot) implements DepotRecord {}
 
     /** Only logs before format 3 hold it. */
     @Tag(12)

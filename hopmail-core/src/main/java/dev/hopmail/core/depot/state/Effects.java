@@ -109,7 +109,8 @@ public final class Effects {
      *
      * @param releasedUnder the incarnation of the latest release, or 0
      */
-    public record Image(List<Pending> pending, long recorded, @Since(4) long releasedUnder) {}
+    public record Image(
+            List<Pending> pending, long recorded, @Since(4) long releasedUnder) {}
 
     private record Device(String host, String connector, String name, boolean reads) {
         static Device of(Pending pending) {

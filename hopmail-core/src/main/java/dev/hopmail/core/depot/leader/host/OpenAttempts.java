@@ -1,10 +1,10 @@
 package dev.hopmail.core.depot.leader.host;
 
-import dev.hopmail.core.depot.state.Holders;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Effects;
+import dev.hopmail.core.depot.state.Holders;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.route.RouteFrame;
@@ -29,13 +29,13 @@ public final class OpenAttempts {
     /** Only for an unknown outcome, after which no attempt follows. So an answer stays true, however late it comes. */
     void ask(Resident agent, Effects.Pending effect) {
         for (Holders.Holder holder : effect.attempts().holders().open()) {
-        DepotFrame.AskAttempts question = new DepotFrame.AskAttempts(
-                context.group(),
-                agent.name,
-                effect.number(),
-                effect.act().id(agent.name, effect.number()),
-                effect.attempts().made(),
-                holder.boot());
+            DepotFrame.AskAttempts question = new DepotFrame.AskAttempts(
+                    context.group(),
+                    agent.name,
+                    effect.number(),
+                    effect.act().id(agent.name, effect.number()),
+                    effect.attempts().made(),
+                    holder.boot());
             String name = holder.host();
             ClusterMap.Host host = context.topology().host(name);
             if (host != null && host.depot() == context.group()) {

@@ -1,7 +1,5 @@
 package dev.hopmail.core.depot.leader.host;
 
-import java.util.Objects;
-import dev.hopmail.core.depot.state.Holders;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
@@ -12,6 +10,7 @@ import dev.hopmail.core.depot.leader.ReviewPace;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Effects;
+import dev.hopmail.core.depot.state.Holders;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.uplink.Action;
@@ -21,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +69,12 @@ public final class Releases {
         private @Nullable Long wakeNanos;
         private @Nullable Long askedNanos;
         private @Nullable Long awayNanos;
+        /** Outlasts the stay and the session. */
+        private final EffectAges ages;
+
+        private Progress(EffectAges ages) {
+            this.ages = ages;
+        }
     }
 
     private final GroupContext<DepotRecord> context;
@@ -86,14 +92,17 @@ public final class Releases {
     private static Progress progress(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
         if (stay.effects == null) {
-            stay.effects = new Progress();
+            stay.effects = new Progress(new EffectAges());
         }
         return stay.effects;
     }
 
     /** Starts over, for a new host or a new session. */
     public void restart(Resident agent) {
-        AgentSession.of(agent).effects = null;
+        AgentSession stay = AgentSession.of(agent);
+        if (stay.effects != null) {
+            stay.effects = new Progress(stay.effects.ages);
+        }
         review(agent);
     }
 
@@ -115,6 +124,7 @@ public final class Releases {
             return;
         }
         Progress progress = progress(agent);
+        progress.ages.note(agent.effects, context.env().nanos());
         expire(agent, progress);
         boolean away = false;
         Map<String, Optional<String>> obstacles = new HashMap<>();
@@ -156,7 +166,7 @@ public final class Releases {
         Long due = progress.dueMicros.get(effect.number());
         if (due == null) {
             return;
-        } else if (context.env().micros() < due) {
+        } else if (micros(agent, effect) < due) {
             wakeIn(agent, progress, LONGEST_SLEEP_NANOS);
         } else if (progress.overdue.add(effect.number()) && effect.act().read()) {
             context.propose(new DepotRecord.Abandon(
@@ -179,9 +189,23 @@ public final class Releases {
         return Objects.requireNonNull(AgentSession.of(agent).host).boot();
     }
 
+    /** The time by which an effect's deadline is judged. This leader's wrong clock, or one set back, does not move it. */
+    private long micros(Resident agent, Effects.Pending effect) {
+        return Math.max(soundMicros(agent), effect.act().recordedMicros() + ageMicros(agent, effect));
+    }
+
+    private long soundMicros(Resident agent) {
+        HostSession host = AgentSession.of(agent).host;
+        return host == null || host.uplink == null ? context.env().micros() : host.uplink.soundMicros(context.env());
+    }
+
+    private long ageMicros(Resident agent, Effects.Pending effect) {
+        return progress(agent).ages.micros(effect.number(), context.env().nanos());
+    }
+
     private void expire(Resident agent, Progress progress) {
         for (Effects.Pending effect : agent.effects.expiring()) {
-            long leftMicros = effect.act().deadlineMicros() - context.env().micros();
+            long leftMicros = effect.act().deadlineMicros() - micros(agent, effect);
             if (leftMicros >= 0) {
                 wakeIn(agent, progress, Math.min(leftMicros + 1, LONGEST_SLEEP_NANOS / 1_000) * 1_000);
                 return;
@@ -265,7 +289,7 @@ public final class Releases {
     /** An agent that has yet to run here, or to start an effect, may have come after its host was called safe. */
     private static boolean mayStartDuringDrain(Resident agent, Effects.Pending effect) {
         return (agent.arrival == null || agent.effects.anyReleasedUnder(agent.incarnation))
- && effect.number() <= AgentSession.of(agent).lastBeforeDrain;
+                && effect.number() <= AgentSession.of(agent).lastBeforeDrain;
     }
 
     /** The time of the failure is committed, so that an agent that hops does not start its back-off afresh. */
@@ -302,7 +326,7 @@ public final class Releases {
         long deadline = effect.act().deadlineMicros();
         Holders.Holder holder = effect.attempts().holders().latest();
         progress(agent).busy.add(effect.number());
-        if (deadline != 0 && context.env().micros() > deadline) {
+        if (deadline != 0 && micros(agent, effect) > deadline) {
             unsent(agent, effect, HostFrame.Performed.Result.LATE, HostFrame.Performed.DEADLINE_PASSED);
         } else if (!inSession(agent) || (holder != null && holder.boot() != boot(agent))) {
             unsent(agent, effect, HostFrame.Performed.Result.FAILED, agent.host + " was out of reach");
@@ -332,7 +356,7 @@ public final class Releases {
         progress.busy.add(effect.number());
         long deadline = effect.act().deadlineMicros();
         long byDeadline = deadline == 0 ? Long.MAX_VALUE : deadline + OVERDUE_AFTER_DEADLINE_MICROS;
-        long byStart = context.env().micros() + OVERDUE_AFTER_START_MICROS;
+        long byStart = micros(agent, effect) + OVERDUE_AFTER_START_MICROS;
         progress.dueMicros.put(effect.number(), effect.act().read() ? byDeadline : Math.min(byDeadline, byStart));
         watch(agent, progress, effect);
         HostSessions.tell(
@@ -345,7 +369,8 @@ public final class Releases {
                         effect.act(),
                         Binding.hostOf(agent, effect),
                         effect.uncertain(),
-                        recall));
+                        recall,
+                        ageMicros(agent, effect)));
     }
 
     public void performed(Resident agent, HostFrame.Performed attempt) {
@@ -377,6 +402,7 @@ public final class Releases {
 
     public void ended(Resident agent, long number) {
         context.count(Counter.EFFECTS_FINISHED);
+        progress(agent).ages.forget(number);
         attemptEnded(agent, number);
     }
 

@@ -5,6 +5,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -25,6 +26,7 @@ public final class Uplinks {
     private static final int BEATS_PER_ANSWER = 3;
     // Several times the longest wait of a host that dials again.
     private static final int RIVAL_TICKS = 300;
+    private static final long AGREEING_MICROS = 2_000_000;
 
     /** One host's link, kept after it has closed. */
     public static final class Uplink {
@@ -39,6 +41,11 @@ public final class Uplinks {
         public long clockOffsetMicros;
         /** The same for the time of its turns and timers. */
         public long turnOffsetMicros;
+
+        // The host's own clock and that of its turns, less this member's monotonic clock.
+        private long ownLeadMicros;
+        private long turnLeadMicros;
+        private boolean clockChecked;
 
         public long certificateExpiry = Long.MAX_VALUE;
 
@@ -65,6 +72,16 @@ public final class Uplinks {
         /** Whether a follower should answer the beat just heard. */
         public boolean answerDue() {
             return beats % BEATS_PER_ANSWER == 1;
+        }
+
+        /** This member's time, unless neither the host nor, by its word, most members share it. Then it is theirs. */
+        long soundMicros(Env env) {
+            long own = env.micros();
+            long lead = own - env.nanos() / 1_000;
+            boolean alone = clockChecked
+                    && Math.abs(lead - ownLeadMicros) > AGREEING_MICROS
+                    && Math.abs(lead - turnLeadMicros) > AGREEING_MICROS;
+            return alone ? own - lead + turnLeadMicros : own;
         }
 
         private void heard() {
@@ -114,6 +131,9 @@ public final class Uplinks {
             uplink.timersHeldMicros = beat.timersHeldMicros();
             uplink.clockOffsetMicros = beat.micros() - context.env().micros();
             uplink.turnOffsetMicros = uplink.clockOffsetMicros + beat.correctionMicros();
+            uplink.ownLeadMicros = beat.micros() - context.env().nanos() / 1_000;
+            uplink.turnLeadMicros = uplink.ownLeadMicros + beat.correctionMicros();
+            uplink.clockChecked = beat.checked();
             if (beat.askedNanos() != 0) {
                 link.send(new DepotFrame.Time(beat.askedNanos(), context.env().micros()));
             }

@@ -234,6 +234,7 @@ public final class Census {
         for (ClusterMap.Host host : context.topology().district(context.group())) {
             HostSession session = hosts.session(host.name());
             long offset = session.uplink == null ? 0 : session.uplink.clockOffsetMicros;
+            long correction = session.uplink == null ? 0 : session.uplink.turnOffsetMicros - offset;
             int parked = session.shunned() || host.draining() ? Parking.countAt(session) : 0;
             int others = session.agents.size() - parked;
             described.add(new DepotStatus.HostStatus(
@@ -249,6 +250,11 @@ public final class Census {
             } else if (session.inSession() && Math.abs(offset) > SKEW_MICROS) {
                 alerts.add(new DepotStatus.Alert(
                         "clock-skew", host.name(), "its clock is " + offset / 1_000_000 + " s from its depot's"));
+            } else if (session.inSession() && Math.abs(correction) > SKEW_MICROS) {
+                alerts.add(new DepotStatus.Alert(
+                        "clock-skew",
+                        host.name(),
+                        "its clock is " + -correction / 1_000_000 + " s from those of most of its depot's servers"));
             }
         }
         for (HostSession session : hosts.sessions()) {
