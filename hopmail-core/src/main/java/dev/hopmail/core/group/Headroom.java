@@ -1,6 +1,7 @@
 package dev.hopmail.core.group;
 
 import dev.hopmail.core.node.MemoryBudget;
+import dev.hopmail.core.node.Turnstiles;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,11 @@ public final class Headroom {
     /** What may be on its way at once, for each kind of copy. Each takes several times its size, at both ends. */
     public long transit() {
         return Math.min(LEAST_TRANSIT_BYTES, budget() / 8) + Math.max(0, spare()) / 8;
+    }
+
+    /** This server's. */
+    public Turnstiles turnstiles() {
+        return budget.turnstiles();
     }
 
     public long budget() {

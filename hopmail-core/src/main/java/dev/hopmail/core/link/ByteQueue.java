@@ -5,6 +5,7 @@ import dev.hopmail.core.codec.Out;
 /** Bytes that are added at one end and taken from the other, always in one array. */
 final class ByteQueue {
     private static final int SMALL_BYTES = 1 << 10;
+    private static final int HUGE_BYTES = 8 << 20;
 
     private Out out = new Out(0);
     private int start;
@@ -44,11 +45,24 @@ final class ByteQueue {
     void trim() {
         int needed = Math.max(peak, size());
         if (out.array().length > SMALL_BYTES + 4L * needed) {
-            Out smaller = new Out(needed);
-            smaller.writeRaw(out.array(), start, size());
-            out = smaller;
-            start = 0;
+            shrink(needed);
         }
         peak = 0;
+    }
+
+    /** Gives back at once what a huge frame has left, or each of a server's links could keep that much. Says whether it did. */
+    boolean shed() {
+        boolean huge = out.array().length > HUGE_BYTES && size() < HUGE_BYTES / 8;
+        if (huge) {
+            shrink(size());
+        }
+        return huge;
+    }
+
+    private void shrink(int capacity) {
+        Out smaller = new Out(capacity);
+        smaller.writeRaw(out.array(), start, size());
+        out = smaller;
+        start = 0;
     }
 }

@@ -98,6 +98,7 @@ public final class FrameQueue {
         } else {
             addBulk(out.array(), from, length, key);
         }
+        ordinary.shed();
         return length;
     }
 
@@ -229,6 +230,7 @@ public final class FrameQueue {
             bulk.skip(length);
         } else {
             bulk.skip(HEADER_BYTES + length);
+            bulk.shed();
             frame.end = taken(Priority.BULK);
             unconfirmed.add(unsent.remove());
         }

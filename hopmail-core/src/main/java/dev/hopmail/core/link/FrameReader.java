@@ -69,6 +69,9 @@ public final class FrameReader {
 
     /** Null if no whole frame is here. One that is too large is refused by its first fragment. */
     public @Nullable Frame next(int mostBytes) {
+        if (fragments.shed()) {
+            forgetLastFrame();
+        }
         while (true) {
             boolean borrowed = lent.hasMore();
             byte[] bytes = borrowed ? lent.array() : records.array();
@@ -164,6 +167,10 @@ public final class FrameReader {
         records.trim();
         fragments.trim();
         lent.reset(NO_BYTES, 0, 0);
+        forgetLastFrame();
+    }
+
+    private void forgetLastFrame() {
         in.reset(NO_BYTES, 0, 0);
         undecoded.at(NO_BYTES, 0, 0);
     }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Brings the state machine up to the commit index, a little at a time so that a replay starves nothing else. */
 final class Applier {
     private static final int SLICES = 16;
+    private static final long TURNSTILE_NANOS = 5_000_000;
 
     private final LocalLog log;
     private final Env env;
@@ -15,6 +16,7 @@ final class Applier {
     private final int stepBytes;
     private final ReplayPace pace;
     private final Runnable onApplied;
+    private final LargeStep large;
 
     private long applied;
     private boolean stopped;
@@ -36,6 +38,7 @@ final class Applier {
         this.machine = setup.machine();
         this.stepBytes = setup.tuning().frameBytes();
         this.onApplied = onApplied;
+        this.large = new LargeStep(env, machine.turnstiles().reads);
     }
 
     long applied() {
@@ -55,6 +58,7 @@ final class Applier {
     /** For good: this boot has ended. */
     void stop() {
         stopped = true;
+        large.end();
     }
 
     void advance() {
@@ -73,7 +77,20 @@ final class Applier {
             applyCached();
         } else {
             busy = true;
-            (begun != null && begun.from == applied + 1 ? begun : new Read(applied + 1)).applyWhenDone();
+            readNext(begun);
+        }
+    }
+
+    private void readNext(@Nullable Read begun) {
+        if (begun != null && begun.from == applied + 1) {
+            begun.applyWhenDone();
+            return;
+        }
+        long bytes = storage.bytesToRead(applied + 1, stepBytes);
+        if (!LargeStep.isLarge(bytes) || large.begin(bytes)) {
+            new Read(applied + 1).applyWhenDone();
+        } else {
+            env.schedule(TURNSTILE_NANOS, this::resume);
         }
     }
 
@@ -99,13 +116,17 @@ final class Applier {
     private void applyRead(List<LogEntry> entries, long commit) {
         if (entries.isEmpty()) {
             // A snapshot that is being installed covers them. Its arrival starts the next step.
+            large.end();
             busy = false;
             starved = true;
             return;
         }
         // The disk works on the next step while this one is applied.
         long next = applied + entries.size() + 1;
-        if (!stopped && next <= Math.min(commit, log.commit()) && !log.cached(next)) {
+        if (!stopped
+                && next <= Math.min(commit, log.commit())
+                && !log.cached(next)
+                && !LargeStep.isLarge(storage.bytesToRead(next, stepBytes))) {
             ahead = new Read(next);
         }
         applySlice(entries, 0, commit);
@@ -129,6 +150,7 @@ final class Applier {
             apply(entries.get(next));
         }
         pace.endWork();
+        large.end();
         onApplied.run();
         pace.afterEntries(applied, this::resume);
     }

@@ -1,6 +1,7 @@
 package dev.hopmail.core.log;
 
 import dev.hopmail.core.codec.Slice;
+import java.util.List;
 
 /**
  * One place in the log.
@@ -22,5 +23,13 @@ public record LogEntry(long term, boolean roll, Slice data) {
     /** Roughly what it takes in a frame or a file. */
     public int bytes() {
         return data.length() + OVERHEAD_BYTES;
+    }
+
+    static long bytes(List<LogEntry> entries) {
+        long bytes = 0;
+        for (LogEntry entry : entries) {
+            bytes += entry.bytes();
+        }
+        return bytes;
     }
 }

@@ -236,13 +236,23 @@ public final class MemoryStorage implements Storage {
 
     @Override
     public void read(long index, int maxBytes, Consumer<List<LogEntry>> found) {
+        List<LogEntry> read = entriesFrom(index, maxBytes);
+        later(readNanos(), () -> found.accept(read));
+    }
+
+    @Override
+    public long bytesToRead(long index, int maxBytes) {
+        return LogEntry.bytes(entriesFrom(index, maxBytes));
+    }
+
+    private List<LogEntry> entriesFrom(long index, int maxBytes) {
         List<LogEntry> read = new ArrayList<>();
         long bytes = 0;
         for (Stored stored; bytes < maxBytes && (stored = entries.get(index + read.size())) != null; ) {
             read.add(stored.entry());
             bytes += stored.entry().bytes();
         }
-        later(readNanos(), () -> found.accept(read));
+        return read;
     }
 
     @Override

@@ -17,6 +17,7 @@ final class Peer {
     private record InFlight(long lastIndex, long bytes) {}
 
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
+    private static final long UNREAD = Long.MAX_VALUE;
     private static final long GATHER_NANOS = 4_000_000;
     private static final int GATHER_BYTES = 64 << 10;
     private static final int WIDEST_WINDOW = 8;
@@ -31,6 +32,7 @@ final class Peer {
     private final LocalLog log;
     private final long term;
     private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
+    private final LargeStep large;
 
     // What its latest boot has said. The verified values come only from frames that it sent while verified.
     private long boot;
@@ -47,6 +49,9 @@ final class Peer {
     private @Nullable SnapshotTransfer transfer;
     private long next;
     private long inFlightBytes;
+    /** The last entry of the large step that is under way, {@code UNREAD} until that is known, or else 0. */
+    private long largeThrough;
+
     private long windowBytes;
     private long round;
     private long sentAt = LONG_AGO;
@@ -63,6 +68,7 @@ final class Peer {
         this.replica = replica;
         this.log = replica.log;
         this.term = replica.term();
+        this.large = new LargeStep(replica.env, replica.machine.turnstiles().toward(name));
         this.next = log.lastIndex() + 1;
         this.windowBytes = replica.tuning.windowBytes();
         this.attempt = replica.nextAttempt();
@@ -149,6 +155,9 @@ final class Peer {
             verifiedMatch = Math.max(verifiedMatch, ack.match());
         }
         release();
+        if (largeThrough != 0 && match >= largeThrough) {
+            endLargeStep();
+        }
         if (match >= next || (transfer != null && match >= next - 1)) {
             startOver(match + 1);
             probing = false;
@@ -192,6 +201,7 @@ final class Peer {
         probing = true;
         reading = false;
         next = from;
+        endLargeStep();
         inFlight.clear();
         inFlightBytes = 0;
         windowBytes = replica.tuning.windowBytes();
@@ -223,6 +233,9 @@ final class Peer {
     /** Sends whatever is due. */
     void replicate(long leadersRound, boolean mayGather) {
         round = leadersRound;
+        if (largeThrough != 0) {
+            large.renew();
+        }
         if (transfer != null) {
             transfer.advance(windowBytes);
         } else if (!probing && next <= log.lastIndex() && !(mayGather && gathers())) {
@@ -266,11 +279,32 @@ final class Peer {
             if (next <= log.base()) {
                 sendSnapshot();
             } else if (log.cached(next)) {
-                sendEntries(log.cachedEntries(next, frameBytes()));
-            } else {
+                List<LogEntry> entries = log.cachedEntries(next, frameBytes());
+                if (!maySend(LogEntry.bytes(entries))) {
+                    return;
+                }
+                sendEntries(entries);
+            } else if (maySend(replica.storage.bytesToRead(next, frameBytes()))) {
                 read();
+            } else {
+                return;
             }
         }
+    }
+
+    private boolean maySend(long bytes) {
+        if (!LargeStep.isLarge(bytes)) {
+            return true;
+        } else if (largeThrough != 0 || !large.begin(bytes)) {
+            return false;
+        }
+        largeThrough = UNREAD;
+        return true;
+    }
+
+    private void endLargeStep() {
+        largeThrough = 0;
+        large.end();
     }
 
     private void read() {
@@ -291,11 +325,9 @@ final class Peer {
 
     private void sendEntries(List<LogEntry> entries) {
         send(next - 1, entries);
-        long bytes = 0;
-        for (LogEntry entry : entries) {
-            bytes += entry.bytes();
-        }
+        long bytes = LogEntry.bytes(entries);
         next += entries.size();
+        largeThrough = largeThrough == UNREAD ? next - 1 : largeThrough;
         inFlight.add(new InFlight(next - 1, bytes));
         inFlightBytes += bytes;
     }

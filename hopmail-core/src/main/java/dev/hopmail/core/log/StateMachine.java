@@ -1,6 +1,7 @@
 package dev.hopmail.core.log;
 
 import dev.hopmail.core.codec.Slice;
+import dev.hopmail.core.node.Turnstiles;
 import java.util.Iterator;
 
 /** What a replicated log drives. Every call is on the member's thread. */
@@ -31,5 +32,10 @@ public interface StateMachine {
     /** About the memory that its state takes, if it knows. */
     default long footprint() {
         return Long.MAX_VALUE;
+    }
+
+    /** Those that it shares with the other machines in its heap. */
+    default Turnstiles turnstiles() {
+        return new Turnstiles();
     }
 }

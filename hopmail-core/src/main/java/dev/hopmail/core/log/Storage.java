@@ -63,6 +63,9 @@ public interface Storage {
     /** Reads synced entries from an index on: about {@code maxBytes}, at least one, or none if it has vanished. */
     void read(long index, int maxBytes, Consumer<List<LogEntry>> found);
 
+    /** About how much that {@link #read} would give. */
+    long bytesToRead(long index, int maxBytes);
+
     /** Whether it is this member's turn to take a snapshot, which bounds its replay and frees space. If so it must. */
     boolean wantsSnapshot();
 

@@ -10,6 +10,7 @@ public final class MemoryBudget {
 
     private final long bytes;
     private final Map<Integer, Long> byGroup = new HashMap<>();
+    private final Turnstiles turnstiles = new Turnstiles();
     private long used;
 
     public MemoryBudget(long bytes) {
@@ -22,6 +23,10 @@ public final class MemoryBudget {
 
     public long bytes() {
         return bytes;
+    }
+
+    public Turnstiles turnstiles() {
+        return turnstiles;
     }
 
     /** Notes what one group's member holds, and gives what the others hold. */

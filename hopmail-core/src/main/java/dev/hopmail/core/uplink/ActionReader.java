@@ -58,6 +58,12 @@ public final class ActionReader {
         left = in.readCount();
     }
 
+    /** Lets go of the bytes that it last read. */
+    public void close() {
+        in.reset(new byte[0], 0, 0);
+        left = 0;
+    }
+
     /** Where the current action ends. */
     public int position() {
         return in.position();

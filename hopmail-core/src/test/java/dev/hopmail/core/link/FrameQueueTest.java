@@ -65,6 +65,26 @@ final class FrameQueueTest {
     }
 
     @Test
+    void aHugeFrameLeavesNoHugeBuffersBehind() {
+        FrameQueue wide = new FrameQueue(Frame.FRAGMENT_BYTES);
+        List<Integer> buffers = new ArrayList<>();
+        for (int bytes : new int[] {10 << 20, 10, 100_000}) {
+            wide.add(keyed(7, 1, bytes));
+            while (wide.bytes() > 0) {
+                wide.take((_, array, at, length) -> {
+                    buffers.add(bytes > 1 << 20 ? 0 : array.length);
+                    reader.append(array, at, length);
+                });
+            }
+            DepotFrame.Load load = (DepotFrame.Load) reader.next(Frame.MAX_BYTES);
+            assertThat(load.piece().length()).isEqualTo(bytes);
+            buffers.add(bytes == 100_000 ? load.piece().array().length : 0);
+        }
+
+        assertThat(buffers).allMatch(length -> length < 1 << 20);
+    }
+
+    @Test
     void controlAndSmallFramesPassALargeOneButItsOwnKeyFollowsIt() {
         queue.add(keyed(7, 1, 5_000));
         assertThat(take(1)).isEmpty();

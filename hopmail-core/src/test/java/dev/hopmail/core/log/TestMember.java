@@ -3,6 +3,7 @@ package dev.hopmail.core.log;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Turnstiles;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.random.RandomGenerator;
 final class TestMember implements StateMachine {
     final String name;
     final List<Long> values = new ArrayList<>();
+    final Turnstiles turnstiles = new Turnstiles();
     MemoryStorage disk;
     ReplicatedLog log;
     boolean leading;
@@ -114,11 +116,15 @@ final class TestMember implements StateMachine {
     }
 
     long propose() {
+        return propose(8);
+    }
+
+    long propose(int leastBytes) {
         long value = group.nextValue();
         act(its -> {
             if (leading) {
                 proposed.add(value);
-                its.propose(Slice.of(ByteBuffer.allocate(8 + group.random.nextInt(64))
+                its.propose(Slice.of(ByteBuffer.allocate(leastBytes + group.random.nextInt(64))
                         .putLong(value)
                         .array()));
             }
@@ -174,6 +180,11 @@ final class TestMember implements StateMachine {
                 return chunk.array();
             }
         };
+    }
+
+    @Override
+    public Turnstiles turnstiles() {
+        return turnstiles;
     }
 
     @Override

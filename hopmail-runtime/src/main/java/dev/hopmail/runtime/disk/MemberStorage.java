@@ -121,6 +121,11 @@ final class MemberStorage implements Storage {
     }
 
     @Override
+    public long bytesToRead(long from, int maxBytes) {
+        return index.find(from, maxBytes).stream().mapToLong(WalPosition::bytes).sum();
+    }
+
+    @Override
     public void readSnapshot(long at, long position, int maxBytes, Consumer<Piece> found) {
         read(() -> files.snapshots.read(group, at, position, maxBytes), found, true);
     }

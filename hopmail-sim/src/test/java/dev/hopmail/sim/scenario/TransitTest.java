@@ -120,19 +120,46 @@ class TransitTest {
         List<String> agents =
                 wide.cluster.hosts().stream().map(host -> host.machine().name()).toList();
         agents.forEach(host -> wide.create(host, host));
+        countHostsThatSendLargeTurns(wide, agents);
+
+        agents.stream().map(agent -> wide.sender.ask(agent, "store")).toList().forEach(wide::await);
+
+        assertThat(most.get() * 8 * MIB).isBetween(1L, MOST_IN_TRANSIT);
+    }
+
+    @Test
+    void theDepotsThatOneServerLeadsTakeLargeTurnsOneAtATime() {
+        Rig wide = new Rig(6, 1, Tuning.DEFAULT);
+        wide.cluster.servers().forEach(server -> server.memory(120 * MIB));
+        wide.cluster.servers().forEach(server -> server.machine().kill());
+        wide.cluster.servers().forEach(server -> wide.cluster.restart(server.machine()));
+        wide.runSeconds(20);
+        byte[] value = new byte[14 * MIB];
+        wide.on("store", (turn, _) -> turn.set(StateKey.bytes("value"), value));
+        SimServer busy = wide.leaderOf(wide.depotOf("host-1"));
+        List<String> agents = wide.cluster.hosts().stream()
+                .map(host -> host.machine().name())
+                .filter(host -> wide.leaderOf(wide.depotOf(host)).equals(busy))
+                .toList();
+        agents.forEach(host -> wide.create(host, host));
+        countHostsThatSendLargeTurns(wide, agents);
+
+        agents.stream().map(agent -> wide.sender.ask(agent, "store")).toList().forEach(wide::await);
+
+        assertThat(agents).hasSize(2);
+        assertThat(most.get()).isOne();
+    }
+
+    private void countHostsThatSendLargeTurns(Rig wide, List<String> hosts) {
         wide.network.tap((_, _, _, _) -> {
             most.accumulateAndGet(
-                    agents.stream()
+                    hosts.stream()
                             .mapToLong(host -> wide.machine(host).process().queuedBytes())
                             .filter(bytes -> bytes > MIB)
                             .count(),
                     Math::max);
             return true;
         });
-
-        agents.stream().map(agent -> wide.sender.ask(agent, "store")).toList().forEach(wide::await);
-
-        assertThat(most.get() * 8 * MIB).isBetween(1L, MOST_IN_TRANSIT);
     }
 
     @Test

@@ -77,6 +77,7 @@ public final class Intake {
             takeTurn.accept(sources[i], turns[i]);
             if (turns[i].oversized()) {
                 turns[i] = new TurnBytes(reader);
+                reader.close();
             }
         }
         turnCount = 0;

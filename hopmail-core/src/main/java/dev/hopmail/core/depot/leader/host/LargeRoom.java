@@ -1,8 +1,11 @@
 package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Turnstile;
 import dev.hopmail.core.uplink.DepotFrame;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Lets hosts send their large turns and readings a few at a time. Until it is applied, each takes several times its size. */
@@ -10,29 +13,41 @@ public final class LargeRoom {
     /** One that takes longer to arrive is on a thin line. It gives up its place, but still counts against the budget. */
     private static final long SLOW_NANOS = 5_000_000_000L;
 
-    private record Grant(long bytes, long nanos) {}
+    /** One frame's room, which is also its place at the server's turnstile. */
+    private static final class Claim {
+        final long bytes;
+        long grantedAt;
+
+        Claim(long bytes) {
+            this.bytes = bytes;
+        }
+    }
 
     private final GroupContext<?> context;
-    private final Map<Uplinks.Uplink, Long> asked = new LinkedHashMap<>();
-    private final Map<Uplinks.Uplink, Grant> granted = new LinkedHashMap<>();
-    private long uncommitted;
+    private final Turnstile turnstile;
+    private final Map<Uplinks.Uplink, Claim> asked = new LinkedHashMap<>();
+    private final Map<Uplinks.Uplink, Claim> granted = new LinkedHashMap<>();
+    private final List<Claim> uncommitted = new ArrayList<>();
 
     public LargeRoom(GroupContext<?> context) {
         this.context = context;
+        this.turnstile = context.headroom().turnstiles().turns;
     }
 
     public void ask(Uplinks.Uplink uplink, long bytes) {
-        asked.put(uplink, Math.clamp(bytes, 0L, (long) uplink.link.peer().role().mostFrameBytes()));
+        asked.put(uplink, new Claim(Math.clamp(bytes, 0L, (long)
+                uplink.link.peer().role().mostFrameBytes())));
         review();
     }
 
     /** A large frame has come from that host, and whatever it leads to has been proposed. */
     public void arrived(Uplinks.Uplink uplink) {
-        Grant used = granted.remove(uplink);
+        Claim used = granted.remove(uplink);
         if (used != null) {
-            uncommitted += used.bytes();
+            uncommitted.add(used);
             context.afterCommit(() -> {
-                uncommitted -= used.bytes();
+                uncommitted.remove(used);
+                turnstile.leave(used);
                 review();
             });
         }
@@ -40,31 +55,46 @@ public final class LargeRoom {
 
     /** In the order of asking. A host that has yet to use its last grant waits, so a thin line holds only one. */
     public void review() {
+        uncommitted.forEach(this::enter);
         if (asked.isEmpty() && granted.isEmpty()) {
             return;
         }
-        asked.keySet().removeIf(uplink -> !uplink.open);
-        granted.keySet().removeIf(uplink -> !uplink.open);
+        asked.entrySet().removeIf(this::leaveIfClosed);
+        granted.entrySet().removeIf(this::leaveIfClosed);
         for (var asks = asked.entrySet().iterator(); asks.hasNext(); ) {
-            Map.Entry<Uplinks.Uplink, Long> ask = asks.next();
+            Map.Entry<Uplinks.Uplink, Claim> ask = asks.next();
+            Claim claim = ask.getValue();
             if (granted.containsKey(ask.getKey())) {
                 continue;
-            } else if (!fits(ask.getValue())) {
+            } else if (!fits(claim.bytes) || !enter(claim)) {
                 return;
             }
-            granted.put(ask.getKey(), new Grant(ask.getValue(), context.env().nanos()));
+            claim.grantedAt = context.env().nanos();
+            granted.put(ask.getKey(), claim);
             ask.getKey().link.send(new DepotFrame.Room());
             asks.remove();
         }
     }
 
+    private boolean enter(Claim claim) {
+        return turnstile.enter(
+                claim, claim.bytes, context.headroom().transit(), context.env().nanos());
+    }
+
+    private boolean leaveIfClosed(Map.Entry<Uplinks.Uplink, Claim> claim) {
+        if (!claim.getKey().open) {
+            turnstile.leave(claim.getValue());
+        }
+        return !claim.getKey().open;
+    }
+
     private boolean fits(long bytes) {
         long now = context.env().nanos();
-        long quick = uncommitted;
-        long all = uncommitted;
-        for (Grant grant : granted.values()) {
-            quick += now - grant.nanos() < SLOW_NANOS ? grant.bytes() : 0;
-            all += grant.bytes();
+        long quick = uncommitted.stream().mapToLong(claim -> claim.bytes).sum();
+        long all = quick;
+        for (Claim grant : granted.values()) {
+            quick += now - grant.grantedAt < SLOW_NANOS ? grant.bytes : 0;
+            all += grant.bytes;
         }
         long room = context.headroom().transit();
         return all == 0
