@@ -24,7 +24,7 @@ public record DeviceRead(
     }
 
     public static DeviceRead of(String connector, String device, Object query) {
-        return new DeviceRead(connector, device, Payload.forOutside(query), null, null);
+        return new DeviceRead(connector, device, Payload.forDevice(query), null, null);
     }
 
     public DeviceRead before(Instant time) {

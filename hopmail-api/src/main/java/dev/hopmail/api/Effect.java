@@ -26,7 +26,7 @@ public record Effect(
     }
 
     public static Effect of(String connector, String device, Object command) {
-        return new Effect(connector, device, Payload.forOutside(command), null);
+        return new Effect(connector, device, Payload.forDevice(command), null);
     }
 
     public Effect before(Instant time) {

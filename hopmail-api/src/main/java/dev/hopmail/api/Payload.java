@@ -1,5 +1,6 @@
 package dev.hopmail.api;
 
+import dev.hopmail.api.json.GetterMarks;
 import dev.hopmail.api.json.Kinds;
 import dev.hopmail.api.json.Values;
 import java.lang.reflect.Type;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A value as it is stored and sent.
  *
- * @param kind the simple name of the value's class, or empty for raw bytes
+ * @param kind the simple name of the value's class, with any type arguments that name a user's class, or empty for raw bytes
  * @param bytes JSON, or the raw bytes
  */
 public record Payload(String kind, byte[] bytes) {
@@ -34,7 +35,7 @@ public record Payload(String kind, byte[] bytes) {
 
     /** Encodes a value of a generic type, for {@link #as(ValueType)}. */
     public static <T> Payload of(T value, ValueType<T> type) {
-        String kind = Kinds.classOf(value).getSimpleName();
+        String kind = Kinds.of(value, type.type());
         return value instanceof byte[] ? of(value) : new Payload(kind, Values.write(value, type.type(), kind));
     }
 
@@ -48,6 +49,14 @@ public record Payload(String kind, byte[] bytes) {
         }
         Class<?> type = Kinds.classOf(value);
         return new Payload(type.getSimpleName(), Values.writeForOutside(value, type));
+    }
+
+    /** As {@link #forOutside}, with no spacing, which a device's parser may not expect. */
+    static Payload forDevice(Object value) {
+        Payload payload = forOutside(value);
+        return value instanceof Payload || value instanceof byte[]
+                ? payload
+                : new Payload(payload.kind, GetterMarks.removed(payload.bytes));
     }
 
     /** Whether its kind is that class, or one that a sealed type permits. */
@@ -82,6 +91,8 @@ public record Payload(String kind, byte[] bytes) {
 
     @Override
     public String toString() {
-        return kind.isEmpty() ? bytes.length + " bytes" : kind + " " + new String(bytes, StandardCharsets.UTF_8);
+        return kind.isEmpty()
+                ? bytes.length + " bytes"
+                : kind + " " + new String(GetterMarks.removed(bytes), StandardCharsets.UTF_8);
     }
 }

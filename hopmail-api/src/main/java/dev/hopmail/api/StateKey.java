@@ -32,7 +32,7 @@ public record StateKey<T>(String name, Class<T> type, Type genericType) {
     /** Throws {@link IllegalArgumentException}, naming the field, if {@link #decode} would give another value. */
     public byte[] encode(T value) {
         Objects.requireNonNull(value, "a key's value cannot be null; remove the key instead");
-        return type == byte[].class ? ((byte[]) value).clone() : Values.write(value, genericType, name);
+        return type == byte[].class ? ((byte[]) value).clone() : Values.writeState(value, genericType, name);
     }
 
     @SuppressWarnings("unchecked")

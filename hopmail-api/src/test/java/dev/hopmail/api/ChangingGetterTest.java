@@ -11,6 +11,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /** A getter's value is compared only as far as the stored fields decide it. */
 class ChangingGetterTest {
@@ -63,6 +67,38 @@ class ChangingGetterTest {
         assertThat(reply.toString()).contains("\"age\"", "\"hits\":3", "\"serial\"");
         assertThat(reply.as(Status.class).since).isEqualTo(Instant.EPOCH);
         assertThat(Payload.forOutside(site).as(Site.class).main.since).isEqualTo(Instant.EPOCH);
+    }
+
+    record Former(Instant since, Duration age) {}
+
+    @Test
+    void aStoredFieldThatBecameAChangingGetterIsNotDropped() {
+        byte[] stored = StateKey.of("status", Former.class).encode(new Former(Instant.EPOCH, Duration.ofDays(1)));
+        StateKey<Status> key = StateKey.of("status", Status.class);
+
+        assertThatThrownBy(() -> key.decode(stored)).hasMessageContainingAll("'age'", "no such field");
+        assertThat(key.decode(key.encode(new Status())).since).isEqualTo(Instant.EPOCH);
+    }
+
+    @JsonSerialize(using = Stamped.Writer.class)
+    static final class Stamped {
+        public long getAt() {
+            return System.nanoTime();
+        }
+
+        static final class Writer extends ValueSerializer<Stamped> {
+            @Override
+            public void serialize(Stamped value, JsonGenerator out, SerializationContext context) {
+                out.writeStartObject().writeNumberProperty("at", value.getAt()).writeEndObject();
+            }
+        }
+    }
+
+    @Test
+    void aClassMayWriteSuchAGetterItself() {
+        StateKey<Stamped> key = StateKey.of("stamped", Stamped.class);
+
+        assertThat(key.decode(key.encode(new Stamped()))).isNotNull();
     }
 
     @Test

@@ -1,19 +1,17 @@
 package dev.hopmail.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.net.URL;
 import java.net.URLClassLoader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
-import javax.tools.ToolProvider;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -34,16 +32,11 @@ class GeneratedClassesTest {
     @BeforeAll
     static void compile(@TempDir Path folder) throws IOException, ReflectiveOperationException {
         List<GeneratedClass> sources = new ArrayList<>();
-        List<String> arguments = new ArrayList<>(List.of("-proc:none", "-cp", System.getProperty("java.class.path")));
         for (int seed = 0; seed < SEEDS; seed++) {
-            GeneratedClass source = new GeneratedClass(seed, new SplittableRandom(seed));
-            sources.add(source);
-            arguments.add(Files.writeString(folder.resolve(source.holder + ".java"), source.text())
-                    .toString());
+            sources.add(new GeneratedClass(seed, new SplittableRandom(seed)));
         }
-        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments.toArray(String[]::new)))
-                .isZero();
-        loader = new URLClassLoader(new URL[] {folder.toUri().toURL()}, GeneratedClassesTest.class.getClassLoader());
+        loader = CompiledSources.load(
+                folder, sources.stream().collect(toMap(each -> each.holder, GeneratedClass::text)));
         for (GeneratedClass source : sources) {
             SAMPLES.add(new Sample(
                     source, loader.loadClass(source.holder).getMethod("sample").invoke(null)));

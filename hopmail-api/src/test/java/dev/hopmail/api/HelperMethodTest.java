@@ -11,9 +11,11 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** A method never takes the place of a stored field. */
 class HelperMethodTest {
@@ -101,9 +103,22 @@ class HelperMethodTest {
     }
 
     @Test
-    void aGettersValueIsWrittenOnlyForOutsideReaders() {
-        assertThat(Payload.of(new InClass())).hasToString("InClass {\"holder\":null}");
+    void aGettersValueIsWrittenForEveryReader() {
+        assertThat(Payload.of(new InClass()).as(JsonNode.class)).hasToString("{\"holder\":null,\"lockedOut\":false}");
         assertThat(Payload.forOutside(new InClass())).hasToString("InClass {\"holder\":null,\"lockedOut\":false}");
+    }
+
+    static final class Bay {
+        InClass first = new InClass();
+        InClass second = new InClass();
+    }
+
+    @Test
+    void oneObjectsGetterDoesNotExcuseAnothersField() {
+        assertThatThrownBy(() -> stored("{'first':{'lockedOut'\t:true},'second':{'lockedOut':true}}", Bay.class))
+                .hasMessageContaining("lockedOut");
+        assertThat(stored("{'first':{'lockedOut'\t:true},'second':{}}", Bay.class).first.holder)
+                .isNull();
     }
 
     record Shown(long id) {
@@ -152,7 +167,57 @@ class HelperMethodTest {
         feeder.open.add("b-7");
         feeder.taps = feeder.scratch = feeder.cached = 3;
 
-        assertThat(Payload.of(feeder)).hasToString("Feeder {\"open\":[\"b-7\"],\"taps\":3}");
+        assertThat(Payload.of(feeder)).hasToString("Feeder {\"cached\":3,\"open\":[\"b-7\"],\"taps\":3}");
         assertThat(Payload.of(feeder).as(Feeder.class).open).containsExactly("b-7");
+    }
+
+    static final class Login {
+        private String password = "";
+        private ArrayList<String> tokens = new ArrayList<>();
+        private Integer pin = 0;
+
+        @JsonIgnore
+        public Optional<String> getPassword() {
+            return Optional.of(password);
+        }
+
+        @JsonIgnore
+        public List<? extends String> getTokens() {
+            return tokens;
+        }
+
+        @JsonIgnore
+        public int getPin() {
+            return pin;
+        }
+    }
+
+    @Test
+    void anIgnoredGetterThatWrapsItsFieldLeavesItOut() {
+        Login login = new Login();
+        login.password = "s3cret";
+        login.tokens = new ArrayList<>(List.of("t"));
+        login.pin = 7;
+
+        assertThat(Payload.forOutside(login)).hasToString("Login {}");
+    }
+
+    static final class Crew {
+        List<String> members = List.of();
+
+        @JsonIgnore
+        public int getMembers() {
+            return members.size();
+        }
+    }
+
+    @Test
+    void anIgnoredGetterOfAnotherTypeNeitherShowsNorDropsItsField() {
+        Crew crew = new Crew();
+        assertThat(Payload.of(crew)).hasToString("Crew {}");
+
+        crew.members = List.of("ada");
+        assertThatThrownBy(() -> Payload.of(crew)).hasMessageContainingAll("Crew.members", "put that on the field");
+        assertThatThrownBy(() -> stored("{'members':['ada']}", Crew.class)).hasMessageContaining("members");
     }
 }

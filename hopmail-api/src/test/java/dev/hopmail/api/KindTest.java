@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.hopmail.api.RoundTripTest.Close;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +52,43 @@ class KindTest {
 
         assertThatThrownBy(() -> closes.as(Open[].class)).hasMessageContaining("cannot be read as Open[]");
         assertThatThrownBy(() -> closes.as(new ValueType<List<Open>>() {})).hasMessageContaining("Close[]");
+    }
+
+    record Box<T>(T content) {}
+
+    @Test
+    void norIsOneInsideAGenericType() {
+        Open open = new Open("b-7");
+        Payload list = Payload.of(List.of(open), new ValueType<List<Open>>() {});
+        Payload nested = Payload.of(Map.of("a", List.of(open)), new ValueType<Map<String, List<Open>>>() {});
+        Payload optional = Payload.of(Optional.of(open), new ValueType<Optional<Open>>() {});
+        Payload box = Payload.of(new Box<>(open), new ValueType<Box<Open>>() {});
+
+        assertRefused(Payload.of(open), new ValueType<Optional<Close>>() {});
+        assertRefused(optional, new ValueType<Optional<Close>>() {});
+        assertRefused(optional, new ValueType<Close>() {});
+        assertRefused(list, new ValueType<List<Close>>() {});
+        assertRefused(list, new ValueType<Set<? extends Close>>() {});
+        assertRefused(list, new ValueType<Close[]>() {});
+        assertRefused(nested, new ValueType<Map<String, List<Close>>>() {});
+        assertRefused(box, new ValueType<Box<Close>>() {});
+
+        assertThat(Payload.of(open).as(new ValueType<Optional<Open>>() {})).contains(open);
+        assertThat(ofKind("Optional").as(new ValueType<Optional<Open>>() {})).contains(open);
+        assertThat(optional.as(Open.class)).isEqualTo(open);
+        assertThat(list.is(List.class) && box.is(Box.class)).isTrue();
+        assertThat(list.as(Open[].class)).containsExactly(open);
+        assertThat(list.as(new ValueType<Set<Open>>() {})).containsExactly(open);
+        assertThat(list.as(Object.class)).isEqualTo(List.of(Map.of("breaker", "b-7")));
+        assertThat(nested.as(new ValueType<Map<String, List<Open>>>() {})).containsEntry("a", List.of(open));
+        assertThat(box.as(new ValueType<Box<Open>>() {}).content()).isEqualTo(open);
+        assertThat(Payload.of(new Ring[] {new Ring("b-7")}).as(Shape[].class)).containsExactly(new Ring("b-7"));
+        assertThat(Payload.of(List.of(1L), new ValueType<List<Long>>() {}).kind())
+                .isEqualTo("List");
+    }
+
+    private static void assertRefused(Payload payload, ValueType<?> type) {
+        assertThatThrownBy(() -> payload.as(type)).hasMessageContainingAll("cannot be read as", "Close");
     }
 
     @Test

@@ -179,6 +179,58 @@ class MissingFieldTest {
         assertThat(Payload.of(new Switch(false, 0)).as(Switch.class).tries).isZero();
     }
 
+    @JsonDeserialize(builder = Verb.Builder.class)
+    record Verb(String verb) {
+        static final class Builder {
+            private boolean shut;
+            private int attempts = 3;
+
+            public Builder withClose(boolean value) {
+                shut = value;
+                return this;
+            }
+
+            public Builder withFormerClose(boolean value) {
+                shut = value;
+                return this;
+            }
+
+            public Builder withTries(int value) {
+                attempts = value;
+                return this;
+            }
+
+            public Verb build() {
+                return new Verb((shut ? "close " : "open ") + attempts);
+            }
+        }
+    }
+
+    @Test
+    void norDoesABuilderWhoseValueHasOtherNames() {
+        assertRefused("{}", Verb.class, "lose");
+        assertThat(read("{'close':false}", Verb.class).verb()).isEqualTo("open 3");
+        assertThat(read("{'formerClose':true}", Verb.class).verb()).isEqualTo("close 3");
+    }
+
+    static final class Line {
+        private boolean isLive;
+
+        public boolean isLive() {
+            return isLive;
+        }
+
+        public void setLive(boolean live) {
+            isLive = live;
+        }
+    }
+
+    @Test
+    void aFieldThatASetterOfAnotherNameHasSetIsNotMissing() {
+        assertThat(read("{'live':false}", Line.class).isLive()).isFalse();
+        assertRefused("{}", Line.class, "ive");
+    }
+
     record Reading(int amps, @JsonIgnore int scratch) {}
 
     @JsonIgnoreProperties("scratch")

@@ -332,15 +332,34 @@ class RoundTripTest {
         assertThatThrownBy(() -> Payload.forOutside(new Scaled(1))).hasMessageContaining("Scaled.milliamps");
     }
 
+    /** Each text is what 0.3.0's {@code encode} gave for the value. {@link ReleasedValuesTest} has many more. */
     @Test
     void readsWhatTheLastReleaseStored() {
+        assertThat(stored("{\"amps\":500,\"isLive\":true,\"URL\":\"u\",\"xPos\":1}", Load.class))
+                .isEqualTo(new Load(500, true, "u", 1));
+        assertThat(stored("{\"pulses\":41,\"running\":true}", Meter.class).pulses)
+                .isEqualTo(41);
+        assertThat(stored("{\"ids\":[5],\"taps\":[0,3]}", Frozen.class).taps).containsExactly(0, 3);
+        assertThat(stored("\"reset all\"", Basic.class)).isEqualTo(Basic.RESET);
+        assertThat(stored("[\"Basic\",\"reset all\"]", Command.class)).isEqualTo(Basic.RESET);
+        assertThat(stored("{\"shape\":\"ring\",\"radius\":2}", Shape.class)).isEqualTo(new Ring(2));
+        assertThat(stored("\"2027-10-31T02:30:00+01:00[Europe/Berlin]\"", ZonedDateTime.class))
+                .isEqualTo(ZonedDateTime.parse("2027-10-31T02:30+01:00[Europe/Berlin]"));
+    }
+
+    /** 0.2.0 wrote a record's getters, no private field and no zone's name. */
+    @Test
+    void readsWhatTheReleaseBeforeStoredUnlessAValueWouldBeInvented() {
         assertThat(stored("{\"amps\":500,\"isLive\":false,\"xPos\":0,\"overloaded\":true}", Load.class))
                 .isEqualTo(new Load(500, false, null, 0));
-        assertThat(stored("{\"pulses\":4,\"running\":true}", Meter.class).pulses)
-                .isEqualTo(4);
-        assertThat(stored("\"reset all\"", Basic.class)).isEqualTo(Basic.RESET);
         assertThat(stored("\"2027-03-27T06:00:00+01:00\"", ZonedDateTime.class))
                 .isEqualTo(ZonedDateTime.parse("2027-03-27T06:00+01:00"));
+
+        // 0.3.0 read these as a line that is not live, and a meter that has never run.
+        assertThatThrownBy(() -> stored("{\"amps\":500,\"overloaded\":true}", Load.class))
+                .hasMessageContainingAll("Missing", "isLive");
+        assertThatThrownBy(() -> stored("{\"running\":true}", Meter.class))
+                .hasMessageContainingAll("Missing", "pulses");
     }
 
     private static <T> T stored(String json, Class<T> type) {

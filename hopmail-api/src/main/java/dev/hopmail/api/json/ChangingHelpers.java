@@ -1,10 +1,6 @@
 package dev.hopmail.api.json;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
@@ -77,22 +73,11 @@ final class ChangingHelpers {
         } else if (Kinds.inJdk(owner)) {
             return CHANGING_CALL.matcher(signature).matches();
         }
-        try (InputStream file = owner.getResourceAsStream("/" + owner.getName().replace('.', '/') + ".class")) {
-            if (file == null) {
-                return false;
-            }
-            for (MethodModel method : ClassFile.of().parse(file.readAllBytes()).methods()) {
-                if (method.methodName().equalsString(name)
-                        && method.methodType().equalsString(descriptor)) {
-                    return method.code()
-                            .map(code -> code.elementStream().anyMatch(step -> step(owner, name, step)))
-                            .orElse(true);
-                }
-            }
-        } catch (IOException _) {
-            return true;
-        }
-        return Mapping.supertypes(owner).anyMatch(parent -> call(parent, name, descriptor));
+        return ClassCode.find(owner, name, descriptor)
+                .map(method -> method.code()
+                        .map(code -> code.elementStream().anyMatch(step -> step(owner, name, step)))
+                        .orElse(true))
+                .orElseGet(() -> Mapping.supertypes(owner).anyMatch(parent -> call(parent, name, descriptor)));
     }
 
     private boolean step(Class<?> owner, String method, CodeElement step) {

@@ -6,7 +6,6 @@ import java.net.URL;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -15,12 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.SortedSet;
-import java.util.Spliterator;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
@@ -84,7 +78,7 @@ final class Difference {
                         Arrays.asList(entry.getKey(), entry.getValue()),
                         Arrays.asList(other.getKey(), other.getValue()));
             case Collection<?> all
-            when read instanceof Collection<?> other && alike(all, other) -> collections(all, other);
+            when read instanceof Collection<?> other && Containers.areAlike(all, other) -> collections(all, other);
             default -> written.getClass() == read.getClass() ? sameClass(written, read) : otherClass(written, read);
         };
         if (inside != null
@@ -105,11 +99,6 @@ final class Difference {
         return numbers
                 ? one.decimalValue().compareTo(other.decimalValue())
                 : one.toString().compareTo(other.toString());
-    }
-
-    private static boolean alike(Collection<?> written, Collection<?> read) {
-        return written instanceof Set == read instanceof Set
-                && written instanceof PriorityQueue == read instanceof PriorityQueue;
     }
 
     private @Nullable String otherClass(Object written, Object read) {
@@ -156,17 +145,15 @@ final class Difference {
         for (Field field : fields(written.getClass())) {
             String difference = between(valueOf(field, written), valueOf(field, read));
             if (difference != null) {
-                return "." + field.getName() + difference;
+                return "." + field.getName() + difference + IgnoredMethods.adviceOn(field);
             }
         }
         return null;
     }
 
     private @Nullable String collections(Collection<?> written, Collection<?> read) {
-        if (losesOrder(written, read)) {
-            return " has a comparator, which is not stored";
-        }
-        return inOrder(written, written instanceof Set ? arranged(written, read) : read);
+        String lost = lost(written, read);
+        return lost != null ? lost : inOrder(written, written instanceof Set ? arranged(written, read) : read);
     }
 
     private @Nullable String inOrder(Collection<?> written, Collection<?> read) {
@@ -186,12 +173,14 @@ final class Difference {
     }
 
     private @Nullable String maps(Map<?, ?> written, Map<?, ?> read) {
-        if (losesOrder(written, read)) {
-            return " has a comparator, which is not stored";
+        String lost = lost(written, read);
+        if (lost != null) {
+            return lost;
         } else if (written.size() != read.size()) {
             return " has " + written.size() + " keys, but would be read with " + read.size();
         }
-        Iterator<?> keys = arranged(written.keySet(), read.keySet()).iterator();
+        // A copy, since get() reorders a map that is in access order.
+        Iterator<?> keys = new ArrayList<>(arranged(written.keySet(), read.keySet())).iterator();
         for (Map.Entry<?, ?> entry : written.entrySet()) {
             Object key = keys.next();
             String difference = between(entry.getKey(), key);
@@ -215,31 +204,9 @@ final class Difference {
         return unmatched.isEmpty() ? matches : read;
     }
 
-    // A comparator also decides which keys are the same, whatever the declared type.
-    private static boolean losesOrder(Object written, Object read) {
-        return !Objects.equals(comparator(written), comparator(read));
-    }
-
-    /** Null unless it is sorted in other than its natural order. */
-    static @Nullable Comparator<?> comparator(Object container) {
-        Comparator<?> own = switch (container) {
-            case SortedSet<?> set -> set.comparator();
-            case SortedMap<?, ?> map -> map.comparator();
-            case PriorityQueue<?> queue -> queue.comparator();
-            case Set<?> set -> behindView(set.spliterator());
-            case Map<?, ?> map -> behindView(map.keySet().spliterator());
-            default -> null;
-        };
-        return Comparator.naturalOrder().equals(own) ? null : own;
-    }
-
-    /** The JDK's views hide what they wrap, but hand out its own spliterator. */
-    private static @Nullable Comparator<?> behindView(Spliterator<?> keys) {
-        if (keys.hasCharacteristics(Spliterator.SORTED)) {
-            return keys.getComparator();
-        }
-        // A descending one does not say how it is sorted.
-        return keys.getClass().getNestHost() == TreeMap.class ? Comparator.reverseOrder() : null;
+    private @Nullable String lost(Object written, Object read) {
+        String lost = Containers.difference(written, read, (one, other) -> between(one, other) == null);
+        return lost == null ? null : " has " + lost + ", which is not stored";
     }
 
     private static String changed(@Nullable Object written, @Nullable Object read) {

@@ -145,7 +145,7 @@ final class ExactTypes {
     private static boolean isPlainContainer(Object container) {
         return Kinds.inJdk(container.getClass())
                 && (container instanceof List || !byIdentity(container))
-                && Difference.comparator(container) == null;
+                && Containers.isPlain(container);
     }
 
     /** Also behind a view, which hands out the spliterator of what it wraps. */

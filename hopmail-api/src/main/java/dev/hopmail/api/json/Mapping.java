@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyName;
@@ -45,17 +47,7 @@ final class Mapping extends JacksonAnnotationIntrospector {
 
     private Mapping() {}
 
-    /** The mapper for state and messages alike, given the one that writes for readers outside the cluster. */
-    static JsonMapper forInside(JsonMapper outside) {
-        return outside.rebuild()
-                .addHandler(new WholeObjects.SpareFields())
-                .addModule(new SimpleModule("inside")
-                        .setSerializerModifier(new Helpers.Unwritten())
-                        .setDeserializerModifier(new WholeObjects(outside)))
-                .build();
-    }
-
-    static JsonMapper forOutside() {
+    static JsonMapper newMapper() {
         JsonFactory json = JsonFactory.builder()
                 // Neither limits a write, so each could leave a value that is never read again.
                 .streamReadConstraints(StreamReadConstraints.builder()
@@ -69,6 +61,10 @@ final class Mapping extends JacksonAnnotationIntrospector {
                 .annotationIntrospector(new Mapping())
                 .addModule(new SimpleModule("sets").addAbstractTypeMapping(Set.class, LinkedHashSet.class))
                 .addModule(StrictScalars.module())
+                .addModule(new SimpleModule("objects")
+                        .setSerializerModifier(new GetterMarks.Writing())
+                        .setDeserializerModifier(new WholeObjects()))
+                .addHandler(new SpareValues.Handler())
                 // The next write would drop an unknown field.
                 .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
                 .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
@@ -99,6 +95,14 @@ final class Mapping extends JacksonAnnotationIntrospector {
                         .anyMatch(method -> method.isAnnotationPresent(JsonCreator.class)
                                 || method.isAnnotationPresent(JsonValue.class))
                 || supertypes(type).anyMatch(Mapping::isCustomised);
+    }
+
+    /** Whether the JSON, and not this type alone, decides the class of a value that is declared as it. */
+    static boolean choosesSubclass(Class<?> type) {
+        return Kinds.isConcrete(type)
+                ? Helpers.lineage(type).anyMatch(owner -> owner.isAnnotationPresent(JsonTypeInfo.class))
+                        && !Modifier.isFinal(type.getModifiers())
+                : !type.isArray() && isCustomised(type);
     }
 
     static Stream<Class<?>> supertypes(Class<?> type) {
@@ -148,12 +152,21 @@ final class Mapping extends JacksonAnnotationIntrospector {
                 : ((Executable) parameter.getMember()).getParameters()[parameter.getIndex()].getName();
     }
 
+    /** A primitive has no parts to merge, and Jackson would not set one that equals its initial value. */
+    @Override
+    public @Nullable Boolean findMergeInfo(MapperConfig<?> config, Annotated annotated) {
+        Class<?> type = annotated instanceof AnnotatedMethod setter && setter.getParameterCount() == 1
+                ? setter.getRawParameterType(0)
+                : annotated.getRawType();
+        return type.isPrimitive() ? null : super.findMergeInfo(config, annotated);
+    }
+
     /** An ignored helper gets a name of its own, so that no field is ignored with it. */
     @Override
     public @Nullable String findImplicitPropertyName(MapperConfig<?> config, AnnotatedMember member) {
         return member.getMember() instanceof Method method
                         && member instanceof AnnotatedMethod
-                        && Helpers.isIgnoredHelper(method)
+                        && IgnoredMethods.standsApart(method, config instanceof DeserializationConfig)
                 ? method.getName() + "()"
                 : super.findImplicitPropertyName(config, member);
     }

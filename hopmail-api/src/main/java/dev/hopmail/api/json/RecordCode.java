@@ -1,8 +1,5 @@
 package dev.hopmail.api.json;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.lang.classfile.ClassFile;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.FieldInstruction;
@@ -29,15 +26,8 @@ final class RecordCode {
 
     static boolean isGenerated(Class<?> type) {
         Map<String, List<String>> code = new HashMap<>();
-        try (InputStream in = type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
-            if (in == null) {
-                return false;
-            }
-            for (MethodModel method : ClassFile.of().parse(in.readAllBytes()).methods()) {
-                code.put(method.methodName().stringValue() + method.methodType().stringValue(), steps(method));
-            }
-        } catch (IOException e) {
-            return false;
+        for (MethodModel method : ClassCode.methodsOf(type)) {
+            code.put(method.methodName().stringValue() + method.methodType().stringValue(), steps(method));
         }
         List<String> constructor = new ArrayList<>(List.of("load 0", "call java/lang/Record"));
         int slot = 1;

@@ -7,7 +7,12 @@ import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedMember;
@@ -24,12 +29,9 @@ final class RequiredFields {
     /** Whether its annotations say that its property is not always written and read, or has a default. */
     static boolean isOptional(AnnotatedMember member) {
         JsonSetter setter = member.getAnnotation(JsonSetter.class);
-        JsonProperty property = member.getAnnotation(JsonProperty.class);
-        JsonProperty.Access access = property == null ? JsonProperty.Access.AUTO : property.access();
         return member.hasAnnotation(JsonIgnore.class)
                 || (setter != null && setter.nulls() == Nulls.AS_EMPTY)
-                || access == JsonProperty.Access.WRITE_ONLY
-                || access == JsonProperty.Access.READ_ONLY
+                || isOneWay(member.getAnnotation(JsonProperty.class))
                 || omitsDefault(member.getAnnotation(JsonInclude.class))
                 || omitsDefaults(member.getDeclaringClass());
     }
@@ -39,7 +41,28 @@ final class RequiredFields {
         Class<?> type = parameter.getDeclaringClass();
         JsonIgnoreProperties ignored = type.getAnnotation(JsonIgnoreProperties.class);
         return (ignored != null && List.of(ignored.value()).contains(name))
-                || Helpers.fieldsOf(type).anyMatch(field -> field.getName().equals(name) && Helpers.isLeftOut(field));
+                || Helpers.fieldsOf(type)
+                        .anyMatch(field ->
+                                field.getName().equals(name) && (Helpers.isLeftOut(field) || isMappedApart(field)));
+    }
+
+    /** A parameter's own {@code @JsonProperty} hides that of its field or getter, which decides what is written. */
+    private static boolean isMappedApart(Field field) {
+        Class<?> type = field.getDeclaringClass();
+        Stream<Method> getters = Helpers.gettersOf(type)
+                .filter(getter -> Helpers.propertyOf(getter).equalsIgnoreCase(field.getName()));
+        return !type.isRecord()
+                && Stream.<AnnotatedElement>concat(Stream.of(field), getters)
+                        .map(member -> member.getAnnotation(JsonProperty.class))
+                        .filter(Objects::nonNull)
+                        .anyMatch(property -> isOneWay(property)
+                                || !List.of("", field.getName()).contains(property.value()));
+    }
+
+    private static boolean isOneWay(@Nullable JsonProperty property) {
+        return property != null
+                && (property.access() == JsonProperty.Access.WRITE_ONLY
+                        || property.access() == JsonProperty.Access.READ_ONLY);
     }
 
     /** Whether a class, or the member that holds its value, lists properties to leave out or to keep. */

@@ -10,7 +10,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
 import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ObjectReader;
@@ -22,13 +21,17 @@ public final class Values {
     private static final Pattern BRACKET_PLACE = Pattern.compile(" \\([^(]* at \\[Source: REDACTED.*");
     private static final int PATH_STEPS = 12;
 
-    private record Codec(
-            ObjectWriter writer, ObjectWriter outsideWriter, ObjectReader reader, Predicate<@Nullable Object> exact) {}
+    private record Codec(ObjectWriter writer, ObjectReader reader, Predicate<@Nullable Object> exact) {}
+
+    private enum Use {
+        STATE,
+        MESSAGE,
+        OUTSIDE
+    }
 
     private static volatile @Nullable Values current;
 
-    private final JsonMapper outside = Mapping.forOutside();
-    private final JsonMapper mapper = Mapping.forInside(outside);
+    private final JsonMapper mapper = Mapping.newMapper();
     private final Map<Type, Codec> codecs = new ConcurrentHashMap<>();
 
     private Values() {}
@@ -53,17 +56,13 @@ public final class Values {
         Codec codec = codecs.get(type);
         if (codec == null) {
             JavaType full = mapper.constructType(type);
-            codec = new Codec(
-                    writer(mapper, full),
-                    writer(outside, full),
-                    mapper.readerFor(full),
-                    new ExactTypes(mapper).test(full));
+            codec = new Codec(writer(full), mapper.readerFor(full), new ExactTypes(mapper).test(full));
             codecs.put(type, codec);
         }
         return codec;
     }
 
-    private static ObjectWriter writer(JsonMapper mapper, JavaType type) {
+    private ObjectWriter writer(JavaType type) {
         boolean typed = type.hasGenericTypes() || type.isArrayType() || Mapping.namesSubclass(type.getRawClass());
         // A writer for an open type would leave out a subclass's fields.
         return typed || type.isFinal() ? mapper.writerFor(type) : mapper.writer();
@@ -71,45 +70,48 @@ public final class Values {
 
     /** Throws {@link IllegalArgumentException}, with a path that starts at {@code name}, if it would not read back. */
     public static byte[] write(Object value, Type type, String name) {
-        return write(value, type, name, false);
+        return write(value, type, name, Use.MESSAGE);
+    }
+
+    public static byte[] writeState(Object value, Type type, String name) {
+        return write(value, type, name, Use.STATE);
     }
 
     public static byte[] writeForOutside(Object value, Class<?> type) {
-        return write(value, type, type.getSimpleName(), true);
+        return write(value, type, type.getSimpleName(), Use.OUTSIDE);
     }
 
-    private static byte[] write(Object value, Type type, String name, boolean forOutside) {
+    private static byte[] write(Object value, Type type, String name, Use use) {
+        Values values = current();
         Codec codec;
         byte[] json;
         try {
-            codec = current().codec(type);
+            codec = values.codec(type);
             // First, since it refuses a cycle, which the checks would follow for ever.
-            json = (forOutside ? codec.outsideWriter() : codec.writer()).writeValueAsBytes(value);
+            json = codec.writer().writeValueAsBytes(value);
         } catch (JacksonException e) {
             throw new IllegalArgumentException(name + path(e) + " could not be written: " + e.getOriginalMessage(), e);
         }
         if (!codec.exact().test(value)) {
-            ObjectReader reader = forOutside ? WholeObjects.trustingHelpers(codec.reader()) : codec.reader();
-            String difference = new Difference(forOutside).between(value, readBack(reader, json, name));
+            SpareValues reading = new SpareValues(values.mapper, json);
+            String difference = new Difference(use == Use.OUTSIDE).between(value, readBack(reading, codec, name));
             if (difference != null) {
                 throw new IllegalArgumentException(name + difference);
+            } else if (!reading.allAccountedFor()) {
+                // A class's own writer has added a helper's value, and not marked it.
+                return json;
             }
         }
-        return json;
+        return use == Use.STATE ? GetterMarks.sealed(json) : json;
     }
 
-    private static Object readBack(ObjectReader reader, byte[] json, String name) {
-        try (JsonParser parser = reader.createParser(json)) {
-            try {
-                return reader.readValue(parser);
-            } catch (JacksonException e) {
-                // The parser's own refusals have no path.
-                String path = e.getPath().isEmpty()
-                        ? parser.streamReadContext().pathAsPointer().toString().replace('/', '.')
-                        : path(e);
-                throw new IllegalArgumentException(
-                        name + path + " could not be read back: " + e.getOriginalMessage(), e);
-            }
+    private static Object readBack(SpareValues reading, Codec codec, String name) {
+        try {
+            return reading.read(codec.reader());
+        } catch (JacksonException e) {
+            // The parser's own refusals have no path.
+            String path = e.getPath().isEmpty() ? reading.place() : path(e);
+            throw new IllegalArgumentException(name + path + " could not be read back: " + e.getOriginalMessage(), e);
         }
     }
 
@@ -125,7 +127,8 @@ public final class Values {
     /** Reads a value of an agent's state, or a message whose kind has been checked. */
     public static Object read(byte[] json, Type type) {
         try {
-            return current().codec(type).reader().readValue(json);
+            Values values = current();
+            return new SpareValues(values.mapper, json).read(values.codec(type).reader());
         } catch (JacksonException e) {
             // The message becomes a pause's reason, and its place in the input says only that it is redacted.
             Matcher bracket = BRACKET_PLACE.matcher(e.getOriginalMessage());
@@ -137,7 +140,7 @@ public final class Values {
     public static Object readMessage(String kind, byte[] json, Type type) {
         Class<?> asked = Kinds.erase(type);
         Class<?> named = Kinds.classNamed(kind, asked);
-        if (named == null && !Kinds.suits(kind, type)) {
+        if (!Kinds.suits(kind, type)) {
             return readSubclass(kind, json, type);
         }
         if (named == null || named == asked || !Mapping.namesSubclass(asked) || startsArray(json, named)) {
@@ -154,14 +157,16 @@ public final class Values {
     /** Open and Close may have the same fields, so another kind is read only by a type that finds that very class. */
     private static Object readSubclass(String kind, byte[] json, Type type) {
         Class<?> asked = Kinds.erase(type);
-        if (!Modifier.isFinal(asked.getModifiers()) && Mapping.isCustomised(asked)) {
+        if (!Modifier.isFinal(asked.getModifiers())
+                && Mapping.isCustomised(asked)
+                && Kinds.classNamed(kind, asked) == null) {
             Object value = read(json, type);
             if (value != null && Kinds.suits(kind, value.getClass())) {
                 return value;
             }
         }
         throw new IllegalArgumentException("a message of kind " + Difference.shortened(kind) + " cannot be read as "
-                + asked.getSimpleName() + "; test it with is()");
+                + Kinds.nameOf(type) + "; test it with is()");
     }
 
     /** An enum that was written as its sealed type is wrapped with its class's name. */

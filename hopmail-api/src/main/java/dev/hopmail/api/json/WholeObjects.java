@@ -1,143 +1,81 @@
 package dev.hopmail.api.json;
 
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.TokenStreamContext;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.BeanDeserializerBuilder;
-import tools.jackson.databind.deser.DeserializationProblemHandler;
 import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.ValueInstantiator;
+import tools.jackson.databind.deser.bean.BeanAsArrayBuilderDeserializer;
 import tools.jackson.databind.deser.bean.BeanAsArrayDeserializer;
 import tools.jackson.databind.deser.bean.BeanDeserializerBase;
 import tools.jackson.databind.deser.bean.PropertyValueBuffer;
+import tools.jackson.databind.deser.impl.ObjectIdReader;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.introspect.Annotated;
-import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
-import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.util.ClassUtil;
+import tools.jackson.databind.util.TokenBuffer;
 
-/**
- * Checks an object against its JSON once it is read: nothing was invented for a field, setter or builder, and nothing
- * was dropped for a helper. Jackson itself enforces {@link RequiredFields} for constructors.
- */
+/** Notes what its JSON gives each object, for {@link Primitives} and {@link SpareValues} to judge once it is read. */
 final class WholeObjects extends ValueDeserializerModifier {
     private static final long serialVersionUID = 1;
-    private static final String TRUSTS_HELPERS = "trusts helpers";
 
-    /** Writes helpers' values too. */
-    private final JsonMapper outside;
-
-    WholeObjects(JsonMapper outside) {
-        this.outside = outside;
-    }
-
-    /** For JSON that the same code has just written, in which a helper's value cannot be a former field's. */
-    static ObjectReader trustingHelpers(ObjectReader reader) {
-        return reader.withAttribute(TRUSTS_HELPERS, true);
-    }
-
-    /** What the JSON has given so far for the object that is being read. */
-    private static final class Given {
-        final Class<?> type;
-        final Map<String, Method> helpers;
-        final Predicate<String> ignored;
-        final Set<String> required = new HashSet<>();
-        final Map<String, JsonNode> computed = new LinkedHashMap<>();
-
-        Given(Class<?> type, Map<String, Method> helpers, Predicate<String> ignored) {
-            this.ignored = ignored;
-            this.type = type;
-            this.helpers = helpers;
-        }
-
-        /** Null unless the innermost object that is being checked has that class. */
-        static @Nullable Given to(Class<?> type, DeserializationContext context) {
-            return context.getAttribute(Given.class) instanceof Given given && given.type.isAssignableFrom(type)
-                    ? given
-                    : null;
-        }
-    }
-
-    private static List<BeanPropertyDefinition> required(BeanDescription bean) {
-        return bean.findProperties().stream()
-                .filter(field -> !field.hasConstructorParameter()
-                        && field.couldDeserialize()
-                        && field.getRawPrimaryType().isPrimitive()
-                        && Stream.of(field.getField(), field.getGetter(), field.getSetter())
-                                .allMatch(member -> member == null || !RequiredFields.isOptional(member)))
+    /** A field that is in doubt is not read, and a stored value of it is an error. */
+    @Override
+    public List<BeanPropertyDefinition> updateProperties(
+            DeserializationConfig config, BeanDescription.Supplier bean, List<BeanPropertyDefinition> properties) {
+        return properties.stream()
+                .filter(property -> !IgnoredMethods.putInDoubt(property))
                 .toList();
     }
 
     @Override
     public BeanDeserializerBuilder updateBuilder(
             DeserializationConfig config, BeanDescription.Supplier bean, BeanDeserializerBuilder builder) {
-        for (BeanPropertyDefinition field : required(bean.get())) {
-            SettableBeanProperty property = builder.findProperty(field.getFullName());
+        if (Kinds.inJdk(bean.getBeanClass())) {
+            return builder;
+        }
+        ValueInstantiator creator = builder.getValueInstantiator();
+        Primitives primitives = new Primitives(bean.get(), creator);
+        for (BeanPropertyDefinition source : primitives.sources()) {
+            SettableBeanProperty property = builder.findProperty(source.getFullName());
             if (property != null) {
-                builder.addOrReplaceProperty(new NotedProperty(property, field.getName()), true);
+                builder.addOrReplaceProperty(new NotedProperty(property, source.getName()), true);
             }
         }
-        if (hasPrimitiveParameter(bean.get())) {
-            builder.setValueInstantiator(new IgnoringCreator(builder.getValueInstantiator()));
+        ObjectIdReader id = builder.getObjectIdReader();
+        if (id != null && id.idProperty != null) {
+            builder.setObjectIdReader(ObjectIdReader.construct(
+                    id.getIdType(),
+                    id.propertyName,
+                    id.generator,
+                    id.getDeserializer(),
+                    builder.findProperty(id.propertyName),
+                    id.resolver));
+        }
+        if (primitives.hasParameters() || creator.canCreateUsingDelegate() || builder.getBuildMethod() != null) {
+            List<String> names = Stream.ofNullable(creator.getFromObjectArguments(config))
+                    .flatMap(Arrays::stream)
+                    .map(SettableBeanProperty::getName)
+                    .toList();
+            builder.setValueInstantiator(new NotedCreator(creator, names));
         }
         return builder;
-    }
-
-    private static boolean hasPrimitiveParameter(BeanDescription bean) {
-        return !Kinds.inJdk(bean.getBeanClass())
-                && bean.findProperties().stream()
-                        .anyMatch(field -> field.hasConstructorParameter()
-                                && field.getRawPrimaryType().isPrimitive());
-    }
-
-    /** Supplies the primitives that are ignored where this object is read, which Jackson would find missing. */
-    private static final class IgnoringCreator extends ValueInstantiator.Delegating {
-        IgnoringCreator(ValueInstantiator creator) {
-            super(creator);
-        }
-
-        @Override
-        public ValueInstantiator createContextual(DeserializationContext context, BeanDescription.Supplier bean) {
-            return new IgnoringCreator(delegate().createContextual(context, bean));
-        }
-
-        @Override
-        public Object createFromObjectWith(
-                DeserializationContext context, SettableBeanProperty[] parameters, PropertyValueBuffer values) {
-            Given given = Given.to(getValueClass(), context);
-            for (SettableBeanProperty parameter : parameters) {
-                if (given != null
-                        && parameter.getType().isPrimitive()
-                        && !values.hasParameter(parameter)
-                        && given.ignored.test(parameter.getName())) {
-                    values.assignParameter(
-                            parameter,
-                            ClassUtil.defaultValue(parameter.getType().getRawClass()));
-                }
-            }
-            return super.createFromObjectWith(context, parameters, values);
-        }
     }
 
     @Override
@@ -146,32 +84,87 @@ final class WholeObjects extends ValueDeserializerModifier {
         if (!(reader instanceof BeanDeserializerBase fields) || Kinds.inJdk(bean.getBeanClass())) {
             return reader;
         }
-        // A delegating creator sets the fields itself, from a value that has its own check.
-        List<BeanPropertyDefinition> required =
-                fields.getValueInstantiator().canCreateUsingDelegate() ? List.of() : required(bean.get());
+        Primitives primitives = new Primitives(bean.get(), fields.getValueInstantiator());
         Map<String, Method> helpers = Helpers.of(bean.get());
-        return required.isEmpty() && helpers.isEmpty() && !hasPrimitiveParameter(bean.get())
+        return !primitives.hasFields() && !primitives.hasParameters() && helpers.isEmpty()
                 ? reader
-                : new Checked(reader, bean.getBeanClass(), required, helpers, List.of(bean.getClassInfo()));
+                : new Checked(
+                        reader,
+                        new Shape(bean.getBeanClass(), primitives, helpers, innerConstructor(bean.getBeanClass())),
+                        List.of(bean.getClassInfo()));
     }
 
-    /** Passes over the name of the very class, and sets a helper's value aside until the object can compute its own. */
-    static final class SpareFields extends DeserializationProblemHandler {
+    private static @Nullable Constructor<?> innerConstructor(Class<?> type) {
+        Class<?>[] outer = {ClassUtil.getOuterClass(type)};
+        return Arrays.stream(type.getConstructors())
+                .filter(constructor -> Arrays.equals(constructor.getParameterTypes(), outer))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static final class NotedCreator extends ValueInstantiator.Delegating {
+        // As the class has them, since @JsonUnwrapped adds its prefix to the parameters'.
+        private final List<String> names;
+
+        NotedCreator(ValueInstantiator creator, List<String> names) {
+            super(creator);
+            this.names = names;
+        }
+
         @Override
-        public boolean handleUnknownProperty(
-                DeserializationContext context,
-                JsonParser parser,
-                ValueDeserializer<?> reader,
-                Object target,
-                String name) {
-            Class<?> type = target instanceof Class<?> named ? named : target.getClass();
-            if (name.equals(Mapping.SUBCLASS)) {
-                return type.getSimpleName().equals(parser.getString());
+        public ValueInstantiator createContextual(DeserializationContext context, BeanDescription.Supplier bean) {
+            return new NotedCreator(delegate().createContextual(context, bean), names);
+        }
+
+        // Jackson's base class forgets these two.
+        @Override
+        public boolean canCreateFromBigInteger() {
+            return delegate().canCreateFromBigInteger();
+        }
+
+        @Override
+        public boolean canCreateFromBigDecimal() {
+            return delegate().canCreateFromBigDecimal();
+        }
+
+        @Override
+        public Object createUsingDefault(DeserializationContext context) {
+            return noted(super.createUsingDefault(context), context);
+        }
+
+        @Override
+        public Object createUsingDelegate(DeserializationContext context, Object value) {
+            Given given = Given.to(getValueClass(), context);
+            if (given != null) {
+                given.delegated = true;
             }
-            Given given = Given.to(type, context);
-            return given != null
-                    && given.helpers.containsKey(name)
-                    && given.computed.putIfAbsent(name, context.readTree(parser)) == null;
+            return super.createUsingDelegate(context, value);
+        }
+
+        /** Supplies the primitives that are ignored where this object is read, which Jackson would find missing. */
+        @Override
+        public Object createFromObjectWith(
+                DeserializationContext context, SettableBeanProperty[] parameters, PropertyValueBuffer values) {
+            Given given = Given.to(getValueClass(), context);
+            for (SettableBeanProperty parameter : parameters) {
+                if (given != null
+                        && parameter.getType().isPrimitive()
+                        && !values.hasParameter(parameter)
+                        && given.ignored.test(names.get(parameter.getCreatorIndex()))) {
+                    values.assignParameter(
+                            parameter,
+                            ClassUtil.defaultValue(parameter.getType().getRawClass()));
+                }
+            }
+            return noted(super.createFromObjectWith(context, parameters, values), context);
+        }
+
+        private Object noted(Object created, DeserializationContext context) {
+            Given given = Given.to(getValueClass(), context);
+            if (given != null) {
+                given.builder = created;
+            }
+            return created;
         }
     }
 
@@ -191,7 +184,7 @@ final class WholeObjects extends ValueDeserializerModifier {
         private void note(DeserializationContext context, Object target) {
             Given given = Given.to(target.getClass(), context);
             if (given != null) {
-                given.required.add(name);
+                given.properties.add(name);
             }
         }
 
@@ -220,175 +213,116 @@ final class WholeObjects extends ValueDeserializerModifier {
         }
     }
 
-    private final class Checked extends DelegatingDeserializer {
-        // The value's class, or its builder's.
-        private final Class<?> type;
-        private final List<BeanPropertyDefinition> required;
-        private final Map<String, Method> helpers;
+    /** What is known of a class, or of its builder. */
+    private record Shape(
+            Class<?> type,
+            Primitives primitives,
+            Map<String, Method> helpers,
+            @Nullable Constructor<?> innerConstructor) {}
+
+    private static final class Checked extends DelegatingDeserializer {
+        private final Shape shape;
         // The class, and the member that holds the value.
         private final List<Annotated> ignorers;
 
-        Checked(
-                ValueDeserializer<?> reader,
-                Class<?> type,
-                List<BeanPropertyDefinition> required,
-                Map<String, Method> helpers,
-                List<Annotated> ignorers) {
+        Checked(ValueDeserializer<?> reader, Shape shape, List<Annotated> ignorers) {
             super(reader);
+            this.shape = shape;
             this.ignorers = ignorers;
-            this.type = type;
-            this.required = required;
-            this.helpers = helpers;
         }
 
         @Override
         protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> reader) {
-            return new Checked(reader, type, required, helpers, ignorers);
+            return new Checked(reader, shape, ignorers);
         }
 
         @Override
-        public ValueDeserializer<?> createContextual(DeserializationContext context, BeanProperty holder) {
+        public ValueDeserializer<?> createContextual(DeserializationContext context, @Nullable BeanProperty holder) {
             ValueDeserializer<?> reader = ((Checked) super.createContextual(context, holder))._delegatee;
             List<Annotated> lists = Stream.<Annotated>concat(
                             ignorers.stream(), Stream.ofNullable(holder == null ? null : holder.getMember()))
                     .filter(RequiredFields::listsProperties)
                     .toList();
-            return required.isEmpty() && helpers.isEmpty() && lists.isEmpty()
+            boolean merged = holder != null && holder.getMetadata().getMergeInfo() != null;
+            // Jackson itself finds a constructor's missing parameters.
+            return !shape.primitives.hasFields() && shape.helpers.isEmpty() && lists.isEmpty() && !merged
                     ? reader
-                    : new Checked(reader, type, required, helpers, lists);
+                    : new Checked(reader, shape, lists);
         }
 
         private boolean isIgnored(String name) {
             return ignorers.stream().anyMatch(annotated -> RequiredFields.ignores(annotated, name));
         }
 
-        /** Jackson sets an id past {@link NotedProperty}. */
-        private boolean isObjectId(String name, DeserializationContext context) {
-            var id = getObjectIdReader(context);
-            return id != null && id.propertyName.hasSimpleName(name);
-        }
-
         @Override
         public @Nullable Object deserialize(JsonParser parser, DeserializationContext context) {
-            // Anything else is read by the class's own factory.
-            boolean fromFields = parser.isExpectedStartObjectToken()
-                    || parser.hasToken(JsonToken.PROPERTY_NAME)
-                    || parser.hasToken(JsonToken.END_OBJECT)
-                    || _delegatee instanceof BeanAsArrayDeserializer;
-            Object outer = context.getAttribute(Given.class);
-            Given given = new Given(type, helpers, this::isIgnored);
-            context.setAttribute(Given.class, given);
-            Object value;
+            Given given = new Given(shape.type, shape.helpers, this::isIgnored);
+            return read(parser, context, given, newInner(parser, context));
+        }
+
+        /** Jackson makes an instance of an inner class only for a reader of its own. */
+        private @Nullable Object newInner(JsonParser parser, DeserializationContext context) {
+            Constructor<?> constructor = shape.innerConstructor;
+            if (constructor == null) {
+                return null;
+            }
+            TokenStreamContext place = parser.streamReadContext();
+            Object outer = (parser.currentToken().isStructStart() ? place.getParent() : place).currentValue();
             try {
-                value = super.deserialize(parser, context);
-            } finally {
-                context.setAttribute(Given.class, outer);
+                constructor.setAccessible(true);
+                return constructor.getParameterTypes()[0].isInstance(outer) ? constructor.newInstance(outer) : null;
+            } catch (ReflectiveOperationException e) {
+                return context.handleInstantiationProblem(shape.type, outer, e);
             }
-            if (value == null || !fromFields) {
-                return value;
+        }
+
+        /** A merge, in which a constructor's missing parameters come from the initial value. */
+        @Override
+        public @Nullable Object deserialize(JsonParser parser, DeserializationContext context, Object initial) {
+            Given given = new Given(shape.type, shape.helpers, this::isIgnored);
+            if (!shape.primitives.hasParameters() || !parser.isExpectedStartObjectToken()) {
+                return read(parser, context, given, initial);
             }
-            for (BeanPropertyDefinition field : required) {
-                if (!given.required.contains(field.getName())
-                        && !isIgnored(field.getName())
-                        && !isObjectId(field.getName(), context)
-                        && isInvented(field, value, context)) {
-                    throw MismatchedInputException.from(
-                            parser, handledType(), "Missing required property '" + field.getName() + "'");
-                }
-            }
-            if (context.getAttribute(TRUSTS_HELPERS) == null) {
-                given.computed.forEach((name, stored) -> checkComputed(parser, value, name, stored));
+            TokenBuffer tokens = context.bufferAsCopyOfValue(parser);
+            Object value = read(tokens.asParserOnFirstToken(context), context, given, initial);
+            if (value != null) {
+                var names =
+                        context.readTree(tokens.asParserOnFirstToken(context)).propertyNames();
+                refuse(shape.primitives.missingParameter(value, names, given, context), parser);
             }
             return value;
         }
 
-        /** Any value but zero is a default that the class has declared. */
-        private boolean isInvented(BeanPropertyDefinition field, Object value, DeserializationContext context) {
-            AnnotatedMember accessor = type.isInstance(value) ? field.getAccessor() : built(field, value, context);
-            if (accessor == null
-                    || !RequiredFields.isRequired(accessor)
-                    || RequiredFields.omitsDefaults(value.getClass())) {
-                return false;
-            }
-            accessor.fixAccess(true);
-            return ClassUtil.defaultValue(accessor.getRawType()).equals(accessor.getValue(value));
-        }
-
-        /** How the value shows what its builder was given, if it does. */
-        private static @Nullable AnnotatedMember built(
-                BeanPropertyDefinition field, Object value, DeserializationContext context) {
-            return context.introspectBeanDescription(context.constructType(value.getClass())).findProperties().stream()
-                    .filter(property -> property.getName().equals(field.getName()))
-                    .findFirst()
-                    .map(BeanPropertyDefinition::getAccessor)
-                    .orElse(null);
-        }
-
-        /** It may have been a field in the code that stored it, and the next write would drop it. */
-        private void checkComputed(JsonParser parser, Object value, String name, JsonNode stored) {
-            Method helper = Objects.requireNonNull(helpers.get(name));
-            if (ChangingHelpers.mayChange(type, helper)) {
-                return;
-            }
-            // A builder's helper cannot be called on what it built.
-            JsonNode own = helper.getDeclaringClass().isInstance(value)
-                    ? tree(call(helper, value))
-                    : tree(value).path(name);
-            if (!same(stored, own, helper)) {
-                // Annotations may give it another form. This comes second, since it runs every getter.
-                own = Objects.requireNonNullElse(tree(value).get(name), own);
-            }
-            if (!same(stored, own, helper)) {
-                throw MismatchedInputException.from(
-                        parser,
-                        handledType(),
-                        "Property '%s' is %s, but %s has no such field, and its %s() gives %s. To drop it, add @JsonIgnoreProperties(\"%1$s\")"
-                                .formatted(
-                                        name,
-                                        Difference.shortened(stored.toString()),
-                                        type.getSimpleName(),
-                                        helper.getName(),
-                                        Difference.shortened(own.toString())));
-            }
-        }
-
-        /** A set's order differs from one JVM to the next. */
-        private static boolean same(JsonNode stored, JsonNode own, Method helper) {
-            boolean unordered = Set.class.isAssignableFrom(helper.getReturnType())
-                    || helper.getReturnType() == Collection.class
-                    || helper.getGenericReturnType().getTypeName().contains("Set<");
-            return unordered ? sameInAnyOrder(stored, own) : new Difference(false).between(stored, own) == null;
-        }
-
-        private static boolean sameInAnyOrder(JsonNode stored, JsonNode own) {
-            if (stored.isArray() && own.isArray()) {
-                List<JsonNode> unmatched = new ArrayList<>(own.values());
-                return stored.size() == own.size()
-                        && stored.values().stream()
-                                .allMatch(element -> unmatched.stream()
-                                        .filter(other -> sameInAnyOrder(element, other))
-                                        .findFirst()
-                                        .map(unmatched::remove)
-                                        .orElse(false));
-            } else if (stored.isObject() && own.isObject()) {
-                return stored.size() == own.size()
-                        && stored.properties().stream()
-                                .allMatch(entry -> sameInAnyOrder(entry.getValue(), own.path(entry.getKey())));
-            }
-            return new Difference(false).between(stored, own) == null;
-        }
-
-        private JsonNode tree(@Nullable Object value) {
-            return outside.readTree(outside.writeValueAsBytes(value));
-        }
-
-        private static @Nullable Object call(Method helper, Object value) {
+        private @Nullable Object read(
+                JsonParser parser, DeserializationContext context, Given given, @Nullable Object initial) {
+            // Anything else is read by the class's own factory, or refers to an object by its id.
+            boolean fromFields = parser.isExpectedStartObjectToken()
+                    || parser.hasToken(JsonToken.PROPERTY_NAME)
+                    || parser.hasToken(JsonToken.END_OBJECT)
+                    || (parser.isExpectedStartArrayToken()
+                            && (_delegatee instanceof BeanAsArrayDeserializer
+                                    || _delegatee instanceof BeanAsArrayBuilderDeserializer));
+            Object outer = context.getAttribute(Given.class);
+            context.setAttribute(Given.class, given);
+            Object value;
             try {
-                helper.setAccessible(true);
-                return helper.invoke(value);
-            } catch (ReflectiveOperationException e) {
+                value = initial == null
+                        ? super.deserialize(parser, context)
+                        : super.deserialize(parser, context, initial);
+            } finally {
+                context.setAttribute(Given.class, outer);
+            }
+            if (value != null && fromFields && !given.delegated) {
+                refuse(shape.primitives.missingField(value, given, context), parser);
+                SpareValues.checkLater(value, given, context);
+            }
+            return value;
+        }
+
+        private void refuse(@Nullable String missing, JsonParser parser) {
+            if (missing != null) {
                 throw MismatchedInputException.from(
-                        (JsonParser) null, value.getClass(), helper + " failed: " + e.getCause());
+                        parser, handledType(), "Missing required property '" + missing + "'");
             }
         }
     }

@@ -1,0 +1,69 @@
+package dev.hopmail.api.json;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Executable;
+import java.lang.reflect.Method;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Reads the code of a user's class. */
+final class ClassCode {
+    private ClassCode() {}
+
+    /** Empty if its class file cannot be read. */
+    static List<MethodModel> methodsOf(Class<?> type) {
+        try (InputStream file = type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
+            return file == null
+                    ? List.of()
+                    : ClassFile.of().parse(file.readAllBytes()).methods();
+        } catch (IOException _) {
+            return List.of();
+        }
+    }
+
+    static Optional<MethodModel> find(Class<?> owner, String name, String descriptor) {
+        return methodsOf(owner).stream()
+                .filter(method -> method.methodName().equalsString(name)
+                        && method.methodType().equalsString(descriptor))
+                .findFirst();
+    }
+
+    /** The names of the fields that a setter or constructor sets from its arguments, whatever they held before. */
+    static Set<String> fieldsSetBy(Executable setter) {
+        Class<?> result = setter instanceof Method method ? method.getReturnType() : void.class;
+        List<CodeElement> steps = find(
+                        setter.getDeclaringClass(),
+                        setter instanceof Method ? setter.getName() : "<init>",
+                        MethodType.methodType(result, setter.getParameterTypes())
+                                .descriptorString())
+                .flatMap(MethodModel::code)
+                .map(code -> code.elementList())
+                .orElse(List.of());
+        Set<String> set = new HashSet<>();
+        Set<String> read = new HashSet<>();
+        boolean fromArgument = false;
+        for (CodeElement step : steps) {
+            if (step instanceof LoadInstruction load) {
+                fromArgument = load.slot() > 0;
+            } else if (step instanceof FieldInstruction field) {
+                String name = field.name().stringValue();
+                if (field.opcode() != Opcode.PUTFIELD) {
+                    read.add(name);
+                } else if (fromArgument && !read.contains(name)) {
+                    set.add(name);
+                }
+            }
+        }
+        return set;
+    }
+}

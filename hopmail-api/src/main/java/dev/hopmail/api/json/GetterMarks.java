@@ -1,0 +1,166 @@
+package dev.hopmail.api.json;
+
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.SerializableString;
+import tools.jackson.core.util.JsonGeneratorDelegate;
+import tools.jackson.core.util.JsonParserDelegate;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.PropertyName;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
+import tools.jackson.databind.ser.BeanPropertyWriter;
+import tools.jackson.databind.ser.ValueSerializerModifier;
+
+/**
+ * Records in JSON which values are helpers', since later code could not tell them from those of fields that it has lost.
+ * A tab follows each such name, and a tab at the end seals the JSON: all else in it is data. Spacing is the one thing
+ * that no other reader sees.
+ */
+public final class GetterMarks {
+    private static final char MARK = '\t';
+
+    private GetterMarks() {}
+
+    /** Takes the marks out of JSON that {@link Values} wrote. */
+    public static byte[] removed(byte[] json) {
+        ByteArrayOutputStream plain = new ByteArrayOutputStream(json.length);
+        for (byte next : json) {
+            if (next != MARK) {
+                plain.write(next);
+            }
+        }
+        return plain.toByteArray();
+    }
+
+    /** JSON without an object has no names to vouch for, and stays as it is. */
+    static byte[] sealed(byte[] json) {
+        if (json.length == 0 || json[0] == '"' || !holds(json, '{', json.length)) {
+            return json;
+        }
+        byte[] sealed = Arrays.copyOf(json, json.length + 1);
+        sealed[json.length] = MARK;
+        return sealed;
+    }
+
+    static boolean isSealed(byte[] json) {
+        return json.length > 0 && json[json.length - 1] == MARK;
+    }
+
+    static boolean mayBeIn(byte[] json) {
+        return holds(json, MARK, json.length - 1);
+    }
+
+    private static boolean holds(byte[] json, char wanted, int end) {
+        for (int i = 0; i < end; i++) {
+            if (json[i] == wanted) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    static final class Writing extends ValueSerializerModifier {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public List<BeanPropertyWriter> changeProperties(
+                SerializationConfig config, BeanDescription.Supplier bean, List<BeanPropertyWriter> properties) {
+            Set<String> computed = Helpers.computed(bean.get())
+                    .map(BeanPropertyDefinition::getName)
+                    .collect(Collectors.toSet());
+            properties.replaceAll(property -> computed.contains(property.getName()) && !property.isUnwrapping()
+                    ? new MarkedProperty(property, property.getFullName())
+                    : property);
+            return properties;
+        }
+    }
+
+    private static final class MarkedProperty extends BeanPropertyWriter {
+        MarkedProperty(BeanPropertyWriter property, PropertyName name) {
+            super(property, name);
+        }
+
+        @Override
+        protected BeanPropertyWriter _new(PropertyName name) {
+            return new MarkedProperty(this, name);
+        }
+
+        @Override
+        public void serializeAsProperty(Object bean, JsonGenerator out, SerializationContext context) throws Exception {
+            // A buffer of tokens has no spacing.
+            boolean text = out.streamWriteOutputTarget() instanceof OutputStream;
+            super.serializeAsProperty(bean, text ? new MarkingFirstName(out) : out, context);
+        }
+    }
+
+    private static final class MarkingFirstName extends JsonGeneratorDelegate {
+        private boolean marked;
+
+        MarkingFirstName(JsonGenerator out) {
+            super(out);
+        }
+
+        @Override
+        public JsonGenerator writeName(SerializableString name) {
+            delegate.writeName(name);
+            if (!marked) {
+                marked = true;
+                delegate.writeRaw(MARK);
+            }
+            return this;
+        }
+    }
+
+    /** Gives a marked name as a string of its own. That outlasts Jackson's buffers, which a place in the input does not. */
+    static final class Reading extends JsonParserDelegate {
+        private final byte[] json;
+        private final Map<String, String> marked = new HashMap<>();
+
+        Reading(JsonParser parser, byte[] json) {
+            super(parser);
+            this.json = json;
+        }
+
+        @SuppressWarnings("ReferenceEquality")
+        boolean isMarked(String name) {
+            return marked.get(name) == name;
+        }
+
+        @Override
+        public @Nullable String nextName() {
+            return nextToken() == JsonToken.PROPERTY_NAME ? currentName() : null;
+        }
+
+        @Override
+        public @Nullable String currentName() {
+            String name = delegate.currentName();
+            return name != null && hasMark()
+                    ? marked.computeIfAbsent(name, shared -> String.valueOf(shared.toCharArray()))
+                    : name;
+        }
+
+        /** The current token is a name or its value. */
+        private boolean hasMark() {
+            int at = (int) delegate.currentTokenLocation().getByteOffset();
+            if (at > 0 && hasToken(JsonToken.PROPERTY_NAME)) {
+                do {
+                    at += json[at] == '\\' ? 2 : 1;
+                } while (json[at] != '"');
+                at += "\"\t:".length();
+            }
+            return at > 2 && at < json.length && json[at - 2] == MARK && json[at - 1] == ':';
+        }
+    }
+}
