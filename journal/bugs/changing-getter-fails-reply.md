@@ -9,7 +9,9 @@
 **Fix.** The writer's own read-back for outside readers compares no getters. Other readers cannot tell a reply from a message, so they look at
 the getter's code (`ChangingHelpers`), and pass over one that may depend on more than stored fields. Calling it twice would miss a coarse clock.
 
+Since then, [such values are marked](message-as-map-loses-getter.md), and the code is looked at only for those that are not.
+
 **Test.** `ChangingGetterTest.aReplyWithAChangingGetterIsWrittenAndRead`.
 
-**Cost.** A stored field that becomes such a getter, or one that calls an abstract method, is dropped unnoticed, as in 0.3.0. The JDK's changing
+**Cost.** A stored field that becomes such a getter, or one that calls an abstract method, was dropped unnoticed, as in 0.3.0, and [in messages still is](../changing-getters.md). The JDK's changing
 calls are a list, and a getter that changes in some other way, or whose class file cannot be found, is still compared. Speed not measured.

@@ -8,9 +8,8 @@ out, and the next write erased it.
 **Cause.** The reader skipped any unknown property for which the class had a getter, since classes wrote their getters' values. A method with
 `@JsonIgnore` had the same effect.
 
-**Fix.** Such a property is set aside, and passed over only if the object that was read computes the same JSON (`WholeObjects`). Otherwise the read
-fails and names it. State and messages no longer hold computed values, or each change to a helper's logic would pause its agents. Replies and commands
-still do.
+**Fix.** Such a property is set aside, and passed over only if the object that was read computes the same JSON (`SpareValues`). Otherwise the read
+fails and names it. At first, state and messages no longer held computed values. Now [they are marked](message-as-map-loses-getter.md).
 
 **Test.** `HelperMethodTest`. `GeneratedClassesTest` checks it over 400 seeded classes.
 

@@ -11,4 +11,4 @@ own, so the field is kept.
 
 **Test.** `HelperMethodTest.anIgnoredMethodLeavesOutOnlyTheFieldThatItGets`. `GeneratedClassesTest` checks it over 400 seeded classes.
 
-**Cost.** None known.
+**Cost.** It [showed fields that were meant to be hidden](ignored-getter-now-leaks-field.md), until the rule was widened.

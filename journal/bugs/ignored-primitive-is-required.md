@@ -11,4 +11,4 @@
 
 **Test.** `UnwrittenFieldTest.anIgnoredPrimitiveIsNotRequiredButItsNeighbourIs`.
 
-**Cost.** A missing id is not noticed here, as in 0.3.0's state. Speed not measured.
+**Cost.** A missing id was not noticed, until [a later fix](merge-invents-false.md). Speed not measured.
