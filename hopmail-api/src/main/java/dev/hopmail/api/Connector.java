@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Performs committed effects, on a host. */
@@ -47,6 +48,7 @@ public interface Connector {
      * @param deadline after which it must not be sent or carried out, or null
      * @param traceparent that of the message whose turn recorded it, if any
      * @param clock the time by which the deadline is judged, which is right even if this machine's clock is not
+     * @param calledOff whether this host may have lost the agent, so that the attempt must not be sent either
      */
     record Command(
             String id,
@@ -57,7 +59,8 @@ public interface Connector {
             String host,
             @Nullable Instant deadline,
             @Nullable String traceparent,
-            InstantSource clock) {
+            InstantSource clock,
+            BooleanSupplier calledOff) {
         /** With this machine's clock, for testing a connector. */
         public Command(
                 String id,
@@ -68,7 +71,17 @@ public interface Connector {
                 String host,
                 @Nullable Instant deadline,
                 @Nullable String traceparent) {
-            this(id, agent, incarnation, device, payload, host, deadline, traceparent, InstantSource.system());
+            this(
+                    id,
+                    agent,
+                    incarnation,
+                    device,
+                    payload,
+                    host,
+                    deadline,
+                    traceparent,
+                    InstantSource.system(),
+                    () -> false);
         }
 
         /** With no host and no deadline, for testing a connector. */
@@ -76,14 +89,14 @@ public interface Connector {
             this(id, agent, incarnation, device, payload, "", null, null);
         }
 
-        /** Whether its deadline has passed, so that nothing of it may be sent. From any thread. */
+        /** Whether it is too late to send: its deadline has passed, or it has been called off. From any thread. */
         public boolean late() {
             return lateAt(clock.instant());
         }
 
-        /** Whether its deadline has passed at that time. */
+        /** The same, if the deadline is judged at that time. */
         public boolean lateAt(Instant now) {
-            return deadline != null && now.isAfter(deadline);
+            return (deadline != null && now.isAfter(deadline)) || calledOff.getAsBoolean();
         }
     }
 

@@ -37,6 +37,7 @@ public final class Host implements Node {
     private final FleetView fleet;
     private final Workshop workshop;
     private final Scheduler scheduler;
+    private final Mandates mandates;
     private final Performer performer;
     private final Description description;
     private final Long2ObjectHashMap<Guest> guests = new Long2ObjectHashMap<>();
@@ -85,7 +86,8 @@ public final class Host implements Node {
         this.workshop = new Workshop(env, depotLinks.clock(), name, code, connectors, fleet);
         this.scheduler = new Scheduler(workshop, handlers, guests, new Front(), window, tuning);
         this.lodging = new Lodging(env, handlers, this::send, this::loaded);
-        this.performer = new Performer(workshop, endedBoots, this::send);
+        this.mandates = new Mandates(env);
+        this.performer = new Performer(workshop, endedBoots, mandates, this::send);
         this.description = new Description(env, fleet, this::inSession);
     }
 
@@ -162,7 +164,7 @@ public final class Host implements Node {
                     depotLinks.beat(
                             window.holdsTimers(scheduler.timersLateMicros()) ? 1 + scheduler.timersLateMicros() : 0);
                     scheduler.checkHandlers();
-                    performer.beat();
+                    mandates.beat();
                 }));
     }
 
@@ -194,6 +196,7 @@ public final class Host implements Node {
         uplink = link;
         term = newTerm;
         inSession = false;
+        mandates.sessionEnded();
         window.reset();
         large.clear();
         lodging.evictAll();
@@ -221,6 +224,7 @@ public final class Host implements Node {
         switch (frame) {
             case DepotFrame.Pulse pulse -> {
                 if (pulse.term() == term) {
+                    mandates.heardLeader();
                     gatherNanos = pulse.gatherNanos();
                     seated = pulse.agents();
                     window.granted(pulse, scheduler.timersLateMicros());
@@ -348,6 +352,7 @@ public final class Host implements Node {
     private void lost(Link link) {
         if (link.equals(uplink)) {
             uplink = null;
+            mandates.sessionEnded();
             inSession = false;
         }
     }

@@ -29,8 +29,6 @@ import org.slf4j.LoggerFactory;
 /** Makes each attempt that the depot releases, at most once. The depot decides about retries. */
 final class Performer {
     private static final int REMEMBERED = 10_000;
-    // About as long as a depot waits before it fences a silent host.
-    private static final long PAUSE_NANOS = 4 * HostFrame.Beat.INTERVAL_NANOS;
     private static final String SET_BACK = "its deadline may have passed: it was recorded by a clock that was ahead";
     private static final Logger LOG = LoggerFactory.getLogger(Performer.class);
 
@@ -46,7 +44,10 @@ final class Performer {
         }
     }
 
-    /** An attempt that was made under that incarnation. One that was put off never reached its connector. */
+    /** An attempt under way, with the latest order for it. */
+    private record Running(DepotFrame.Perform order, Mandates.Mandate mandate) {}
+
+    /** An attempt that was made under that incarnation. One that was put off was not sent, through no fault of its device. */
     private record Ended(
             long incarnation,
             Ending ending,
@@ -60,15 +61,12 @@ final class Performer {
     private final long boot;
     private final List<Long> endedBoots;
     private final Consumer<HostFrame> uplink;
-    /** The latest order for each attempt under way. */
-    private final Map<Attempt, DepotFrame.Perform> underWay = new HashMap<>();
+    private final Mandates mandates;
+    private final Map<Attempt, Running> underWay = new HashMap<>();
     // In case the answer is lost with the uplink.
     private final LinkedHashMap<Attempt, Ended> ended = new LinkedHashMap<>();
 
-    private long beatNanos;
-    private boolean justWoke;
-
-    Performer(Workshop workshop, List<Long> endedBoots, Consumer<HostFrame> uplink) {
+    Performer(Workshop workshop, List<Long> endedBoots, Mandates mandates, Consumer<HostFrame> uplink) {
         this.env = workshop.env();
         this.clock = workshop.clock();
         this.host = workshop.host();
@@ -76,20 +74,10 @@ final class Performer {
         this.boot = workshop.salt();
         this.endedBoots = endedBoots;
         this.uplink = uplink;
-        this.beatNanos = env.nanos();
+        this.mandates = mandates;
     }
 
-    /** Called at each {@link HostFrame.Beat#INTERVAL_NANOS}. */
-    void beat() {
-        justWoke = missedBeats();
-        beatNanos = env.nanos();
-    }
-
-    private boolean missedBeats() {
-        return env.nanos() - beatNanos > PAUSE_NANOS;
-    }
-
-    /** Stays silent while an attempt is under way, and is asked again. */
+    /** Calls off an attempt that is under way, stays silent, and is asked again. */
     void answer(DepotFrame.AskAttempts question) {
         if (question.boot() != boot && !endedBoots.contains(question.boot())) {
             // That process may be frozen, in another folder or on another machine.
@@ -98,7 +86,9 @@ final class Performer {
         boolean acted = false;
         for (int number = 1; number <= question.attempts(); number++) {
             Attempt attempt = new Attempt(question.id(), number);
-            if (underWay.containsKey(attempt)) {
+            Running running = underWay.get(attempt);
+            if (running != null) {
+                running.mandate().callOff();
                 return;
             }
             Ended known = ended.get(attempt);
@@ -117,8 +107,14 @@ final class Performer {
         Ended known = ended.get(attempt);
         Ended before = ended.get(new Attempt(attempt.id(), attempt.number() - 1));
         InstantSource earlier = before == null ? null : before.clock();
-        if (underWay.containsKey(attempt)) {
-            underWay.put(attempt, order);
+        Running running = underWay.get(attempt);
+        if (running != null) {
+            if (order.incarnation() == running.order().incarnation()) {
+                running.mandate().renew();
+            } else {
+                running.mandate().callOff();
+            }
+            underWay.put(attempt, new Running(order, running.mandate()));
         } else if (known != null) {
             report(order, known);
         } else if (order.recall()) {
@@ -129,13 +125,12 @@ final class Performer {
                             new Ending(Result.LOST, "its host or its link failed after it was released"),
                             false,
                             null));
-        } else if (!effect.read() && (justWoke || missedBeats())) {
+        } else if (!effect.read() && mandates.paused()) {
             // The order may have waited in the socket while its agent was fenced. If it still holds, it comes again.
             putOff(attempt, order, earlier, " had been paused");
         } else if (!clock.settled()) {
             putOff(attempt, order, earlier, " had yet to check its clock");
         } else {
-            underWay.put(attempt, order);
             start(attempt, order, new EffectClock(env, clock, order, earlier));
         }
     }
@@ -149,6 +144,8 @@ final class Performer {
     private void start(Attempt attempt, DepotFrame.Perform order, EffectClock time) {
         Action.Act effect = order.effect();
         Connector connector = connectors.get(effect.connector());
+        Mandates.Mandate mandate = mandates.give();
+        underWay.put(attempt, new Running(order, mandate));
         Connector.Command command = new Connector.Command(
                 attempt.id(),
                 order.agent(),
@@ -158,7 +155,8 @@ final class Performer {
                 host,
                 deadline(effect, connector),
                 effect.traceparent(),
-                time);
+                time,
+                effect.read() ? () -> false : mandate);
         if (connector == null) {
             finish(attempt, command, Ending.notSent(host + " has no connector named " + effect.connector()));
         } else if (!suits(connector, order)) {
@@ -171,7 +169,7 @@ final class Performer {
                                     : ", and the effect is not bound to that host")));
         } else if (command.deadline() != null && time.setBack()) {
             finish(attempt, command, new Ending(Result.LATE, SET_BACK));
-        } else if (command.late()) {
+        } else if (pastDeadline(command)) {
             finish(attempt, command, new Ending(Result.LATE, HostFrame.Performed.DEADLINE_PASSED));
         } else if (order.uncertain() && !connector.storesIds()) {
             finish(
@@ -225,13 +223,17 @@ final class Performer {
         return connector.shared() || order.host().equals(host);
     }
 
+    private static boolean pastDeadline(Connector.Command command) {
+        return command.deadline() != null && command.clock().instant().isAfter(command.deadline());
+    }
+
     private Ending failure(Connector.Command command, Throwable thrown) {
         Throwable cause = Objects.requireNonNullElse(thrown.getCause(), thrown);
         if (!(cause instanceof AttemptException failure)) {
             return new Ending(Result.FAILED, cause.toString());
         }
         String reason = String.valueOf(failure.getMessage());
-        if (failure.reach() == Reach.NOT_SENT && command.late()) {
+        if (failure.reach() == Reach.NOT_SENT && pastDeadline(command)) {
             return new Ending(Result.LATE, HostFrame.Performed.DEADLINE_PASSED + "; " + reason);
         }
         return new Ending(
@@ -243,7 +245,12 @@ final class Performer {
     }
 
     private void finish(Attempt attempt, Connector.Command command, Ending ending) {
-        DepotFrame.Perform order = Objects.requireNonNull(underWay.remove(attempt));
+        Running running = Objects.requireNonNull(underWay.remove(attempt));
+        DepotFrame.Perform order = running.order();
+        if (ending.reach() == Reach.NOT_SENT && running.mandate().wasCalledOff()) {
+            putOff(attempt, order, command.clock(), " had lost touch with its depot");
+            return;
+        }
         String detail = Limits.shortenDetail(ending.detail());
         if (!order.effect().read() && ending.result() != Result.ACTED && ending.result() != Result.REFUSED) {
             LOG.warn(
