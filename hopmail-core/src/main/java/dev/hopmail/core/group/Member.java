@@ -27,6 +27,7 @@ import dev.hopmail.core.node.MemoryBudget;
 import dev.hopmail.core.node.Node;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.node.Turnstiles;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -514,6 +515,11 @@ public final class Member<R> implements Node, GroupContext<R> {
         @Override
         public long footprint() {
             return service.footprint();
+        }
+
+        @Override
+        public Turnstiles turnstiles() {
+            return headroom.turnstiles();
         }
 
         @Override

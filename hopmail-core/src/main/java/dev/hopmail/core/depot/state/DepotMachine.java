@@ -10,11 +10,13 @@ public final class DepotMachine {
     /** About as much as a window of records takes. */
     private static final int FETCHED_BYTES = 16 << 10;
 
+    private static final int LARGE_ENTRY_BYTES = 2 << 20;
+
     public final Rules rules;
 
     public final Lookahead lookahead;
 
-    private final RecordWindow window = new RecordWindow(Lookahead.WIDTH);
+    private RecordWindow window = new RecordWindow(Lookahead.WIDTH);
     private final TurnRules turns;
     private final EffectRules effects;
     private final MailRules mail;
@@ -45,6 +47,10 @@ public final class DepotMachine {
                     default -> apply(window.takeDecoded(i), micros);
                 }
             }
+        }
+        if (records.array().length > LARGE_ENTRY_BYTES) {
+            // Its views would keep the entry in memory until the next turn.
+            window = new RecordWindow(Lookahead.WIDTH);
         }
     }
 
