@@ -136,14 +136,42 @@ public final class OutsideLane {
         return counted;
     }
 
+    public long replyFootprint() {
+        return replyFootprint;
+    }
+
+    /** The entry of the oldest reply that it remembers. It must have one. */
+    public long oldestReply() {
+        return window.get(oldestWithReply()).entry();
+    }
+
+    /** Gives the footprint that this frees. */
+    public long forgetOldestReply() {
+        long before = replyFootprint;
+        forget(oldestWithReply());
+        return before - replyFootprint;
+    }
+
+    private int oldestWithReply() {
+        int index = 0;
+        while (window.get(index).reply() == null) {
+            index++;
+        }
+        return index;
+    }
+
+    private void forget(int index) {
+        Slot slot = window.get(index);
+        set(index, new Slot(slot.entry(), slot.digest(), Stage.FORGOTTEN, null));
+    }
+
     private void forgetOldReplies(int newest) {
         long bytes = 0;
         for (int i = newest; i >= 0; i--) {
-            Slot slot = window.get(i);
-            Payload reply = slot.reply();
+            Payload reply = window.get(i).reply();
             bytes += reply == null ? 0 : reply.bytes().length;
             if (reply != null && bytes > REPLY_BYTES) {
-                set(i, new Slot(slot.entry(), slot.digest(), Stage.FORGOTTEN, null));
+                forget(i);
             }
         }
     }

@@ -68,4 +68,25 @@ class LaneSharingTest {
         assertThat(repeat).isEqualTo(Problem.TOO_OLD);
         assertThat(rig.awaitDiary("b", 2)).containsExactly("trip", "next");
     }
+
+    @Test
+    void repliesThatManyLanesRememberDoNotStopTheirAgentOrCostALightLaneItsOwn() {
+        rig.create("a", "host-1");
+        rig.on("small", (turn, _) -> turn.reply("kept"));
+        rig.on("large", (turn, _) -> turn.reply(WaitsEndTest.padded("chart", 1_100_000)));
+        Lane light = rig.await(rig.client.openLane("ops/light", "a"));
+        rig.await(rig.client.post(light, 1, Payload.of("small"), null));
+        List<Lane> lanes = open(rig.client, "ops/screen-", 30);
+
+        for (int number = 1; number <= 5; number++) {
+            for (Lane lane : lanes) {
+                rig.await(rig.client.post(lane, number, Payload.of("large"), null));
+                assertThat(rig.await(rig.client.awaitReply(lane, number))).isPresent();
+            }
+        }
+
+        assertThat(rig.await(rig.client.awaitReply(light, 1))).contains(Payload.of("kept"));
+        assertThatThrownBy(() -> rig.await(rig.client.awaitReply(lanes.getFirst(), 1)))
+                .hasMessageContaining("too long ago");
+    }
 }

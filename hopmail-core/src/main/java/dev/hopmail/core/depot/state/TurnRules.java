@@ -80,6 +80,9 @@ final class TurnRules {
         boolean fromOutside = consumed != null && consumed.fromOutside();
         if (fromOutside) {
             agent.reached(key.toString(), turn.seq, OutsideLane.Stage.HANDLED, reply);
+            if (reply != null && rules.format >= 4) {
+                KeptReplies.trim(agent, turn.seq);
+            }
         }
         boolean ailing = !agent.health.fine();
         if (ailing) {
