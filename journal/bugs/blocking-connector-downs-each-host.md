@@ -9,6 +9,6 @@
 **Fix.** Each connector has a thread of its own, so it is still called by one thread at a time, and in order. The deadline is checked again when an
 attempt's turn comes.
 
-**Test.** `ConnectorThreadTest`, and the script for the whole host.
+**Test.** `ConnectorThreadTest`, and the script for the whole host. The test fails when either the thread or the second check is taken out.
 
 **Cost.** One hand-over between threads for each attempt. Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** `HttpPost` names any host that is no address.
 
-**Test.** `WebhookBytesTest.aNameWithoutADotIsSentInTheHandshake`.
+**Test.** `WebhookBytesTest.aNameWithoutADotIsSentInTheHandshake`, which fails when the fix is taken out.
 
 **Cost.** None.

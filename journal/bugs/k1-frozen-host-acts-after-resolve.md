@@ -20,9 +20,8 @@ late commands rarer.
 it freezes there, and wakes after any time that you like. Every other party sees the same in both until it wakes, so no timeout tells them apart, and
 the host runs no code between check and write that could stop it. So the command may act once, late, and the only true outcome meanwhile is `UNKNOWN`.
 Only the device can do better, by checking the deadline itself. By the same argument, bytes that wait in a proxy or a serial gateway cannot be called
-back, and a false `--host-is-off` cannot be caught. A host that has restarted answers for its name, so a second process that is started under the name
-of a frozen one,
-from another folder or machine, defeats the rule. Nor can Hopmail know when the operator looked at the device, so the refusal says to look again.
+back, and a false `--host-is-off` cannot be caught. A second process under a frozen host's name defeated this rule, and [has its own fix](second-process-answers-for-frozen-host.md).
+Nor can Hopmail know when the operator looked at the device, so the refusal says to look again.
 
 **Test.** `CommandDoubtTest`. In a quarter of the simulator's seeds, hosts now freeze between their check and their write, and `EffectsOnce` fails a
 command that is sent after it was ruled out.

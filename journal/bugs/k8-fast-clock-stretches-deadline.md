@@ -10,8 +10,8 @@
 
 `verify` no longer withdraws commands with far deadlines, excuses far timers or sets the hosts' clocks forward at its end.
 
-A wrong clock on most members is still followed. A host that has reached only a minority since it started uses its own.
+A wrong clock on most members is still followed, but [no longer stretches a deadline](wrong-servers-stretch-deadline.md). A host that has reached only a minority since it started uses its own.
 
 **Test.** `WrongClockTest`. `MailScenariosTest` had a timer fire early by one host's clock, and now has all clocks jump for that.
 
-**Cost.** Connectors check deadlines by the host's own clock, so one that is far ahead now expires its own commands and reads too, and raises `clock-skew`. A beat has two more numbers, and each member answers one every 10 s. A turn reads one more clock. Not measured.
+**Cost.** A host that was far ahead then [expired its own commands](fast-host-expires-every-command.md). A beat has two more numbers, and each member answers one every 10 s. A turn reads one more clock. Not measured.

@@ -8,7 +8,7 @@
 
 **Fix.** Parking is a committed record, and a host is called safe only once it has committed. It holds the version of the map that showed the drain, so a leader with an older map does not end it.
 
-A twin: an agent that came to a draining host, as one does that goes back to stay, had its commands started there. Now none starts for an agent that has yet to run there. That also holds back the queued commands of one that arrived paused before the drain, which are then refused.
+A twin: an agent that came to a draining host, as one does that goes back to stay, had its commands started there. Now none starts for an agent that has yet to run there. That also [held back the commands of one that arrived paused](drain-refuses-paused-newcomers-commands.md).
 
 **Test.** `DrainSafetyTest.aNewLeaderReleasesNothingOfAParkedAgent` and `anAgentThatGoesBackToBeParkedStartsNothingThere`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** A process reported them as it started.
 
-**Fix.** It reports them once its first session begins. It still does so only once: if a second process takes over and the first later takes the name back without a restart, the second's labels remain.
+**Fix.** It reports them once its first session begins. At first it did so only once, so if a second process took over and the first later took the name back, the second's labels remained. Now it reports them again 15 s into each later session, by when the other's last report has timed out. The roster logs nothing if they are the same.
 
-**Test.** `DuplicateHostTest.theSecondReportsItsLabelsOnlyOnceItTakesOver`.
+**Test.** `DuplicateHostTest.theSecondReportsItsLabelsOnlyOnceItTakesOver` and `theFirstHasItsDevicesBackOnceTheSecondHasGone`.
 
-**Cost.** New labels appear only once the host has reached its depot. Not measured.
+**Cost.** New labels appear only once the host has reached its depot. A change of leader costs the roster one call from each host of that district. Not measured.

@@ -6,8 +6,8 @@
 
 **Cause.** Netty's decoder is strict by default, and waited for the socket's end.
 
-**Fix.** It takes bare line feeds and a repeated equal length, and a TLS close ends the connection.
+**Fix.** It takes bare line feeds and a repeated equal length, and a TLS close ends the connection. After that first fix the script still failed on the padded size. Netty has no setting for it, so `AnswerDecoder` follows the chunks and turns the blanks into leading zeros. It also takes chunks under HTTP/1.0.
 
-**Test.** `WebhookBytesTest.onlyAWholeFinalAnswerEndsACommand`. Only the script covers the TLS close and the padded size.
+**Test.** `WebhookBytesTest.onlyAWholeFinalAnswerEndsACommand`. `aReadingIsWholeOrAbsent` has padded sizes, and data that looks like one. Only the script covers the TLS close.
 
 **Cost.** None.

@@ -25,7 +25,7 @@ class RenewalTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aHostKeepsItsAgentsAndTheirCommands(boolean serversToo) {
+    void aHostKeepsItsAgentsAndTheirCommands(boolean allAtOnce) {
         List<String> arrivals = new ArrayList<>();
         grid.on("arrival", turn -> arrivals.add(turn.host()));
         grid.cluster.network().lengthen(host, 30 * World.MILLI);
@@ -33,10 +33,7 @@ class RenewalTest {
         grid.run(turn -> turn.effect(Effect.of(UNIT, "breaker", "open")));
         grid.awaitAttempt();
 
-        expire(host);
-        if (serversToo) {
-            grid.cluster.servers().forEach(server -> expire(server.machine()));
-        }
+        (allAtOnce ? grid.cluster.machines() : List.of(host)).forEach(RenewalTest::expire);
         grid.run(turn -> turn.effect(Effect.of(UNIT, "breaker", "close")));
         grid.runSeconds(15);
 
