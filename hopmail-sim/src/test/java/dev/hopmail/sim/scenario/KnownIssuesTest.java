@@ -1,17 +1,17 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.api.AttemptException;
-import dev.hopmail.api.Effect;
-import dev.hopmail.api.Turn;
-import dev.hopmail.sim.cluster.SimServer;
-import dev.hopmail.sim.world.SimMachine;
-import java.util.stream.Stream;
 import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.Turn;
 import dev.hopmail.core.cluster.HostProfile;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.SimMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Open bugs of devices and their commands. */
 class KnownIssuesTest {
@@ -55,8 +55,8 @@ class KnownIssuesTest {
         grid.cluster.machines().forEach(machine -> machine.skewClock(30_000_000));
         grid.runSeconds(15);
         grid.failure = AttemptException.notSent("no connection");
-        grid.run(turn -> turn.effect(
-                Effect.of(Substations.GATEWAY, "breaker-7", "close").before(turn.now().plusSeconds(60))));
+        grid.run(turn -> turn.effect(Effect.of(Substations.GATEWAY, "breaker-7", "close")
+                .before(turn.now().plusSeconds(60))));
         grid.awaitAttempt();
         grid.runSeconds(0.1);
         List<SimMachine> machines = Stream.concat(
