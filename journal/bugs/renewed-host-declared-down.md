@@ -7,8 +7,11 @@
 **Cause.** A depot takes a closed link for a dead host within three ticks, which is sooner than a host dials again.
 
 **Fix.** A link says whether either certificate that opened it is ending. The depot then gives the host as long as it gives a silent one. That covers
-renewed servers too. A client repeats its calls on a new link, and members dial each other again, so neither needed a change.
+the end of a server's certificate too. A client repeats its calls on a new link, and needed no change.
+
+A twin showed in a run that renewed three servers and two hosts under mail: the roster reported each server down and up. It now waits for silence too.
+Two groups also changed their leaders, twice each. That was left, since the longest send took 0.15 s.
 
 **Test.** `RenewalTest`, in which the simulator ends one host's links or every machine's, and `NetworkTest.bothEndsKnowWhenTheCertificateThatOpenedALinkIsEnding`.
 
-**Cost.** In a certificate's last ten minutes, a killed host is noticed only as fast as a frozen one.
+**Cost.** In a certificate's last ten minutes, a killed host or server is noticed only as fast as a frozen one.

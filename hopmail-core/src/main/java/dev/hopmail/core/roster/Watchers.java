@@ -55,6 +55,10 @@ final class Watchers {
     }
 
     void closed(Link link) {
+        if (link.certificateEnding()) {
+            // A renewed server dials again, and any other falls silent.
+            return;
+        }
         for (Watcher watcher : byServer.values()) {
             watcher.open &= !watcher.link.equals(link);
         }

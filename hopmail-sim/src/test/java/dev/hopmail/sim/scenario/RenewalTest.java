@@ -5,6 +5,7 @@ import static dev.hopmail.sim.scenario.Substations.UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Effect;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
@@ -40,6 +41,23 @@ class RenewalTest {
         assertThat(arrivals).isEmpty();
         assertThat(grid.statuses()).containsExactly(CONFIRMED, CONFIRMED);
         assertThat(grid.operated).containsExactly("open@host-1", "close@host-1");
+    }
+
+    @Test
+    void aRenewedServerIsNotReportedDown() {
+        grid.runSeconds(5);
+        expire(grid.cluster.servers().stream()
+                .filter(server -> !grid.cluster
+                        .leadingServer(ClusterMap.ROSTER)
+                        .orElseThrow()
+                        .equals(server))
+                .findFirst()
+                .orElseThrow()
+                .machine());
+        grid.runSeconds(10);
+
+        assertThat(grid.await(grid.client.events()))
+                .noneMatch(event -> event.kind().equals("server-down"));
     }
 
     @Test
