@@ -32,7 +32,7 @@ export function drainProgress(hosts: Host[], stale: boolean): string {
   if (draining.length === 0) {
     return "";
   }
-  if (stale || draining.some((host) => host.state === "unknown")) {
+  if (stale || draining.some((host) => !host.drainKnown)) {
     return stale ? "progress unknown" : "waiting for a depot";
   }
   if (agents > 0) {

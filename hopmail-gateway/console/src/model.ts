@@ -63,6 +63,7 @@ export interface Host {
   depot: number;
   state: "up" | "down" | "unknown";
   draining: boolean;
+  drainKnown: boolean;
   agents: number;
   parked: number;
 }

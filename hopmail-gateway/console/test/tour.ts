@@ -176,6 +176,23 @@ async function neverDoublesASendInDoubt(): Promise<void> {
   await sendUnheard({ ...reading, Value: '{"number": 200}' });
   await act("Send", { ...reading, Value: '{"number": 300}' }, /Message 2.*was saved.*Saved as message 3/s);
   await see(/\[\s*100,\s*200,\s*300\s*]/, card("State"));
+
+  // A console that is started again has another port, and so other local storage.
+  await sendUnheard({ ...reading, Value: '{"number": 400}' });
+  await page.evaluate(() => {
+    for (const key of Object.keys(localStorage).filter((each) => each !== "hopmail-token")) {
+      localStorage.removeItem(key);
+    }
+  });
+  await act("Send", { ...reading, Value: '{"number": 400}' }, "Saved earlier, as message 4");
+
+  await sendUnheard({ ...reading, Value: '{"number": 500}' });
+  const release = await hang("**/v1/status");
+  await page.reload();
+  await confirm("Send", { ...reading, Value: '{"number": 500}' });
+  await release();
+  await see("Saved earlier, as message 5", "dialog [role]");
+  await dialog.getByRole("button", { name: "Close" }).click();
 }
 
 async function showsNumbersAsTheyAreStored(): Promise<void> {
@@ -252,6 +269,14 @@ async function drainsARegion(): Promise<void> {
   await tab("hosts");
   await page.getByLabel("Name, region or state").fill("host-0");
   await act("Drain");
+  await see("the host is safe to switch off", "table");
+  await alter<Status>("**/v1/status", ({ hosts }) => {
+    for (const host of hosts) {
+      host.drainKnown = false;
+    }
+  });
+  await see("waiting for a depot", "table");
+  await page.unrouteAll({ behavior: "wait" });
   await see("the host is safe to switch off", "table");
   await tab("overview");
   await see("1 of 2 hosts drained", card("Drains"));

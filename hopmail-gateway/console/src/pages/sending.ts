@@ -1,31 +1,20 @@
 import { type Action, field } from "../actions";
-import { ApiError, call, describe, inDoubt, poll } from "../api";
+import { ApiError, call, describe, inDoubt, poll, STATUS_PATH } from "../api";
 import { el } from "../dom";
-import type { Message } from "../model";
+import type { Message, Status } from "../model";
 import type { Visit } from "../page";
 import { messageView } from "../values";
+import { DoubtStore } from "./doubts";
 
-/** A send whose fate is not known. It is stored before it leaves, so that it outlives its dialog and its tab. */
-interface Doubt {
-  number: number;
-  kind: string;
-  value: string;
-}
-
-/** Storage is small, and the text is kept only to save typing. */
-const CHARS_KEPT = 100_000;
 const ADVICE = "It may be saved. Send the same message again from this browser: it cannot double.";
 
 export function sending({ caller, feed }: Visit, agent: string): Action {
   const sender = `${caller.name}/console`;
-  const key = JSON.stringify(["hopmail-send", feed.latest?.cluster, sender, agent]);
-  const stored = (): Doubt | null => JSON.parse(localStorage.getItem(key) ?? "null");
+  let store = feed.latest && new DoubtStore(feed.latest.cluster, sender, agent);
   // Kept here too, since another tab may settle it while this dialog still gives the advice.
-  let doubt = stored();
+  let doubt = store?.get() ?? null;
   const settle = () => {
-    if (stored()?.number === doubt?.number) {
-      localStorage.removeItem(key);
-    }
+    store?.remove(doubt);
     doubt = null;
   };
   const placeholder = "The message's class, such as Reading";
@@ -33,6 +22,8 @@ export function sending({ caller, feed }: Visit, agent: string): Action {
   const value = el("textarea", { required: true, value: doubt?.value ?? "{}", rows: 5, spellcheck: false });
 
   const send = async () => {
+    store ??= new DoubtStore((await poll<Status>(STATUS_PATH)).cluster, sender, agent);
+    doubt ??= store.get();
     // Spliced as text, since parsing would round numbers.
     const body = `{"kind":${JSON.stringify(kind.value.trim())},"value":${value.value}}`;
     // Opening fences every earlier attempt, so a number that is still free was never saved.
@@ -51,8 +42,10 @@ export function sending({ caller, feed }: Visit, agent: string): Action {
       }
       earlier = `Message ${number}, which was in doubt, was saved with other content. `;
     }
-    doubt = { number: lane.next, kind: kind.value, value: value.value.length > CHARS_KEPT ? "" : value.value };
-    localStorage.setItem(key, JSON.stringify(doubt));
+    const fresh = { number: lane.next, kind: kind.value, value: value.value };
+    doubt = null;
+    store.set(fresh);
+    doubt = fresh;
     await call("PUT", path(lane.next), body).catch((error) => {
       if (!inDoubt(error)) {
         settle();
@@ -68,9 +61,9 @@ export function sending({ caller, feed }: Visit, agent: string): Action {
     fields: [field("Kind", kind), field("Value, as JSON", value)],
     perform: async () => {
       JSON.parse(value.value);
-      doubt ??= stored();
       return send().catch((error) => {
-        const advice = stored()?.number === doubt?.number ? ADVICE : "It may be saved: see the later Send's answer.";
+        const advice =
+          store?.get()?.number === doubt?.number ? ADVICE : "It may be saved: see the later Send's answer.";
         throw new Error(`${describe(error)} ${doubt ? advice : "This message was not sent now."}`);
       });
     },

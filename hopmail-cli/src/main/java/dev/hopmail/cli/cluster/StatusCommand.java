@@ -94,12 +94,12 @@ public final class StatusCommand extends OperatorCommand {
                 });
     }
 
-    private static String state(ClusterStatus.Host host) {
+    static String state(ClusterStatus.Host host) {
         if (!host.known()) {
             return "unknown";
         }
         return (host.up() ? "up" : "DOWN")
-                + (!host.draining() ? "" : host.agents() == 0 ? ", drained" : ", draining")
+                + (!host.draining() ? "" : host.drained() ? ", drained" : ", draining")
                 + (host.parked() == 0 ? "" : ", " + host.parked() + " parked");
     }
 

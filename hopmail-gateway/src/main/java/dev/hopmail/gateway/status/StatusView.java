@@ -56,7 +56,7 @@ record StatusView(
         UNKNOWN
     }
 
-    record Host(String name, String region, int depot, HostState state, boolean draining, int agents, int parked) {}
+    record Host(String name, String region, int depot, HostState state, boolean draining, boolean drainKnown, int agents, int parked) {}
 
     static StatusView of(Sample sample, Instant time, @Nullable Rates rates) {
         ClusterStatus status = sample.summary();
@@ -105,6 +105,7 @@ record StatusView(
                 host.depot(),
                 host.known() ? seen : HostState.UNKNOWN,
                 host.draining(),
+                host.drainKnown(),
                 host.agents(),
                 host.parked());
     }

@@ -112,7 +112,12 @@ public record ClusterStatus(
             boolean draining,
             boolean drainKnown,
             int agents,
-            int parked) {}
+            int parked) {
+        /** Whether it is safe to switch off. */
+        public boolean drained() {
+            return draining && drainKnown && agents == 0;
+        }
+    }
 
     /**
      * Sums the accounts up.
@@ -275,7 +280,7 @@ public record ClusterStatus(
         return new DrainProgress(
                 wanted.size(),
                 (int) drained.stream()
-                        .filter(host -> host.draining() && host.drainKnown() && host.agents() == 0)
+                        .filter(Host::drained)
                         .count(),
                 drained.stream().mapToLong(Host::agents).sum(),
                 drained.stream().mapToLong(Host::parked).sum());
