@@ -20,7 +20,7 @@ record DiagnosisText(
 
     record Content(String kind, JsonNode value) {
         static @Nullable Content of(@Nullable Payload payload) {
-            return payload == null ? null : new Content(payload.kind(), PayloadJson.of(payload.bytes()));
+            return payload == null ? null : new Content(payload.kind(), PayloadJson.of(payload));
         }
 
         static String text(@Nullable Content content, int bytes) {

@@ -1,5 +1,6 @@
 package dev.hopmail.cli.agent;
 
+import dev.hopmail.api.Payload;
 import dev.hopmail.api.json.CanonicalJson;
 import dev.hopmail.api.json.JsonText;
 import tools.jackson.core.JacksonException;
@@ -33,12 +34,21 @@ final class PayloadJson {
         }
     }
 
+    /** A payload with no kind is raw bytes, though they may spell JSON. */
+    static JsonNode of(Payload payload) {
+        return payload.kind().isEmpty() ? base64(payload.bytes()) : of(payload.bytes());
+    }
+
+    private static JsonNode base64(byte[] raw) {
+        return JsonNodeFactory.instance.objectNode().put("base64", raw);
+    }
+
     /** The value that the bytes hold, or {@code {"base64": …}} if they are not JSON. */
     static JsonNode of(byte[] stored) {
         try {
             return JsonNodeFactory.instance.pojoNode(JsonText.of(stored));
         } catch (IllegalArgumentException notJson) {
-            return JsonNodeFactory.instance.objectNode().put("base64", stored);
+            return base64(stored);
         }
     }
 }

@@ -140,7 +140,7 @@ public final class SendCommand extends AgentCommand {
         try {
             return client.awaitReply(lane, sent.number())
                     .join()
-                    .map(answer -> new Reply(answer.kind(), PayloadJson.of(answer.bytes())))
+                    .map(answer -> new Reply(answer.kind(), PayloadJson.of(answer)))
                     .orElse(null);
         } catch (CompletionException e) {
             output.print(sent, () -> {});

@@ -1,5 +1,6 @@
 package dev.hopmail.cli.agent;
 
+import dev.hopmail.api.Payload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -55,5 +56,11 @@ class PayloadJsonTest {
     void showsBytesThatAreNotJsonAsBase64() {
         assertThat(PayloadJson.of(new byte[] {1, 2, 3}).toString()).isEqualTo("{\"base64\":\"AQID\"}");
         assertThat(PayloadJson.of(new byte[] {0, '7'}).toString()).isEqualTo("{\"base64\":\"ADc=\"}");
+    }
+
+    @Test
+    void showsARawPayloadAsBase64ThoughItSpellsJson() {
+        assertThat(PayloadJson.of(Payload.of(new byte[] {'\n', '7'}))).hasToString("{\"base64\":\"Cjc=\"}");
+        assertThat(PayloadJson.of(Payload.of(7))).hasToString("7");
     }
 }

@@ -211,7 +211,7 @@ public final class ClientNode implements Node, Client {
     @Override
     public CompletableFuture<Void> create(
             String name, String type, @Nullable String host, @Nullable Object firstMessage) {
-        Payload first = firstMessage == null ? null : Payload.of(firstMessage);
+        Payload first = firstMessage == null ? null : ownPayload(firstMessage);
         return done(submit(() -> {
             Limits.checkName("an agent's", name);
             Limits.checkSize(Objects.requireNonNullElse(first, Payload.EMPTY));
@@ -224,6 +224,13 @@ public final class ClientNode implements Node, Client {
             return calls.start(
                     calls.to(new Attempt.HomeOf(name), create).outlasting(Problem.OVERLOADED, Long.MAX_VALUE));
         }));
+    }
+
+    /** A message is encoded later, and again for each repeat, when its caller may have used the array for another. */
+    private static Payload ownPayload(Object message) {
+        return message instanceof Payload(String kind, byte[] bytes)
+                ? new Payload(kind, bytes.clone())
+                : Payload.of(message);
     }
 
     @Override
@@ -240,9 +247,10 @@ public final class ClientNode implements Node, Client {
 
     @Override
     public CompletableFuture<Receipt> post(Lane lane, long number, Payload payload, @Nullable String traceparent) {
+        Payload own = ownPayload(payload);
         return submit(() -> {
                     AgentRequest.Post post = new AgentRequest.Post(
-                            lane.sender(), lane.epoch(), number, Limits.checkSize(payload), traceparent);
+                            lane.sender(), lane.epoch(), number, Limits.checkSize(own), traceparent);
                     return calls.start(
                             calls.toAgent(lane.agent(), post).outlasting(Problem.OUT_OF_ORDER, OVERTAKING_NANOS));
                 })
@@ -408,13 +416,13 @@ public final class ClientNode implements Node, Client {
 
         @Override
         public CompletableFuture<Receipt> send(String agent, Object message) {
-            return enqueue(agent, new LaneWriter.Item(Payload.of(message), null)).receipt;
+            return enqueue(agent, new LaneWriter.Item(ownPayload(message), null)).receipt;
         }
 
         @Override
         public CompletableFuture<Optional<Payload>> ask(String agent, Object message) {
             CompletableFuture<Optional<Payload>> reply = new CompletableFuture<>();
-            enqueue(agent, new LaneWriter.Item(Payload.of(message), reply));
+            enqueue(agent, new LaneWriter.Item(ownPayload(message), reply));
             return reply;
         }
 

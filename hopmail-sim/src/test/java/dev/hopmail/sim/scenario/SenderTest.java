@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
@@ -175,5 +176,25 @@ class SenderTest {
                 .isEqualTo(Problem.INVALID);
         rig.leaderOf(rig.depotOf("host-1")).machine().kill();
         assertThat(rig.await(client.move("a", "host-2")).host()).isEqualTo("host-2");
+    }
+
+    @Test
+    void aBufferThatIsUsedAgainChangesNoMessage() {
+        Lane lane = rig.await(rig.client.openLane("ops/bridge", "a"));
+        byte[] buffer = "\"?\"".getBytes(StandardCharsets.UTF_8);
+        Payload reused = new Payload("String", buffer);
+
+        buffer[1] = '1';
+        var _ = rig.sender.send("a", reused);
+        buffer[1] = '2';
+        var _ = rig.sender.ask("a", reused);
+        buffer[1] = '3';
+        var _ = rig.client.post(lane, 1, reused, null);
+        buffer[1] = '4';
+        var _ = rig.client.create("b", Rig.TYPE, "host-1", reused);
+        buffer[1] = '5';
+
+        assertThat(rig.awaitDiary("a", 3)).containsExactlyInAnyOrder("1", "2", "3");
+        assertThat(rig.awaitDiary("b", 1)).containsExactly("4");
     }
 }
