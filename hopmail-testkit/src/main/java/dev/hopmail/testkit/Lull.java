@@ -1,28 +1,40 @@
 package dev.hopmail.testkit;
 
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.depot.leader.query.Census;
+import dev.hopmail.core.depot.leader.host.Parking;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.sim.cluster.SimCluster;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Tells from the depots' status whether anything is still under way. */
+/** Tells from the depots' leaders whether anything is still under way. */
 final class Lull {
+    private static final int FAILING_ATTEMPTS = 3;
+
     private Lull() {}
 
     static boolean in(SimCluster cluster) {
         List<DepotStatus> depots = depots(cluster).toList();
-        if (depots.size() < cluster.founding().depots().size()) {
+        return depots.size() == cluster.founding().depots().size()
+                && depots.stream().noneMatch(depot -> depot.parcels() > 0 || hasStranded(cluster, depot))
+                && leaders(cluster).flatMap(SimServer.Running::agents).noneMatch(Lull::hasWork);
+    }
+
+    private static boolean hasStranded(SimCluster cluster, DepotStatus depot) {
+        return depot.hosts().stream()
+                .anyMatch(host -> host.agents() > 0 && !cluster.host(host.name()).ready());
+    }
+
+    /** Work that is parked or has raised an alert waits for an operator, and not for time. */
+    private static boolean hasWork(Resident agent) {
+        if (agent.session == null || agent.health.isPaused() || Parking.parked(agent)) {
             return false;
         }
-        return depots.stream().allMatch(depot -> {
-            boolean stranded = depot.hosts().stream()
-                    .anyMatch(host ->
-                            host.agents() > 0 && !cluster.host(host.name()).ready());
-            // Work that is parked or has raised an alert waits for an operator, and not for time.
-            boolean parked = depot.hosts().stream().anyMatch(host -> host.parked() > 0);
-            long work = depot.alerts().isEmpty() && !parked ? depot.mailbox() + depot.outbox() + depot.effects() : 0;
-            return !stranded && depot.parcels() + work == 0;
-        });
+        return Census.hasAlerts(agent)
+                ? agent.effects.headStream().anyMatch(effect -> !effect.unknown() && effect.attempts().made() < FAILING_ATTEMPTS)
+                : agent.mailbox().size() + agent.outbox().size() + agent.effects.size() > 0;
     }
 
     /** Not counting those that are parked. */
@@ -39,8 +51,10 @@ final class Lull {
     }
 
     private static Stream<DepotStatus> depots(SimCluster cluster) {
-        return cluster.founding().depots().stream()
-                .flatMap(depot -> cluster.leader(depot).stream())
-                .flatMap(leader -> Stream.ofNullable(leader.depotStatus()));
+        return leaders(cluster).flatMap(leader -> Stream.ofNullable(leader.depotStatus()));
+    }
+
+    private static Stream<SimServer.Running> leaders(SimCluster cluster) {
+        return cluster.founding().depots().stream().flatMap(depot -> cluster.leader(depot).stream());
     }
 }

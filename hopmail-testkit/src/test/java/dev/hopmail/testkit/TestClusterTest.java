@@ -58,8 +58,15 @@ class TestClusterTest {
         }
     }
 
+    public static final class Guard implements Agent {
+        @Override
+        public void onMessage(Turn turn, Message message) {
+            turn.stay();
+        }
+    }
+
     private static TestCluster withAdder(TestCluster.Builder builder) {
-        TestCluster cluster = builder.agents(Adder.class).start();
+        TestCluster cluster = builder.agents(Adder.class, Guard.class).start();
         cluster.create("a", Adder.class, "host-1");
         return cluster;
     }
@@ -116,6 +123,22 @@ class TestClusterTest {
                     assertThat(cluster.get("a", OUTCOME)).contains(outcome);
                     assertThat(device.actions()).map(Connector.Command::device).containsExactly("feeder-7");
                 });
+    }
+
+    @Test
+    void aNeighbourThatWaitsForAnOperatorCutsNoRetryShort() {
+        FakeDevice device = FakeDevice.storingIds();
+        TestCluster cluster = withAdder(TestCluster.builder().connector("breakers", device));
+        cluster.create("guard", Guard.class, "host-2", "stay");
+        cluster.drain("host-2");
+        cluster.send("guard", "waits");
+        device.loseNextAnswer();
+        Instant before = cluster.now();
+
+        cluster.send("a", new Trip());
+
+        assertThat(cluster.inspect("a").unfinishedEffects()).isZero();
+        assertThat(cluster.now()).isBefore(before.plusSeconds(5));
     }
 
     @Test

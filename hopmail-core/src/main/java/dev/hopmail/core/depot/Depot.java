@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot;
 
+import java.util.stream.Stream;
+import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Holdings;
 import dev.hopmail.core.call.Request;
@@ -217,6 +219,11 @@ public final class Depot implements Service<DepotRecord> {
             leader.tick();
             mapCheck.tick();
         }
+    }
+
+    /** For simulations, which may look at all of them at once. */
+    public Stream<Resident> residents() {
+        return machine.rules.state.agents().stream();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.hopmail.sim.cluster;
 
+import java.util.stream.Stream;
+import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
@@ -41,6 +43,11 @@ public final class SimServer {
         /** Null unless it leads a depot. */
         public @Nullable DepotStatus depotStatus() {
             return service instanceof Depot depot ? depot.statusAtOnce() : null;
+        }
+
+        /** None unless it is of a depot. */
+        public Stream<Resident> agents() {
+            return service instanceof Depot depot ? depot.residents() : Stream.empty();
         }
     }
 
