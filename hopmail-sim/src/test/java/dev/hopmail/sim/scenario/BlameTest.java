@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.client.Failure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
@@ -159,6 +160,24 @@ class BlameTest {
         assertThat(rig.machine("host-1").up()).isFalse();
         assertThat(rig.inspect("bad").problem()).contains("System.exit");
         assertThat(rig.alerts()).containsOnlyOnce("paused bad").doesNotContain("paused good");
+    }
+
+    @Test
+    void aClientsMessageThatCallsExitCanBeSkippedThoughItRanBeforeItWasSaved() {
+        rig.allowBlocking();
+        rig.create("bad", "host-1");
+        rig.on("quit", (_, host) -> host.exit());
+        rig.await(rig.sender.ask("bad", "hello"));
+        rig.runSeconds(1);
+        rig.send("bad", "quit");
+        rig.until(() -> paused("bad"));
+
+        Failure failure = rig.await(rig.client.diagnose("bad")).failure();
+
+        assertThat(failure).isNotNull();
+        rig.await(rig.client.skip("bad", failure.id()));
+        rig.send("bad", "later");
+        assertThat(rig.awaitDiary("bad", 2)).containsExactly("hello", "later");
     }
 
     @Test

@@ -55,6 +55,21 @@ class ListingTest {
         assertThat(list("", 10, "host-3")).containsExactly("new");
     }
 
+    @Test
+    void aParkedAgentIsListedAsSuchThoughItIsPaused() {
+        rig.on("arrival", (turn, _) -> turn.stay());
+        List.of("a", "b").forEach(name -> rig.create(name, "host-1"));
+        rig.create("c", "host-2");
+        rig.runSeconds(1);
+        List.of("a", "c").forEach(name -> rig.await(rig.client.pause(name)));
+        rig.cluster.administrator().drain(List.of("host-1"), true);
+        rig.runSeconds(5);
+
+        assertThat(rig.await(rig.client.agents(new ServerRequest.ListAgents("", 10, "", "", "", AgentInfo.Phase.PARKED))))
+                .map(AgentInfo::name)
+                .containsExactly("a", "b");
+    }
+
     /** Adds a district with the agent b, which the map that servers give out lacks. Returns its depot. */
     private int addDistrictBehindOldMaps() {
         rig.create("a", "host-1");

@@ -138,12 +138,19 @@ public final class Census {
         public void offer(Resident agent) {
             if (query.covers(agent.name)
                     && (page.size() < limit || agent.name.compareTo(page.lastKey()) < 0)
-                    && query.matches(agent.type, agent.host, phase(agent))) {
+                    && query.matches(agent.type, agent.host, listedAs(agent))) {
                 page.put(agent.name, agent);
                 if (page.size() > limit) {
                     page.pollLastEntry();
                 }
             }
+        }
+
+        /** One that is paused or retiring too shows that, but holds up its host's removal like any that is parked. */
+        private AgentInfo.Phase listedAs(Resident agent) {
+            return query.phase() == AgentInfo.Phase.PARKED && agent.session != null && Parking.parked(agent)
+                    ? AgentInfo.Phase.PARKED
+                    : phase(agent);
         }
 
         public ServerAnswer.Agents answer(int depot) {
