@@ -1,11 +1,11 @@
 package dev.hopmail.testkit;
 
-import dev.hopmail.sim.cluster.SimServer;
-import dev.hopmail.core.depot.state.Resident;
-import dev.hopmail.core.depot.leader.query.Census;
-import dev.hopmail.core.depot.leader.host.Parking;
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.depot.leader.host.Parking;
+import dev.hopmail.core.depot.leader.query.Census;
+import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.SimServer;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -24,7 +24,8 @@ final class Lull {
 
     private static boolean hasStranded(SimCluster cluster, DepotStatus depot) {
         return depot.hosts().stream()
-                .anyMatch(host -> host.agents() > 0 && !cluster.host(host.name()).ready());
+                .anyMatch(
+                        host -> host.agents() > 0 && !cluster.host(host.name()).ready());
     }
 
     /** Work that is parked or has raised an alert waits for an operator, and not for time. */
@@ -33,7 +34,10 @@ final class Lull {
             return false;
         }
         return Census.hasAlerts(agent)
-                ? agent.effects.headStream().anyMatch(effect -> !effect.unknown() && effect.attempts().made() < FAILING_ATTEMPTS)
+                ? agent.effects
+                        .headStream()
+                        .anyMatch(
+                                effect -> !effect.unknown() && effect.attempts().made() < FAILING_ATTEMPTS)
                 : agent.mailbox().size() + agent.outbox().size() + agent.effects.size() > 0;
     }
 

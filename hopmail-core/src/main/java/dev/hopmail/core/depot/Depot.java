@@ -1,7 +1,5 @@
 package dev.hopmail.core.depot;
 
-import java.util.stream.Stream;
-import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Holdings;
 import dev.hopmail.core.call.Request;
@@ -16,6 +14,7 @@ import dev.hopmail.core.depot.state.DepotItem;
 import dev.hopmail.core.depot.state.DepotMachine;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.GroupContext;
@@ -37,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One member's depot: the replicated state, its links to the district's hosts and, while it leads, the leader's work. */

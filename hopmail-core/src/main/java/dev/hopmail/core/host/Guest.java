@@ -97,6 +97,10 @@ final class Guest {
         unfinishedEffects = copy.unfinishedEffects();
         retiring = copy.retiring();
         caution = copy.caution();
+        if (copy.timerFirst()) {
+            timer = TimerState.ADMITTED;
+            timerPassedOver = true;
+        }
         findNextTimer();
     }
 

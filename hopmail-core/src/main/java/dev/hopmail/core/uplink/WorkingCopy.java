@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param effects how many it has ever recorded
  * @param goal where its effects on local connectors are bound, unless they name a host
  * @param hopAsked it has asked to hop to that host, and has not arrived
+ * @param timerFirst its next timer was put off, and goes ahead of its mail
  */
 public record WorkingCopy(
         String name,
@@ -25,7 +26,8 @@ public record WorkingCopy(
         boolean retiring,
         Caution caution,
         String goal,
-        boolean hopAsked) {
+        boolean hopAsked,
+        boolean timerFirst) {
     /** How an encoded copy begins. */
     public record Head(String name, String type, long incarnation, long turns, int values) {}
 

@@ -39,7 +39,8 @@ class LodgingTest {
             values.put("meter-" + i, Slice.of(new byte[1]));
         }
         Memory.Parts memory = new Memory.Parts(values, List.of());
-        WorkingCopy copy = new WorkingCopy("a", "A", 1, 0, memory, null, 0, 0, false, Caution.NONE, "host", false);
+        WorkingCopy copy =
+                new WorkingCopy("a", "A", 1, 0, memory, null, 0, 0, false, Caution.NONE, "host", false, false);
         Pieces pieces = new Pieces(WorkingCopy.class, copy, 0, 128 << 10);
         for (int i = 0; i < pieces.count(); i++) {
             lodging.take(new DepotFrame.Load(attachment, pieces.bytes(), pieces.slice(i)));

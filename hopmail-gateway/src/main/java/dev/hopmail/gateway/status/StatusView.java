@@ -56,7 +56,15 @@ record StatusView(
         UNKNOWN
     }
 
-    record Host(String name, String region, int depot, HostState state, boolean draining, boolean drainKnown, int agents, int parked) {}
+    record Host(
+            String name,
+            String region,
+            int depot,
+            HostState state,
+            boolean draining,
+            boolean drainKnown,
+            int agents,
+            int parked) {}
 
     static StatusView of(Sample sample, Instant time, @Nullable Rates rates) {
         ClusterStatus status = sample.summary();

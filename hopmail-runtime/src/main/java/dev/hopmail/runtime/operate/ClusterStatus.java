@@ -279,9 +279,7 @@ public record ClusterStatus(
                 hosts.stream().filter(host -> wanted.contains(host.name())).toList();
         return new DrainProgress(
                 wanted.size(),
-                (int) drained.stream()
-                        .filter(Host::drained)
-                        .count(),
+                (int) drained.stream().filter(Host::drained).count(),
                 drained.stream().mapToLong(Host::agents).sum(),
                 drained.stream().mapToLong(Host::parked).sum());
     }

@@ -1,11 +1,10 @@
 package dev.hopmail.sim.cluster;
 
-import java.util.stream.Stream;
-import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.depot.Depot;
+import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.LineQuality;
 import dev.hopmail.core.group.Member;
@@ -32,6 +31,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A server: the production supervisor, and the members that it starts. */

@@ -1,10 +1,10 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.client.Failure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.Failure;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimHost;

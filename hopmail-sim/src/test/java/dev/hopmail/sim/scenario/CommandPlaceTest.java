@@ -9,6 +9,7 @@ import static dev.hopmail.sim.scenario.Substations.UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.api.Connector;
 import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Effect;
@@ -17,6 +18,7 @@ import dev.hopmail.api.Turn;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,6 +135,74 @@ class CommandPlaceTest {
 
         assertThat(grid.operated)
                 .containsExactly("breaker@host-2", "breaker@host-3", "breaker@host-5", "breaker@host-1");
+    }
+
+    /** A timer's turn is put off behind a hop to host-5, and then mail comes while the agent stands still. */
+    private void putOffTimer(Consumer<Turn> onTimer) {
+        grid.on("timer", onTimer);
+        leaveSlowly(turn -> {
+            turn.effect(command("fan").at("host-5"));
+            turn.setTimer("work", Duration.ofMillis(300));
+        });
+        grid.runSeconds(1);
+    }
+
+    @Test
+    void aTimerThatWasPutOffLetsNoLaterTurnCancelItsOwnCommand() {
+        putOffTimer(turn -> turn.effect(command("horn")));
+        grid.run(turn -> turn.hop("host-3"));
+        grid.run(turn -> {
+            turn.effect(command("breaker"));
+            turn.hop("host-1");
+        });
+        grid.runSeconds(12);
+
+        assertThat(grid.operated)
+                .containsExactlyInAnyOrder("lamp@host-1", "fan@host-5", "horn@host-5", "breaker@host-3");
+    }
+
+    @Test
+    void aTimerThatWasPutOffCancelsNoLaterErrand() {
+        putOffTimer(turn -> turn.hop("host-1"));
+        grid.run(turn -> {
+            turn.hop("host-3");
+            turn.effect(command("breaker").at("host-3"));
+        });
+        grid.runSeconds(12);
+
+        assertThat(grid.operated).containsExactly("lamp@host-1", "fan@host-5", "breaker@host-3");
+    }
+
+    @Test
+    void aTimerThatWasPutOffIsNotStarvedByErrands() {
+        putOffTimer(turn -> turn.effect(command("horn")));
+        for (String host : List.of("host-2", "host-3", "host-1")) {
+            grid.run(turn -> {
+                turn.hop(host);
+                turn.effect(command("breaker").at(host));
+            });
+        }
+        grid.runSeconds(15);
+
+        assertThat(grid.operated).hasSize(6).contains("horn@host-5");
+    }
+
+    @Test
+    void aHopWaitsForASharedGatewaysAnswer() {
+        grid.shared = true;
+        grid.nextAttempt = _ -> {
+            var refusal = new CompletableFuture<Connector.Result>();
+            grid.world.after(World.SECOND, () -> refusal.complete(new Connector.Result(false, "locked")));
+            grid.nextAttempt = _ -> refusal;
+            return refusal;
+        };
+        grid.run(turn -> turn.effect(Effect.of(GATEWAY, "breaker", "close")));
+        grid.awaitAttempt();
+        grid.run(turn -> turn.hop("host-5"));
+        grid.runSeconds(5);
+
+        assertThat(grid.statuses()).containsExactly(REFUSED);
+        assertThat(grid.host()).isEqualTo("host-5");
     }
 
     @Test

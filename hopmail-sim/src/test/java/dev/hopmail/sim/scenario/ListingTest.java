@@ -65,7 +65,8 @@ class ListingTest {
         rig.cluster.administrator().drain(List.of("host-1"), true);
         rig.runSeconds(5);
 
-        assertThat(rig.await(rig.client.agents(new ServerRequest.ListAgents("", 10, "", "", "", AgentInfo.Phase.PARKED))))
+        assertThat(rig.await(
+                        rig.client.agents(new ServerRequest.ListAgents("", 10, "", "", "", AgentInfo.Phase.PARKED))))
                 .map(AgentInfo::name)
                 .containsExactly("a", "b");
     }

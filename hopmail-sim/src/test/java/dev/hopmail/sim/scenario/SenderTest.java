@@ -1,6 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
@@ -16,6 +15,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.sim.world.World;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

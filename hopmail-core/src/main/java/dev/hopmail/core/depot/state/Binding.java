@@ -119,8 +119,11 @@ public final class Binding {
     /** Whether the effect is bound to the agent's present host, or a move could make its outcome unknown. */
     public static boolean needsThisHost(Resident agent, Effects.Pending effect) {
         String host = hostOf(agent, effect);
-        boolean fragile =
-                effect.act().atMostOnce() || (effect.released() && effect.act().deadlineMicros() != 0);
+        // An attempt without holders is of format 3, in which a retry's refusal could settle one that was cut short.
+        boolean underWay = effect.released()
+                && (effect.act().deadlineMicros() != 0
+                        || effect.attempts().holders().latest() != null);
+        boolean fragile = effect.act().atMostOnce() || underWay;
         return !effect.unknown() && (host.isEmpty() ? fragile : host.equals(agent.host));
     }
 

@@ -7,7 +7,7 @@ import dev.hopmail.core.uplink.Input;
  * The input whose turn was last made to wait for a hop or a move.
  *
  * @param dueMicros tells a timer from a later one of its name, and is otherwise 0
- * @param owed that hop has ended, so it is not made to wait again
+ * @param owed that hop has ended, so it goes first
  */
 public record PutOff(Input input, long dueMicros, boolean owed) {
     static PutOff of(Resident agent, Input input) {

@@ -19,11 +19,12 @@ final class PutOffRules {
         }
         Input input = turn.input();
         List<Action> actions = turn.frame().actions().list();
-        // An agent that asks for its next hop as it arrives always has one waiting, and must still get its work done.
         PutOff owed = agent.putOff != null && agent.putOff.stillOwed(agent) ? agent.putOff : null;
-        boolean waits = owed == null
-                ? dropsErrand(agent, actions) || commandsDestination(agent, actions) || prolongsWait(agent, actions)
-                : dropsErrand(agent, actions) && !owed.input().equals(input);
+        boolean own = owed != null && owed.input().equals(input);
+        // An agent that asks for its next hop as it arrives always has one waiting, and must still get its work done.
+        boolean restless = owed != null && Binding.ownHopWaits(agent) && askedOnArrival(agent);
+        boolean waits = (dropsErrand(agent, actions) && !(own && restless))
+                || (!own && !restless && (commandsDestination(agent, actions) || prolongsWait(agent, actions)));
         if (waits) {
             agent.putOff = PutOff.of(agent, input);
             rules.events.turnFenced();
@@ -31,6 +32,15 @@ final class PutOffRules {
             rules.events.putOff(agent);
         }
         return waits;
+    }
+
+    private static boolean askedOnArrival(Resident agent) {
+        return agent.hopRequest != null && agent.hopRequest.askedBy() == Input.Kind.ARRIVAL;
+    }
+
+    /** A copy runs its mail before its timers, and that mail could put the timer off again. */
+    static boolean owesTimer(Resident agent) {
+        return agent.putOff != null && agent.putOff.input().kind() == Input.Kind.TIMER && agent.putOff.stillOwed(agent);
     }
 
     private static boolean commandsDestination(Resident agent, List<Action> actions) {

@@ -272,7 +272,8 @@ public final class Resident extends AgentHeader {
                 mailbox().closed(),
                 health.caution(),
                 Binding.goal(this),
-                hopRequest != null);
+                hopRequest != null,
+                PutOffRules.owesTimer(this));
     }
 
     /** Whether it stands still until its hop or move ends. */
