@@ -33,7 +33,8 @@ public final class Network implements AutoCloseable {
     private final String cluster;
     private final ProcessHooks hooks;
     private final LinkHook hook;
-    private final RevokedServers revokedServers;
+    // A server has none. Its map says whom it refuses, and goes back with its data in a restore.
+    private final @Nullable RevokedServers revokedServers;
     private final SslContext dialling;
     private final Set<NodeLoop> loops = ConcurrentHashMap.newKeySet();
     private final Map<Integer, NodeLoop> routes = new ConcurrentHashMap<>();
@@ -55,7 +56,7 @@ public final class Network implements AutoCloseable {
         this.hooks = hooks;
         this.hook = hooks.linkHook();
         this.exchange = new Exchange(credentials.identity().name());
-        this.revokedServers = new RevokedServers(credentials.folder());
+        this.revokedServers = credentials.identity().role() == Identity.Role.SERVER ? null : new RevokedServers(credentials.folder());
         // A link checks the server's name in the cluster instead of its address, which may change.
         this.dialling = tls(SslContextBuilder.forClient()
                 .keyManager(credentials.keyManager())
@@ -118,14 +119,14 @@ public final class Network implements AutoCloseable {
 
     /** For a host or a client: refuses the servers that this map revokes, also after a restart, and ends their links. */
     public void distrust(long mapVersion, List<String> servers) {
-        if (revokedServers.update(mapVersion, servers)) {
+        if (revokedServers != null && revokedServers.update(mapVersion, servers)) {
             loops.forEach(NodeLoop::dropRevoked);
         }
     }
 
     public boolean isRevoked(Identity identity) {
         return revoked.contains(identity)
-                || (identity.role() == Identity.Role.SERVER && revokedServers.contains(identity.name()));
+                || (identity.role() == Identity.Role.SERVER && revokedServers != null && revokedServers.contains(identity.name()));
     }
 
     /** Sets who hears, on a node's thread, the address and the cause whenever a link cannot be made. */

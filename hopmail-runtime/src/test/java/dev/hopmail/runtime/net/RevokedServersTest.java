@@ -1,5 +1,7 @@
 package dev.hopmail.runtime.net;
 
+import dev.hopmail.core.node.Identity.Role;
+import dev.hopmail.core.node.Identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.runtime.tls.Credentials;
@@ -30,6 +32,26 @@ class RevokedServersTest {
         assertThat(open().contains("server-0")).isFalse();
         open().update(9, List.of("server-1"));
         assertThat(open().contains("server-1")).as("any map can revoke").isTrue();
+    }
+
+    /** Its own data has the revocations, and a restore takes them back with it. */
+    @Test
+    void aServerKeepsNoneBesideItsCredentials() throws IOException {
+        Networks networks = new Networks(folder);
+        try {
+            Credentials credentials = networks.open(Role.SERVER, "server-1").credentials();
+            Path file = credentials.folder().resolve(Credentials.REVOKED_FILE);
+            Files.writeString(file, "server-0");
+            try (Network restarted = new Network(credentials)) {
+                restarted.distrust(7, List.of("server-2"));
+
+                assertThat(List.of("server-0", "server-2"))
+                        .noneMatch(name -> restarted.isRevoked(new Identity(Role.SERVER, name)));
+                assertThat(file).hasContent("server-0");
+            }
+        } finally {
+            networks.close();
+        }
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.core.parcel.ParcelFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -189,6 +190,23 @@ class RestoreTest {
         assertThat(rig.await(rig.client.post(copied, 1, Payload.of("late"), null))
                         .acknowledged())
                 .isFalse();
+    }
+
+    @Test
+    void norIsOneToAnAgentThatWasInAParcel() {
+        var copied = rig.await(rig.client.openLane("ops/copied", "a"));
+        Runnable release = rig.drop(frame -> frame instanceof ParcelFrame.Piece);
+        rig.on("hop", (turn, _) -> turn.hop("host-3"));
+        rig.send("a", "hop");
+        rig.runSeconds(1);
+        Backup backup = new Backup(rig.cluster);
+        release.run();
+        backup.restore();
+
+        assertThat(rig.await(rig.newClient().post(copied, 1, Payload.of("late"), null))
+                        .acknowledged())
+                .isFalse();
+        assertServesNewMail("copied", "hop");
     }
 
     @Test

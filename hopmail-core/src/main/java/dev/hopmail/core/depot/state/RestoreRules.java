@@ -26,11 +26,15 @@ final class RestoreRules {
         for (Resident agent : List.copyOf(state.agents())) {
             state.edit(agent);
             rules.detach(agent);
-            // A sender must hear that mail for which it has receipts may be gone.
-            agent.epochs = nextEpoch(agent);
-            agent.outside.values().forEach(lane -> lane.reopen(agent.epochs, 0));
+            fenceLanes(agent);
             doubtEffects(agent, Long.MAX_VALUE);
         }
+    }
+
+    /** A sender must hear that mail for which it has receipts may be gone. */
+    private void fenceLanes(Resident agent) {
+        agent.epochs = nextEpoch(agent);
+        agent.outside.values().forEach(lane -> lane.reopen(agent.epochs, 0));
     }
 
     /** Above those of the lost future, which may also have had an agent of the same name. */
@@ -41,9 +45,14 @@ final class RestoreRules {
 
     /** It may have been in a parcel when the copy was made. */
     void landed(Resident agent) {
-        if (rules.state.restore != null) {
-            doubtEffects(agent, rules.state.restore.stamp());
+        DepotItem.Restore restore = rules.state.restore;
+        if (restore == null) {
+            return;
         }
+        if (agent.epochs < restore.stamp()) {
+            fenceLanes(agent);
+        }
+        doubtEffects(agent, restore.stamp());
     }
 
     private void doubtEffects(Resident agent, long recordedBefore) {
