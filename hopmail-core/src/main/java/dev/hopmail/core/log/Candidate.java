@@ -1,5 +1,7 @@
 package dev.hopmail.core.log;
 
+import java.util.Objects;
+import java.util.List;
 import dev.hopmail.core.log.LogFrame.Poll;
 import dev.hopmail.core.log.LogFrame.PollAnswer;
 import dev.hopmail.core.log.LogFrame.Vote;
@@ -35,6 +37,7 @@ final class Candidate implements Role {
     private boolean voteSyncing;
     private boolean gaveWay;
     private boolean outranksPoller;
+    private boolean termFromClock;
 
     private Candidate(Replica replica, long waitMillis) {
         this.replica = replica;
@@ -188,11 +191,17 @@ final class Candidate implements Role {
     }
 
     void stand() {
+        stand(false);
+    }
+
+    private void stand(boolean fromClock) {
         LocalLog log = replica.log;
+        termFromClock = fromClock;
         phase = Phase.STANDING;
         votes.clear();
         // Hosts and other groups may have heard of terms that a restore has taken back.
-        long term = Math.max(replica.term() + 1, log.roll().restoreStamp());
+        long least = Math.max(log.roll().restoreStamp(), fromClock ? replica.env.micros() : 0);
+        long term = Math.max(replica.term() + 1, least);
         Vote own = new Vote(term, replica.boot, replica.boot, replica.verified, true, replica.origin());
         castVote(new Ballot(term, replica.boot), () -> {
             if (current()) {
@@ -223,9 +232,20 @@ final class Candidate implements Role {
     }
 
     private void leadIfElected() {
-        if (!voteSyncing && Quorum.reached(replica.log.roll().voters(), this::voted)) {
-            Leader leader = new Leader(replica, votes);
-            replica.become(leader);
+        List<String> voters = replica.log.roll().voters();
+        if (voteSyncing || !Quorum.reached(voters, this::voted)) {
+            return;
+        }
+        List<DiskOrigin> disks = voters.stream()
+                .filter(votes::containsKey)
+                .map(voter -> Objects.requireNonNull(votes.get(voter)).disk())
+                .toList();
+        boolean restored = DiskOrigin.suggestRestore(disks, voters.size());
+        if (restored && !termFromClock) {
+            // The lost future may have used this term, and its entries would pass for those of the hold.
+            stand(true);
+        } else {
+            replica.become(new Leader(replica, votes, restored));
         }
     }
 

@@ -34,7 +34,7 @@ final class Leader implements Role {
     /** In microseconds, or 0. A hold lasts as long as the term, so that the group serves again only in a later one. */
     final long heldSince;
 
-    /** Where the copy's log ended. The rolls of a hold may take indexes and terms that the lost future used. */
+    /** Where the copy's log ended, before the rolls of the hold. */
     final LogPosition heldAfter;
 
     private long restoreStamp;
@@ -46,7 +46,7 @@ final class Leader implements Role {
     private long advancedAt;
     private @Nullable String successor;
 
-    Leader(Replica replica, Map<String, Vote> votes) {
+    Leader(Replica replica, Map<String, Vote> votes, boolean restored) {
         this.replica = replica;
         this.log = replica.log;
         this.electedAt = replica.now();
@@ -54,11 +54,7 @@ final class Leader implements Role {
         this.mustHaveSynced = new Trailing(replica.tuning.silenceMillis(), firstIndex);
         this.mustHaveApplied = new Trailing(2L * replica.tuning.heartbeatMillis(), firstIndex);
         MembershipEntry roll = log.roll();
-        List<DiskOrigin> disks = roll.voters().stream()
-                .filter(votes::containsKey)
-                .map(voter -> Objects.requireNonNull(votes.get(voter)).disk())
-                .toList();
-        this.heldSince = DiskOrigin.suggestRestore(disks, roll.voters().size())
+        this.heldSince = restored
                 ? Math.max(1, replica.env.micros())
                 : roll.heldSince();
         this.heldAfter = roll.heldSince() > 0 ? roll.heldAfter() : log.end();

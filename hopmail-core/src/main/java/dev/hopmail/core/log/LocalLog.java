@@ -145,6 +145,11 @@ final class LocalLog {
         return index < base || (index <= last && termAt(index) == term);
     }
 
+    /** Whether no log with that entry can have all that this one knows to be committed. */
+    boolean contradicts(long index, long term) {
+        return index < base ? term > termAt(base) : index <= commit && term != termAt(index);
+    }
+
     /** Also true if its place has gone into a snapshot. */
     boolean holds(Landmark landmark) {
         long index = landmark.position().index();

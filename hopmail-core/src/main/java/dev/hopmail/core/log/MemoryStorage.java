@@ -140,6 +140,21 @@ public final class MemoryStorage implements Storage {
             entries.tailMap(random.nextLong(entries.firstKey(), entries.lastKey() + 1))
                     .clear();
         }
+        reopen(running);
+    }
+
+    @Override
+    public void discard(String cause) {
+        Env running = env;
+        crash();
+        damage = cause;
+        snapshot = Snapshot.NONE;
+        chunks = List.of();
+        entries.clear();
+        reopen(running);
+    }
+
+    private void reopen(@Nullable Env running) {
         if (running != null) {
             Consumer<Recovered> member = onDamage;
             int boot = boots;

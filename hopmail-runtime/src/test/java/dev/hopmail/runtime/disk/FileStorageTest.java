@@ -522,6 +522,23 @@ class FileStorageTest {
     }
 
     @Test
+    void aShorterLogTakesThePlaceOfADiscardedOneForGood() throws IOException {
+        try (FileStorage files = open()) {
+            TestLog log = new TestLog(files, 1).nextTerm().append(20).sync();
+            log.snapshot();
+            log.append(5).sync().storage.discard("taken back");
+            log.thread.runUntil(() -> log.last == 0);
+            log.nextTerm().append(3).sync().snapshot();
+            log.append(2).sync();
+        }
+        try (FileStorage files = open()) {
+            TestLog log = new TestLog(files, 1).verify();
+            assertThat(log.recovered.snapshot().index()).isEqualTo(3);
+            assertThat(log.last).isEqualTo(5);
+        }
+    }
+
+    @Test
     void aCopyIsMarkedUntilItsGroupVouchesForItAndTheFolderItselfNeverIs(@TempDir Path saved) throws IOException {
         try (FileStorage files = open()) {
             List.of(1, 2)
