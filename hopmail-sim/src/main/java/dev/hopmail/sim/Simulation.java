@@ -1,6 +1,7 @@
 package dev.hopmail.sim;
 
 import dev.hopmail.sim.check.Ledger;
+import dev.hopmail.sim.check.NoFalseAlarm;
 import dev.hopmail.sim.check.Progress;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
@@ -55,6 +56,7 @@ public final class Simulation {
         devices.serve(cluster);
         cluster.observe(ledger);
         cluster.observe(ledger.effectsOnce());
+        cluster.network().tap(new NoFalseAlarm());
         Nemesis nemesis = new Nemesis(cluster, plan.faults());
         Load load = new Load(stage, cluster);
 

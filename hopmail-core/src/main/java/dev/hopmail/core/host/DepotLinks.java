@@ -5,6 +5,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
+import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
@@ -48,6 +49,7 @@ final class DepotLinks {
     private Consumer<District> onDistrict = _ -> {};
     private @Nullable District district;
     private @Nullable Link seed;
+    private Landmark landmark = Landmark.NONE;
     private long boot;
     private int seedBeats;
     private int lonelyBeats;
@@ -102,6 +104,11 @@ final class DepotLinks {
             adopt(update.district());
         } else if (frame instanceof DepotFrame.Time time) {
             clock.heard(link.peer().name(), time);
+        } else if (frame instanceof DepotFrame.Remember(Landmark later)
+                && later.position().after(landmark.position())) {
+            landmark = later;
+        } else if (frame instanceof DepotFrame.Welcome) {
+            link.send(new HostFrame.Seen(landmark));
         }
     }
 

@@ -279,7 +279,7 @@ public final class Host implements Node {
                 performer.perform(order);
             }
             case DepotFrame.AskAttempts question -> performer.answer(question);
-            case DepotFrame.Welcome _, DepotFrame.Redistricted _, DepotFrame.Time _ -> {}
+            case DepotFrame.Welcome _, DepotFrame.Redistricted _, DepotFrame.Time _, DepotFrame.Remember _ -> {}
         }
     }
 

@@ -1,14 +1,14 @@
 package dev.hopmail.core.log;
 
-import java.util.Objects;
-import java.util.List;
 import dev.hopmail.core.log.LogFrame.Poll;
 import dev.hopmail.core.log.LogFrame.PollAnswer;
 import dev.hopmail.core.log.LogFrame.Vote;
 import dev.hopmail.core.log.LogFrame.VoteRequest;
 import dev.hopmail.core.log.Quorum.Word;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

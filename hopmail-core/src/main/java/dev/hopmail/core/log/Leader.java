@@ -54,9 +54,7 @@ final class Leader implements Role {
         this.mustHaveSynced = new Trailing(replica.tuning.silenceMillis(), firstIndex);
         this.mustHaveApplied = new Trailing(2L * replica.tuning.heartbeatMillis(), firstIndex);
         MembershipEntry roll = log.roll();
-        this.heldSince = restored
-                ? Math.max(1, replica.env.micros())
-                : roll.heldSince();
+        this.heldSince = restored ? Math.max(1, replica.env.micros()) : roll.heldSince();
         this.heldAfter = roll.heldSince() > 0 ? roll.heldAfter() : log.end();
         this.restoreStamp = roll.restoreStamp();
         admit(roll.voters(), roll.learners());

@@ -56,7 +56,8 @@ public final class Network implements AutoCloseable {
         this.hooks = hooks;
         this.hook = hooks.linkHook();
         this.exchange = new Exchange(credentials.identity().name());
-        this.revokedServers = credentials.identity().role() == Identity.Role.SERVER ? null : new RevokedServers(credentials.folder());
+        this.revokedServers =
+                credentials.identity().role() == Identity.Role.SERVER ? null : new RevokedServers(credentials.folder());
         // A link checks the server's name in the cluster instead of its address, which may change.
         this.dialling = tls(SslContextBuilder.forClient()
                 .keyManager(credentials.keyManager())
@@ -126,7 +127,9 @@ public final class Network implements AutoCloseable {
 
     public boolean isRevoked(Identity identity) {
         return revoked.contains(identity)
-                || (identity.role() == Identity.Role.SERVER && revokedServers != null && revokedServers.contains(identity.name()));
+                || (identity.role() == Identity.Role.SERVER
+                        && revokedServers != null
+                        && revokedServers.contains(identity.name()));
     }
 
     /** Sets who hears, on a node's thread, the address and the cause whenever a link cannot be made. */

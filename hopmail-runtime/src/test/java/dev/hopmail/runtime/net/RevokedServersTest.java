@@ -1,9 +1,9 @@
 package dev.hopmail.runtime.net;
 
-import dev.hopmail.core.node.Identity.Role;
-import dev.hopmail.core.node.Identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Identity.Role;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.core.parcel.ParcelFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.MemoryStorage;
+import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.restore.Restoration.Claim;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;

@@ -29,6 +29,7 @@ import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.leader.host.Releases;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.leader.host.WindDown;
+import dev.hopmail.core.depot.leader.host.Witnesses;
 import dev.hopmail.core.depot.leader.mail.Mailroom;
 import dev.hopmail.core.depot.leader.mail.OutboxSender;
 import dev.hopmail.core.depot.leader.mail.Recalls;
@@ -104,6 +105,7 @@ public final class DepotLeader implements DepotEvents {
     private final LargeRoom largeRoom;
     private final StateCopies copies;
     private final HostSessions hosts;
+    private final Witnesses witnesses;
     private final WindDown windDown;
     private final Shipper shipper;
     private final Reports reports;
@@ -148,6 +150,7 @@ public final class DepotLeader implements DepotEvents {
         intake = new Intake(state, lookahead, pool, this::takeTurn, this::takeEnvelope);
         mailroom = new Mailroom(context, router, earlyDelivery, memory);
         hosts = new HostSessions(context, state, earlyDelivery, outboxes::loaded);
+        witnesses = new Witnesses(context);
         windDown = new WindDown(context, hosts, admission);
         shipper = new Shipper(context, state.outbound, id -> context.proposeLazily(new DepotRecord.Landed(id)));
         reports = new Reports(context, state);
@@ -339,7 +342,11 @@ public final class DepotLeader implements DepotEvents {
         HostSession session = hosts.welcome(uplink);
         switch (screened) {
             case null -> {}
-            case HostFrame.Beat _ -> uplink.link.send(admission.pulse(session), Frame.PATIENCE_NANOS);
+            case HostFrame.Beat _ -> {
+                witnesses.update(uplink);
+                uplink.link.send(admission.pulse(session), Frame.PATIENCE_NANOS);
+            }
+            case HostFrame.Seen seen -> witnesses.judge(uplink, seen.landmark());
             case HostFrame.Ping(long nanos) -> admission.pulseOnceApplied(session, nanos);
             case HostFrame.Offer offer -> {
                 if (offer.term() == context.term()) {
@@ -512,6 +519,7 @@ public final class DepotLeader implements DepotEvents {
         admission.addAlerts(heldBack);
         rescue.addAlerts(heldBack);
         uplinks.addAlerts(heldBack);
+        witnesses.addAlerts(heldBack);
         outboxes.addAlerts(heldBack);
         return Census.status(context, state, hosts, distributions, rescue.returnsDue(), ofAgents, heldBack);
     }
