@@ -7,6 +7,7 @@ import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.store.Arena;
 import dev.hopmail.core.store.Name;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -138,6 +139,13 @@ public final class Mailbox {
 
     public @Nullable StoredEntry nextUnsentFrom(Name sender) {
         return firstFrom(sender, entry -> !entry.isSent());
+    }
+
+    public @Nullable StoredEntry nextUnsentNotFrom(Set<String> senders) {
+        return entries()
+                .filter(entry -> !entry.isSent() && !senders.contains(entry.peer()))
+                .findFirst()
+                .orElse(null);
     }
 
     private @Nullable StoredEntry firstFrom(Name sender, Predicate<StoredEntry> wanted) {

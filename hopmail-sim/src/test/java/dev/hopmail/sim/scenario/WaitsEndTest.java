@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Work that waits goes on by itself once its cause has gone, and never waits for what only it could free. */
 class WaitsEndTest {
@@ -276,5 +278,34 @@ class WaitsEndTest {
 
         assertThat(rig.diary("forwarder")).hasSize(1);
         assertThat(rig.alerts()).contains("memory-held forwarder");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"host-2", "host-3"})
+    void resultsPassTheOrdersThatWaitForTheirMemory(String workersHost) {
+        limitMemory(64 << 20);
+        rig.create("dispatcher", "host-1");
+        Rig.numbered("worker-", 4).forEach(worker -> rig.create(worker, workersHost));
+        rig.on("order", (turn, _) -> turn.send("worker-" + turn.get(Rig.COUNT, 0) % 4, padded("job", 500_000)));
+        rig.on("job", (turn, _) -> turn.send("dispatcher", padded("result", 500_000)));
+        sendWhilePaused("dispatcher", "order", 300);
+
+        assertThat(rig.awaitDiary("dispatcher", 600)).hasSize(600);
+        assertThat(rig.alerts()).isEmpty();
+    }
+
+    @Test
+    void mailFromASenderWhoseMessageWaitsForMemoryDoesNotPassIt() {
+        limitMemory(16 << 20);
+        rig.create("keeper", "host-1");
+        rig.on("huge", (turn, _) -> turn.set(StateKey.bytes("ballast"), new byte[20 << 20]));
+        List.of("first", "huge", "behind").forEach(text -> rig.send("keeper", text));
+        rig.await(rig.client.sender("ops/other").send("keeper", "other"));
+
+        assertThat(rig.awaitDiary("keeper", 2)).containsExactly("first", "other");
+        assertThat(rig.alerts()).containsExactly("memory-held keeper");
+
+        limitMemory(64 << 20);
+        assertThat(rig.awaitDiary("keeper", 4)).containsExactly("first", "other", "huge", "behind");
     }
 }

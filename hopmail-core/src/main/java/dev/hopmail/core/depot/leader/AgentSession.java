@@ -10,6 +10,7 @@ import dev.hopmail.core.depot.leader.host.Stall;
 import dev.hopmail.core.depot.leader.query.Inquiries;
 import dev.hopmail.core.depot.state.Resident;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,10 @@ public final class AgentSession implements Resident.LeaderData {
 
     /** Its turn that waits for memory. */
     public HeldTurns.@Nullable Hold hold;
+    /** Such turns by their messages' senders, if only those senders' mail waits. */
+    public Map<String, HeldTurns.Hold> passedOver = Map.of();
+    /** The last attachment on which a turn was held, which fences the turns behind that. */
+    public long heldAttachment;
 
     /** The shortage of memory in which it last grew, and its size when that began. */
     public int shortage;
@@ -68,6 +73,10 @@ public final class AgentSession implements Resident.LeaderData {
     public long footprintBeforeShortage;
     /** Its last turn that was let in for the sake of its mailbox. */
     public HeldTurns.@Nullable Loan loan;
+    /** Its turns, and the time, when mail was last called for it. */
+    public long calledAtTurn;
+
+    public long calledAtNanos;
     /** A departure or a hop's failure has been proposed and not applied. */
     public boolean leaving;
     /** Whether its home has acknowledged an incarnation of this stay. */

@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.leader;
 
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.depot.leader.host.Deliveries;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.Headroom;
@@ -54,12 +55,21 @@ public final class MemoryGuard {
 
     /** Whether it would handle a message at once. That empties an outbox somewhere, so it is let in even past the budget. */
     public boolean wouldConsume(Resident agent) {
-        return agent.mailbox().size() == 0 && agent.attachment != 0 && headroom.left() > -headroom.budget() / 8;
+        return agent.mailbox().size() == 0 && agent.attachment != 0 && mayOverdraw();
+    }
+
+    /** The same for one sender's message, which may pass mail that waits for memory. */
+    public boolean wouldConsume(Resident agent, String sender) {
+        return wouldConsume(agent) || (Deliveries.idleFor(agent, sender) && mayOverdraw());
+    }
+
+    private boolean mayOverdraw() {
+        return headroom.left() > -headroom.budget() / 8;
     }
 
     /** A reading that memory has no room for counts as a failed attempt. */
     HostFrame.Performed screen(Resident agent, HostFrame.Performed attempt) {
-        return attempt.weight() <= LEAST_ALLOWANCE || admits(agent, attempt.weight()) || wouldConsume(agent)
+        return attempt.weight() <= LEAST_ALLOWANCE || admits(agent, attempt.weight()) || wouldConsume(agent, "")
                 ? attempt
                 : attempt.failed("its value must wait: " + headroom.shortage());
     }

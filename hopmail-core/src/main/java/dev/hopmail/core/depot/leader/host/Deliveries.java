@@ -202,9 +202,24 @@ public final class Deliveries {
             }
             stay.returnsAhead = 0;
         }
-        return agent.ring != null && mayReorder(agent)
-                ? agent.mailbox().nextUnsentFrom(Name.of(agent.ring.from()))
-                : agent.mailbox().nextUnsent();
+        if (agent.ring != null && mayReorder(agent)) {
+            String from = agent.ring.from();
+            return stay.passedOver.containsKey(from) ? null : agent.mailbox().nextUnsentFrom(Name.of(from));
+        }
+        return stay.passedOver.isEmpty()
+                ? agent.mailbox().nextUnsent()
+                : agent.mailbox().nextUnsentNotFrom(stay.passedOver.keySet());
+    }
+
+    /** Whether it runs and has only mail that is passed over, so that it would handle that sender's at once. */
+    public static boolean idleFor(Resident agent, String sender) {
+        AgentSession stay = AgentSession.of(agent);
+        return !stay.passedOver.isEmpty()
+                && !stay.passedOver.containsKey(sender)
+                && stay.loaded
+                && stay.delivered == 0
+                && (agent.ring == null || sender.isEmpty() || agent.followsInRing(sender))
+                && next(agent) == null;
     }
 
     /** Whether the message that created it is surely handled, which nothing may pass. Each incarnation may have an arrival. */

@@ -5,11 +5,13 @@ import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.MemoryGuard;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.depot.state.KeptReplies;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.store.Footprint;
+import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.Input;
@@ -17,9 +19,11 @@ import dev.hopmail.core.uplink.TurnBytes;
 import dev.hopmail.core.uplink.TurnLimits;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +39,12 @@ public final class HeldTurns {
 
     private static final int REVIEWS_PER_TICK = 64;
 
+    /** Passing over a sender costs a load of the agent. */
+    private static final int MOST_PASSED_OVER = 64;
+
+    /** Agents' mail is still fetched meanwhile, so a cascade would go on for as long as it found new senders. */
+    private static final int MOST_AGENTS_PASSED_OVER = 2;
+
     /** What a turn ran on. */
     public enum Cause {
         MESSAGE,
@@ -48,6 +58,7 @@ public final class HeldTurns {
      * @param growth of the whole depot
      * @param passedOn the part of that which is mail, and so leaves again, if the turn empties the mailbox too
      * @param receiver a neighbour whose mailbox has no room for it
+     * @param sender whose mail alone waits, while the agent handles the rest; or null
      */
     public record Hold(
             Resident agent,
@@ -56,6 +67,7 @@ public final class HeldTurns {
             long passedOn,
             @Nullable Resident receiver,
             Cause cause,
+            @Nullable String sender,
             long bundle) {
         /** The agent still handles its mail. */
         public boolean timer() {
@@ -63,7 +75,7 @@ public final class HeldTurns {
         }
 
         Hold grownBy(long more) {
-            return new Hold(agent, attachment, growth + more, passedOn, receiver, cause, bundle);
+            return new Hold(agent, attachment, growth + more, passedOn, receiver, cause, sender, bundle);
         }
     }
 
@@ -92,7 +104,7 @@ public final class HeldTurns {
     /** Says whether the turn may be proposed, and otherwise holds it. */
     public boolean admit(Resident agent, TurnBytes turn) {
         AgentSession stay = AgentSession.of(agent);
-        if (stay.hold != null && stay.hold.attachment() == turn.attachment()) {
+        if (stay.heldAttachment == turn.attachment()) {
             return false;
         }
         if (turn.actions() <= FEW_ACTIONS
@@ -110,9 +122,13 @@ public final class HeldTurns {
             return true;
         }
         long passedOn = input.kind() == Input.Kind.ENTRY ? Math.min(sent, growth) : 0;
+        Cause cause = causeOf(input);
+        boolean yields = sent > 0 && cause != Cause.OTHER && crowded(agent);
+        // The mail behind it may be all that could free the memory.
+        boolean passesOver = cause == Cause.MESSAGE && !yields && mayPassOver(agent, input.key());
+        String sender = passesOver ? input.key() : null;
         Hold hold =
-                new Hold(agent, turn.attachment(), growth, passedOn, fullNeighbour(actions), causeOf(input), bundle());
-        boolean yields = sent > 0 && hold.cause() != Cause.OTHER && crowded(agent);
+                new Hold(agent, turn.attachment(), growth, passedOn, fullNeighbour(actions), cause, sender, bundle());
         if (!yields && ((hold.receiver() == null && fits(hold, 0)) || lend(hold))) {
             if (turn.actions() > FEW_ACTIONS || outgrows(agent, growth + UNCOMMITTED_BYTES)) {
                 uncommittedGrowth += growth;
@@ -121,8 +137,9 @@ public final class HeldTurns {
             return true;
         }
         keep(hold);
+        stay.heldAttachment = turn.attachment();
         context.propose(
-                hold.timer()
+                hold.timer() || passesOver
                         ? new DepotRecord.Attach(agent.name, agent.incarnation, turn.attachment(), false)
                         : new DepotRecord.Detach(turn.attachment()));
         // It was measured against the committed state, but ran on that which the turns ahead of it leave.
@@ -134,8 +151,22 @@ public final class HeldTurns {
         return false;
     }
 
+    private static boolean mayPassOver(Resident agent, String sender) {
+        Set<String> others = AgentSession.of(agent).passedOver.keySet();
+        long agents = Stream.concat(others.stream(), Stream.of(sender))
+                .filter(name -> !name.startsWith("@"))
+                .count();
+        return Deliveries.mayReorder(agent) && others.size() < MOST_PASSED_OVER && agents <= MOST_AGENTS_PASSED_OVER;
+    }
+
     private void keep(Hold hold) {
-        AgentSession.of(hold.agent()).hold = hold;
+        AgentSession stay = AgentSession.of(hold.agent());
+        if (hold.sender() == null) {
+            stay.hold = hold;
+        } else {
+            stay.passedOver = stay.passedOver.isEmpty() ? new LinkedHashMap<>() : stay.passedOver;
+            stay.passedOver.put(hold.sender(), hold);
+        }
         holds.add(hold);
     }
 
@@ -154,7 +185,7 @@ public final class HeldTurns {
 
     /** Whether one agent would be too large to move and to copy, however much memory there is. */
     public static boolean outgrows(Resident agent, long growth) {
-        return agent.footprint() - agent.memory().footprint() + growth > Limits.AGENT_BYTES;
+        return agent.footprint() - agent.memory().footprint() - KeptReplies.surplus(agent) + growth > Limits.AGENT_BYTES;
     }
 
     private static long stateGrowth(Resident agent, List<Action> actions, Input input) {
@@ -279,7 +310,8 @@ public final class HeldTurns {
 
     @SuppressWarnings("ReferenceEquality") // The very same hold, not an equal one.
     private static boolean current(Hold hold) {
-        return hold.agent().session != null && AgentSession.of(hold.agent()).hold == hold;
+        return hold.agent().session instanceof AgentSession stay
+                && (hold.sender() == null ? stay.hold : stay.passedOver.get(hold.sender())) == hold;
     }
 
     /** New code may do something smaller. Without the margin, each flicker of room would reload every held agent. */
@@ -296,6 +328,7 @@ public final class HeldTurns {
         return hold.bundle() != bundle()
                 || hold.growth() <= 0
                 || returnsMayPass(hold)
+                || (hold.sender() != null && !hold.agent().mailbox().hasAnyFrom(Name.of(hold.sender())))
                 || (receiverHasRoom && fits(hold, margin))
                 || mayBorrow(hold, margin);
     }
@@ -303,6 +336,7 @@ public final class HeldTurns {
     /** Returned mail may take the very memory that the message ahead of it waits for. */
     private static boolean returnsMayPass(Hold hold) {
         return hold.cause() == Cause.MESSAGE
+                && hold.sender() == null
                 && hold.agent().mailbox().returnedFootprint() > 0
                 && Deliveries.mayReorder(hold.agent());
     }
@@ -318,6 +352,13 @@ public final class HeldTurns {
     private void release(Hold hold) {
         Resident agent = hold.agent();
         AgentSession stay = AgentSession.of(agent);
+        if (hold.sender() != null) {
+            stay.passedOver.remove(hold.sender());
+            if (stay.loaded && stay.host != null) {
+                stay.host.deliveries.feed(agent);
+            }
+            return;
+        }
         stay.hold = null;
         if (returnsMayPass(hold)) {
             stay.returnsAhead = agent.mailbox().returnedFootprint();

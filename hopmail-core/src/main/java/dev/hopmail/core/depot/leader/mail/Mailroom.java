@@ -74,7 +74,7 @@ public final class Mailroom {
     /** A closed mailbox returns mail even when full, or retiring could not end two agents' deadlock. */
     private boolean refuses(Resident agent, Body.Awaited awaited) {
         boolean noMemory = memory.isShort()
-                && !memory.wouldConsume(agent)
+                && !memory.wouldConsume(agent, awaited.sender())
                 && !(awaited instanceof Body.Mail mail
                         && memory.admits(agent, mail.letter().footprint()));
         return (noMemory || agent.fullFor(awaited.sender())) && !agent.mailbox().closed();

@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.leader.mail;
 
 import dev.hopmail.api.Limits;
+import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.MemoryGuard;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
@@ -21,6 +22,8 @@ import java.util.Map;
 public final class RoomRequests {
     /** What is called for leaves in one burst, and other mail would wait behind a large one. */
     private static final int MOST_MESSAGES = 128;
+
+    private static final long IDLE_CALL_NANOS = 500_000_000;
 
     private record Asker(int group, String sender) {}
 
@@ -50,7 +53,7 @@ public final class RoomRequests {
         // Mail called for at the very edge would itself make memory short, be refused, and be called for again.
         boolean isShort =
                 context.headroom().spare() < memory.margin() && !agent.mailbox().closed();
-        if (isShort && !memory.wouldConsume(agent)) {
+        if (isShort && !memory.wouldConsume(agent) && !mayCallPastHeldMail(agent)) {
             return;
         }
         int parts = Math.max(waiting.size(), context.topology().depots().size());
@@ -65,7 +68,10 @@ public final class RoomRequests {
                                 : Limits.QUEUE_BYTES - agent.mailbox().bytes())
                         / parts);
         for (Asker asker : List.copyOf(waiting.keySet())) {
-            if (hasRoom(agent, asker.sender())) {
+            if (hasRoom(agent, asker.sender()) && (!isShort || memory.wouldConsume(agent, asker.sender()))) {
+                AgentSession stay = AgentSession.of(agent);
+                stay.calledAtTurn = agent.turns;
+                stay.calledAtNanos = context.env().nanos();
                 waiting.remove(asker);
                 router.tell(
                         asker.group(),
@@ -75,6 +81,13 @@ public final class RoomRequests {
         if (waiting.isEmpty()) {
             requests.remove(agent);
         }
+    }
+
+    /** A depot's senders share a request, so a call may fetch only mail that is refused again. That must not spin. */
+    private boolean mayCallPastHeldMail(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        return !stay.passedOver.isEmpty()
+                && (agent.turns != stay.calledAtTurn || context.env().nanos() - stay.calledAtNanos > IDLE_CALL_NANOS);
     }
 
     /** Calls wait for a quarter of the mailbox, so that each is worth its trip and none is overtaken by other mail. */

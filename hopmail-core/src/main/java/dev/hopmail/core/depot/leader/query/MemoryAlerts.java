@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Says that memory is short, and who holds it. */
 final class MemoryAlerts {
@@ -57,7 +58,7 @@ final class MemoryAlerts {
     }
 
     static void addForAgent(Resident agent, List<DepotStatus.Alert> alerts) {
-        HeldTurns.Hold hold = agent.session == null ? null : AgentSession.of(agent).hold;
+        HeldTurns.Hold hold = agent.session == null ? null : shownHold(AgentSession.of(agent));
         if (hold != null) {
             Resident receiver = hold.receiver();
             String cause = HeldTurns.outgrows(agent, hold.growth())
@@ -70,6 +71,13 @@ final class MemoryAlerts {
                             + size(hold.growth())
                             + (receiver == null ? "" : ", and mail is piling up for " + receiver.name)));
         }
+    }
+
+    /** That of a turn before that of a timer. */
+    private static HeldTurns.@Nullable Hold shownHold(AgentSession stay) {
+        return stay.passedOver.isEmpty() || (stay.hold != null && !stay.hold.timer())
+                ? stay.hold
+                : stay.passedOver.values().iterator().next();
     }
 
     private static String size(long bytes) {
