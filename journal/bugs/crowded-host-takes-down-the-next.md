@@ -6,7 +6,7 @@
 
 **Cause.** Agents were placed by count, and a host loaded whatever it was sent.
 
-**Fix.** A host estimates what its agents take, and answers `NoRoom` to a copy that would not fit while it is decoded. The leader detaches that agent, raises `no-room`, and offers it to other hosts after waits that double to 16 s (`Crowding`). Hosts do not report their room beforehand, since the refusal would be needed all the same. Agents that grow where they are can still fill a heap.
+**Fix.** A host estimates what its agents take, and answers `NoRoom` to a copy that would not fit while it is decoded. The leader detaches that agent, raises `no-room`, and offers it to other hosts after waits that double to 16 s (`Crowding`). Hosts do not report their room beforehand, since the refusal would be needed all the same. [Agents that grow where they are](growing-agents-end-their-host.md) came later.
 
 **Test.** `HostRoomTest`, and `LodgingTest.itsKeysCountTowardItsSize`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Each host could have a turn of any size under way, and its copies on the way through the log were outside the budget.
 
-**Fix.** A host asks before it sends a turn or a reading over 1 MiB (`LargeFrames`), and the leader grants those in turn, within `Headroom.transit` (`LargeRoom`). A grant lasts until its record is applied. One on a thin line gives up its place after 5 s. The first try kept the turn's frame without copying it, and sent an empty buffer: `HeavyTurnsTest` caught that. Several depots that one small server leads can still each take one such turn at once.
+**Fix.** A host asks before it sends a turn or a reading over 1 MiB (`LargeFrames`), and the leader grants those in turn, within `Headroom.transit` (`LargeRoom`). A grant lasts until its record is applied. One on a thin line gives up its place after 5 s. The first try kept the turn's frame without copying it, and sent an empty buffer: `HeavyTurnsTest` caught that. [Several depots on one server](large-turns-in-many-depots-end-servers.md) came later.
 
 **Test.** `TransitTest.hostsSendLargeTurnsAFewAtATime`.
 
