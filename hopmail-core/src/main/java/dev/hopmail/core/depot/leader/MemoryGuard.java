@@ -55,16 +55,12 @@ public final class MemoryGuard {
 
     /** Whether it would handle a message at once. That empties an outbox somewhere, so it is let in even past the budget. */
     public boolean wouldConsume(Resident agent) {
-        return agent.mailbox().size() == 0 && agent.attachment != 0 && mayOverdraw();
+        return agent.mailbox().size() == 0 && agent.attachment != 0 && headroom.left() > -headroom.budget() / 8;
     }
 
-    /** The same for one sender's message, which may pass mail that waits for memory. */
+    /** The same for one sender's message, which may pass mail that waits for memory. Agents that multiply mail stop that early. */
     public boolean wouldConsume(Resident agent, String sender) {
-        return wouldConsume(agent) || (Deliveries.idleFor(agent, sender) && mayOverdraw());
-    }
-
-    private boolean mayOverdraw() {
-        return headroom.left() > -headroom.budget() / 8;
+        return wouldConsume(agent) || (headroom.left() > headroom.budget() / 8 && Deliveries.idleFor(agent, sender));
     }
 
     /** A reading that memory has no room for counts as a failed attempt. */
