@@ -23,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,7 +124,7 @@ public final class HeldTurns {
         Cause cause = causeOf(input);
         boolean yields = sent > 0 && cause != Cause.OTHER && crowded(agent);
         // The mail behind it may be all that could free the memory.
-        boolean passesOver = cause == Cause.MESSAGE && !yields && mayPassOver(agent, input.key());
+        boolean passesOver = cause == Cause.MESSAGE && !yields && mayPassOver(agent, input.key(), growth);
         String sender = passesOver ? input.key() : null;
         Hold hold =
                 new Hold(agent, turn.attachment(), growth, passedOn, fullNeighbour(actions), cause, sender, bundle());
@@ -151,12 +150,16 @@ public final class HeldTurns {
         return false;
     }
 
-    private static boolean mayPassOver(Resident agent, String sender) {
+    private boolean mayPassOver(Resident agent, String sender, long growth) {
         Set<String> others = AgentSession.of(agent).passedOver.keySet();
-        long agents = Stream.concat(others.stream(), Stream.of(sender))
-                .filter(name -> !name.startsWith("@"))
-                .count();
-        return Deliveries.mayReorder(agent) && others.size() < MOST_PASSED_OVER && agents <= MOST_AGENTS_PASSED_OVER;
+        if (!Deliveries.mayReorder(agent) || others.size() >= MOST_PASSED_OVER) {
+            return false;
+        }
+        // In a cascade of small turns, each load would let another burst of them through.
+        boolean cascade = memory.isShort() && growth <= memory.allowance();
+        return sender.startsWith("@")
+                || (!cascade
+                        && others.stream().filter(name -> !name.startsWith("@")).count() < MOST_AGENTS_PASSED_OVER);
     }
 
     private void keep(Hold hold) {
@@ -185,7 +188,8 @@ public final class HeldTurns {
 
     /** Whether one agent would be too large to move and to copy, however much memory there is. */
     public static boolean outgrows(Resident agent, long growth) {
-        return agent.footprint() - agent.memory().footprint() - KeptReplies.surplus(agent) + growth > Limits.AGENT_BYTES;
+        return agent.footprint() - agent.memory().footprint() - KeptReplies.surplus(agent) + growth
+                > Limits.AGENT_BYTES;
     }
 
     private static long stateGrowth(Resident agent, List<Action> actions, Input input) {
