@@ -52,8 +52,14 @@ public final class OutsideLane {
         epoch = image.epoch();
         token = image.token();
         last = image.last();
-        window = new ArrayList<>(image.window());
-        window.forEach(slot -> replyFootprint += footprint(slot));
+        window = new ArrayList<>(image.window().size());
+        restore(image.window());
+    }
+
+    /** Adds slots that its image was without. */
+    public void restore(List<Slot> later) {
+        window.addAll(later);
+        later.forEach(slot -> replyFootprint += footprint(slot));
     }
 
     public Image image() {

@@ -6,6 +6,7 @@ import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Each lane's last number, in the bytes that a {@code Map<String, Long>} has. Nobody on a parcel's way needs the map.
@@ -22,6 +23,13 @@ public record PackedLanes(Slice bytes) {
             out.writeLong(seq);
         });
         return new PackedLanes(Slice.of(out.toBytes()));
+    }
+
+    public void forEach(ObjLongConsumer<String> action) {
+        In in = bytes.in();
+        for (int left = in.readCount(); left > 0; left--) {
+            action.accept(in.readString(), in.readLong());
+        }
     }
 
     /** Borrows what it reads. */

@@ -20,7 +20,7 @@ public final class Inbound {
     /** Which of one channel's numbers have landed: all up to {@code low}, and a set, as small parcels overtake big ones. */
     public record Landed(int source, long low, List<Long> above) {}
 
-    /** The first pieces of a parcel. */
+    /** Consecutive pieces of a parcel. */
     public record Partial(
             Parcel.Id id,
             int count,
@@ -112,11 +112,12 @@ public final class Inbound {
         return taken;
     }
 
+    /** One for each piece, in order, so that a snapshot need not copy a whole parcel. */
     public List<Partial> partials() {
         return partials.values().stream()
                 .map(assembly -> assembly.partial)
-                .map(partial ->
-                        new Partial(partial.id(), partial.count(), List.copyOf(partial.pieces()), partial.format()))
+                .flatMap(partial -> partial.pieces().stream()
+                        .map(piece -> new Partial(partial.id(), partial.count(), List.of(piece), partial.format())))
                 .toList();
     }
 
@@ -127,13 +128,11 @@ public final class Inbound {
     }
 
     public void restore(Partial partial) {
-        Assembly assembly = new Assembly(
+        Assembly assembly = partials.computeIfAbsent(
                 partial.id(),
-                partial.count(),
-                partial.format(),
-                partial.pieces().getFirst());
+                id -> new Assembly(
+                        id, partial.count(), partial.format(), partial.pieces().getFirst()));
         partial.pieces().forEach(assembly::add);
-        partials.put(partial.id(), assembly);
     }
 
     /** There are few partials. */

@@ -14,6 +14,7 @@ import dev.hopmail.core.mail.PackedLanes;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.uplink.Memory;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,44 @@ public record AgentImage(
                 0,
                 false,
                 null);
+    }
+
+    /** Without all that {@link AgentParts} writes apart. */
+    AgentImage bare() {
+        Map<String, OutsideLane.Image> emptyLanes = new LinkedHashMap<>(outside);
+        emptyLanes.replaceAll((_, lane) -> new OutsideLane.Image(lane.epoch(), lane.token(), lane.last(), List.of()));
+        return new AgentImage(
+                name,
+                type,
+                incarnation,
+                host,
+                turns,
+                Memory.Image.EMPTY,
+                new Mailbox.Image(List.of(), mailbox.numbered(), mailbox.closed()),
+                new Lanes.Image(PackedLanes.of(Map.of()), lanes.floor(), lanes.sweeps(), lanes.barred()),
+                new Outbox.Image(Map.of(), outbox.issued(), outbox.recalls()),
+                emptyLanes,
+                epochs,
+                new Effects.Image(List.of(), effects.recorded(), effects.releasedUnder()),
+                health,
+                arrival,
+                wantedHost,
+                chain,
+                trail,
+                orders,
+                ended,
+                weight,
+                List.of(),
+                chosenHost,
+                staying,
+                hopRequest,
+                closedLanes,
+                putOff,
+                effectsBeforeHop,
+                parkedAtVersion,
+                ordersJudged,
+                retryOvertaken,
+                ring);
     }
 
     /** Its weight leaves out what follows. */

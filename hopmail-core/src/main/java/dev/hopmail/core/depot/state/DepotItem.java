@@ -7,6 +7,7 @@ import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
+import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.parcel.Inbound;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.uplink.Memory;
@@ -27,10 +28,31 @@ public sealed interface DepotItem {
     @Tag(2)
     record Seated(AgentImage image, long attachment) implements DepotItem {}
 
-    /** More of a large agent, whose {@link Seated} came before it. */
+    /** More of a large agent, whose {@link Seated} or {@link Packing} came before it. */
     @Tag(9)
     record Part(String agent, Memory.Parts memory, List<Entry> mailbox, Map<String, List<Outbox.Outgoing>> outbox)
             implements DepotItem {}
+
+    /** The same, for the other components that can be large. {@code outside} extends each lane's window. */
+    @Tag(11)
+    record Annex(
+            String agent,
+            List<Effects.Pending> effects,
+            Map<String, List<OutsideLane.Slot>> outside,
+            List<Skips.Kept> skipped,
+            Map<String, Long> lanes)
+            implements DepotItem {}
+
+    /** Begins a large agent that is in a parcel. Its parts follow, and then {@link Packed}. */
+    @Tag(12)
+    record Packing(AgentImage image) implements DepotItem {}
+
+    @Tag(13)
+    record Packed(Parcel.Id id) implements DepotItem {}
+
+    /** The next pieces of a parcel that has partly landed. Older snapshots have them all in the {@link Header}. */
+    @Tag(14)
+    record Landing(Inbound.Partial partial) implements DepotItem {}
 
     /** Left by a departing host: where the agent went. It outlives the host. {@code departure} counts its depot's parcels. */
     @Tag(3)

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,8 @@ public final class DepotState {
 
     private int snapshots;
     private @Nullable Chunks<DepotItem> snapshot;
+    /** The agent of a parcel whose parts are being restored. */
+    private @Nullable Resident packing;
 
     public @Nullable Resident agent(Name name) {
         return agents.get(name);
@@ -208,8 +211,9 @@ public final class DepotState {
     public Iterator<byte[]> snapshot(int stepBytes) {
         int number = ++snapshots;
         List<DepotItem> fixed = new ArrayList<>(pointers.values());
-        fixed.add(new DepotItem.Header(
-                attachments, outbound.issued(), inbound.landed(), inbound.partials(), List.copyOf(audit)));
+        fixed.add(
+                new DepotItem.Header(attachments, outbound.issued(), inbound.landed(), List.of(), List.copyOf(audit)));
+        inbound.partials().forEach(partial -> fixed.add(new DepotItem.Landing(partial)));
         fixed.add(new DepotItem.Heard(new TreeMap<>(heard)));
         if (restore != null) {
             fixed.add(restore);
@@ -232,7 +236,13 @@ public final class DepotState {
 
             @Override
             public DepotItem next() {
-                return first.hasNext() ? first.next() : capture(pass());
+                if (!first.hasNext()) {
+                    return capture(pass());
+                }
+                DepotItem item = first.next();
+                return item instanceof DepotItem.Shipping(Parcel parcel)
+                        ? AgentParts.of(parcel, Objects.requireNonNull(snapshot)::add)
+                        : item;
             }
 
             private Resident pass() {
@@ -261,11 +271,14 @@ public final class DepotState {
                     attached.add(attachment, agent);
                 }
             }
-            case DepotItem.Part part -> {
-                Resident agent = Objects.requireNonNull(agent(part.agent()));
-                AgentParts.restore(agent, part);
-                recount(agent);
+            case DepotItem.Part part -> extend(part.agent(), agent -> AgentParts.restore(agent, part));
+            case DepotItem.Annex annex -> extend(annex.agent(), agent -> AgentParts.restore(agent, annex));
+            case DepotItem.Packing(AgentImage image) -> packing = new Resident(image, totals.mail);
+            case DepotItem.Packed(Parcel.Id id) -> {
+                outbound.restore(pack(id, Objects.requireNonNull(packing)));
+                packing = null;
             }
+            case DepotItem.Landing(Inbound.Partial partial) -> inbound.restore(partial);
             case DepotItem.Heard kept -> heard.putAll(kept.positions());
             case DepotItem.Restore last -> restore = last;
             case DepotItem.Pointer pointer -> pointers.put(pointer.agent(), pointer);
@@ -273,14 +286,26 @@ public final class DepotState {
         }
     }
 
+    private void extend(String name, Consumer<Resident> addition) {
+        if (packing != null) {
+            addition.accept(packing);
+        } else {
+            Resident agent = Objects.requireNonNull(agent(name));
+            addition.accept(agent);
+            recount(agent);
+        }
+    }
+
     /** An older release put an agent's parts in another order than a member does that has replayed its departure. */
     private Parcel refrozen(Parcel parcel) {
-        if (!(parcel.cargo() instanceof AgentImage image)) {
-            return parcel;
-        }
-        Resident agent = new Resident(image, totals.mail);
-        Parcel same = new Parcel(parcel.id(), agent.frozenImage());
+        return parcel.cargo() instanceof AgentImage image
+                ? pack(parcel.id(), new Resident(image, totals.mail))
+                : parcel;
+    }
+
+    private static Parcel pack(Parcel.Id id, Resident agent) {
+        Parcel parcel = new Parcel(id, agent.frozenImage());
         agent.discard();
-        return same;
+        return parcel;
     }
 }

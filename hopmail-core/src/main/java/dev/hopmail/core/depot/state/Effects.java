@@ -159,7 +159,7 @@ public final class Effects {
         enqueue(new Pending(++recorded, act, false, false, Attempts.NONE, behindBound));
     }
 
-    private void enqueue(Pending pending) {
+    void enqueue(Pending pending) {
         if (size++ == 0) {
             byNumber = new LinkedHashMap<>();
             queues = new LinkedHashMap<>();

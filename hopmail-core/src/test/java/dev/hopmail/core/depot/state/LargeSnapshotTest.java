@@ -7,14 +7,21 @@ import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
+import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Newborn;
+import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.core.parcel.Pieces;
+import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Action;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A snapshot never holds a copy of a whole agent or a whole depot. */
@@ -54,15 +61,121 @@ class LargeSnapshotTest {
         return restored;
     }
 
+    private DepotState throughSmallChunks() {
+        List<byte[]> chunks = new ArrayList<>();
+        state.snapshot(MIB).forEachRemaining(chunks::add);
+        assertThat(chunks.stream().map(chunk -> chunk.length)).allMatch(length -> length < 4 * MIB);
+        return restore(chunks);
+    }
+
+    private void comesBackTheSame(Resident agent) {
+        state.recount(agent);
+        Resident restored = throughSmallChunks().agent(agent.name);
+        assertThat(Arrays.equals(asParcel(restored), asParcel(agent))).isTrue();
+        assertThat(restored.footprint()).isEqualTo(agent.footprint());
+    }
+
+    private void addEffects(Resident agent) {
+        for (int i = 0; i < 70; i++) {
+            agent.effects.record(act("device " + i % 3, payload()), true);
+        }
+    }
+
+    private static Action.Act act(String device, Payload command) {
+        return new Action.Act("gear", device, command, 0, false, "host", 7, false, null, false, 1);
+    }
+
+    private void addReplies(Resident agent) {
+        for (int entry = 1; entry <= 210; entry++) {
+            String sender = "client " + entry % 3;
+            OutsideLane lane = agent.outside.containsKey(sender) ? agent.outside.get(sender) : agent.addLane(sender);
+            lane.append(entry, entry);
+            agent.reached("@" + sender, entry, OutsideLane.Stage.HANDLED, payload());
+        }
+        agent.addLane("idle");
+    }
+
+    private void addSkipped(Resident agent) {
+        agent.keepSkipped(IntStream.range(0, 32)
+                .mapToObj(i -> new Skips.Kept(
+                        "id " + i, "a timer", null, new Payload("Kind", new byte[250_000]), "", i, "admin", false))
+                .toList());
+    }
+
+    private void addSenders(Resident agent) {
+        for (int i = 1; i <= 40_000; i++) {
+            agent.lanes().advance(Name.of("sender".repeat(25) + i), i);
+        }
+    }
+
     @Test
     void aLargeAgentIsWrittenInPartsAndComesBackTheSame() {
-        Resident agent = add("large", 60);
-        List<byte[]> chunks = new ArrayList<>();
+        comesBackTheSame(add("large", 60));
+    }
 
-        state.snapshot(MIB).forEachRemaining(chunks::add);
+    @Test
+    void soAreItsEffects() {
+        Resident agent = add("large", 1);
+        addEffects(agent);
+        comesBackTheSame(agent);
+    }
 
-        assertThat(chunks).allSatisfy(chunk -> assertThat(chunk.length).isLessThan(4 * MIB));
-        assertThat(asParcel(restore(chunks).agent("large"))).isEqualTo(asParcel(agent));
+    @Test
+    void soAreItsReplies() {
+        Resident agent = add("large", 1);
+        addReplies(agent);
+        comesBackTheSame(agent);
+    }
+
+    @Test
+    void soIsWhatItSkipped() {
+        Resident agent = add("large", 1);
+        addSkipped(agent);
+        comesBackTheSame(agent);
+    }
+
+    @Test
+    void soAreItsLanes() {
+        Resident agent = add("large", 1);
+        addSenders(agent);
+        comesBackTheSame(agent);
+    }
+
+    @Test
+    void soIsAParcelEvenIfItsAgentHasComeBack() {
+        Resident agent = add("large", 30);
+        addEffects(agent);
+        addReplies(agent);
+        addSkipped(agent);
+        addSenders(agent);
+        state.recount(agent);
+        byte[] left = asParcel(agent);
+        Parcel parcel = state.outbound.put(2, agent.frozenImage());
+        state.remove(agent);
+        byte[] back = asParcel(add("large", 20));
+
+        DepotState restored = throughSmallChunks();
+
+        assertThat(restored.outbound.parcels()).singleElement().satisfies(same -> {
+            assertThat(same.id()).isEqualTo(parcel.id());
+            assertThat(Arrays.equals(Codec.of(Cargo.class).encode(same.cargo()), left))
+                    .isTrue();
+        });
+        assertThat(Arrays.equals(asParcel(restored.agent("large")), back)).isTrue();
+    }
+
+    @Test
+    void soIsAParcelThatHasPartlyLanded() {
+        Pieces pieces = new Pieces(Cargo.class, add("large", 30).frozenImage(), 0, 100_000);
+        List<ParcelFrame.Piece> frames = IntStream.range(0, pieces.count())
+                .mapToObj(i -> new ParcelFrame.Piece(1, i, pieces.count(), pieces.slice(i), null, Codec.FORMAT))
+                .toList();
+        frames.subList(0, frames.size() - 1).forEach(frame -> state.inbound.add(2, frame));
+
+        Cargo landed = throughSmallChunks().inbound.add(2, frames.getLast());
+
+        assertThat(Arrays.equals(Codec.of(Cargo.class).encode(landed), asParcel(state.agent("large"))))
+                .isTrue();
     }
 
     @Test
