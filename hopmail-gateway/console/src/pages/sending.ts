@@ -19,7 +19,7 @@ export function sending({ caller, feed }: Visit, agent: string): Action {
   };
   const placeholder = "The message's class, such as Reading";
   const kind = el("input", { required: true, placeholder, value: doubt?.kind ?? "" });
-  const value = el("textarea", { required: true, value: doubt?.value ?? "{}", rows: 5, spellcheck: false });
+  const value = el("textarea", { required: true, value: doubt?.value || "{}", rows: 5, spellcheck: false });
 
   const send = async () => {
     store ??= new DoubtStore((await poll<Status>(STATUS_PATH)).cluster, sender, agent);
