@@ -1,5 +1,6 @@
 package dev.hopmail.core.home;
 
+import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.codec.Tag;
@@ -49,4 +50,7 @@ public sealed interface HomeItem {
 
     @Tag(31)
     record Heard(Map<Integer, LogPosition> positions) implements HomeItem {}
+
+    @Tag(30)
+    record Restore(LastRestore last) implements HomeItem {}
 }

@@ -1,5 +1,7 @@
 package dev.hopmail.core.home;
 
+import org.jspecify.annotations.Nullable;
+import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
@@ -61,6 +63,7 @@ final class HomeLeader {
             Set<HomeItem.Denied> denied,
             Outbound outbound,
             LongSupplier floor,
+            @Nullable LastRestore lastRestore,
             MapCheck mapCheck) {
         this.context = context;
         this.names = names;
@@ -69,7 +72,7 @@ final class HomeLeader {
         this.floor = floor;
         this.desk = new Desk(context);
         this.forwarding = new Forwarding(context, _ -> {});
-        this.shipper = new Shipper(context, outbound, id -> context.proposeLazily(new HomeRecord.Landed(id)));
+        this.shipper = new Shipper(context, outbound, () -> lastRestore, id -> context.proposeLazily(new HomeRecord.Landed(id)));
         this.births = new Births(context, names, denied, shipper, mapCheck);
     }
 

@@ -1,5 +1,6 @@
 package dev.hopmail.core.home;
 
+import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.parcel.Newborn;
@@ -34,4 +35,7 @@ public sealed interface HomeRecord {
     /** The rest of its entry, and later ones, may rest on these entries of depots. */
     @Tag(31)
     record Heard(Map<Integer, LogPosition> positions) implements HomeRecord {}
+
+    @Tag(30)
+    record Restore(LastRestore last) implements HomeRecord {}
 }

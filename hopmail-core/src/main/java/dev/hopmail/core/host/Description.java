@@ -1,5 +1,6 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.core.log.Terms;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.roster.SupervisorRequest;
@@ -22,6 +23,7 @@ final class Description {
     private @Nullable HostProfile profile;
     private CompletableFuture<Void> reported = new CompletableFuture<>();
     private long round;
+    private long lastTerm;
 
     Description(Env env, FleetView fleet, BooleanSupplier inSession) {
         this.env = env;
@@ -36,10 +38,16 @@ final class Description {
         report(next, ++round);
     }
 
-    void sessionBegan() {
+    void sessionBegan(long term) {
+        boolean restored = Terms.restoredBetween(lastTerm, term);
+        lastTerm = term;
         HostProfile known = profile;
         if (known != null) {
             long begun = ++round;
+            if (restored && reported.isDone()) {
+                // The roster has gone back to the devices of its backup.
+                report(known, begun);
+            }
             env.schedule(reported.isDone() ? REPEAT_NANOS : 0, () -> report(known, begun));
         }
     }

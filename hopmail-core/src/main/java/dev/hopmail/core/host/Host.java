@@ -293,7 +293,7 @@ public final class Host implements Node {
         }
         offered = List.of();
         inSession = true;
-        description.sessionBegan();
+        description.sessionBegan(term);
         ready.complete(null);
     }
 

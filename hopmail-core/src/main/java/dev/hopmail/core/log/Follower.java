@@ -10,9 +10,6 @@ import java.util.OptionalLong;
 
 /** A voter or learner that hears the leader of its term. */
 final class Follower implements Role {
-    // A restore takes its term from the clock, and no run of elections comes near that.
-    private static final long RESTORE_LEAP = 1_000_000;
-
     private final Replica replica;
     private final LocalLog log;
     private final String leader;
@@ -117,7 +114,7 @@ final class Follower implements Role {
 
     /** Given an entry of the leader's. A snapshot of a future that a restore took back cannot be cut off, as entries are. */
     private boolean dropIfTakenBack(long index, long entryTerm) {
-        if (!takenBack && log.contradicts(index, entryTerm) && term - log.termAt(log.commit()) > RESTORE_LEAP) {
+        if (!takenBack && log.contradicts(index, entryTerm) && Terms.restoredBetween(log.termAt(log.commit()), term)) {
             takenBack = true;
             replica.storage.discard("it is from after the backup that was restored");
         }

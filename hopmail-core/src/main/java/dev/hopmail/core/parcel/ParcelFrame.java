@@ -22,7 +22,12 @@ public sealed interface ParcelFrame extends Frame {
             int count,
             Slice bytes,
             Observer.@Nullable Hop hop,
-            @Since(3) int format) implements ParcelFrame {
+            @Since(3) int format,
+            @Since(4) @Nullable LastRestore restore) implements ParcelFrame {
+        public Piece(long number, int index, int count, Slice bytes, Observer.@Nullable Hop hop, int format) {
+            this(number, index, count, bytes, hop, format, null);
+        }
+
         @Override
         public Priority priority() {
             return count > 1 ? Priority.BULK : Priority.ORDINARY;

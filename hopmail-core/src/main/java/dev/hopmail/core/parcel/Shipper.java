@@ -1,5 +1,6 @@
 package dev.hopmail.core.parcel;
 
+import java.util.function.Supplier;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
@@ -51,6 +52,7 @@ public final class Shipper {
     }
 
     private final GroupContext<?> context;
+    private final Supplier<@Nullable LastRestore> lastRestore;
     private final Consumer<Parcel.Id> onLanded;
     private final Map<Parcel.Id, Shipment> shipments = new LinkedHashMap<>();
     private final Map<Integer, Debt> debts = new HashMap<>();
@@ -58,8 +60,9 @@ public final class Shipper {
     private long ticks;
 
     /** Resumes every parcel in {@code outbound}. {@code onLanded} must propose the record that removes one. */
-    public Shipper(GroupContext<?> context, Outbound outbound, Consumer<Parcel.Id> onLanded) {
+    public Shipper(GroupContext<?> context, Outbound outbound, Supplier<@Nullable LastRestore> lastRestore, Consumer<Parcel.Id> onLanded) {
         this.context = context;
+        this.lastRestore = lastRestore;
         this.onLanded = onLanded;
         outbound.parcels().forEach(parcel -> ship(parcel, null));
     }
@@ -173,7 +176,7 @@ public final class Shipper {
                             pieces.count(),
                             pieces.slice(index),
                             index == 0 ? shipment.hop : null,
-                            Codec.FORMAT));
+                            Codec.FORMAT, lastRestore.get()));
         }
     }
 

@@ -43,6 +43,16 @@ final class Backup {
         step(cluster, Restoration.Claim.BACKUP);
     }
 
+    /** Has that group alone start on copies, and takes the operator's step. */
+    static void restoreOnly(SimCluster cluster, int group) {
+        for (SimServer server : cluster.servers()) {
+            server.machine().kill();
+            server.folder().disks().get(group).markCopied();
+        }
+        cluster.servers().forEach(server -> cluster.restart(server.machine()));
+        step(cluster, Restoration.Claim.PARTIAL);
+    }
+
     private void start() {
         copies.keySet().forEach(server -> cluster.restart(server.machine()));
     }

@@ -222,6 +222,14 @@ class RestoreTest {
     }
 
     @Test
+    void evenInADepotThatTookNoPartInTheRestore() {
+        Backup.restoreOnly(rig.cluster, rig.home());
+
+        rig.create("b", "host-3");
+        assertThat(rig.await(rig.client.openLane("ops/scada", "b")).epoch()).isGreaterThan(1_000_000);
+    }
+
+    @Test
     void aSpareWithALaterMapComesRoundAndNoBundlesNumberIsUsedAgain() throws NoSuchAlgorithmException {
         rig.cluster.administrator().addSpare(servers.getFirst().machine());
         rig.until(rig.cluster.administrator()::idle);

@@ -1,5 +1,9 @@
 package dev.hopmail.sim.scenario;
 
+import java.util.Optional;
+import java.util.ArrayList;
+import java.util.List;
+import dev.hopmail.core.cluster.HostProfile;
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static dev.hopmail.sim.scenario.Substations.GATEWAY;
 import static dev.hopmail.sim.scenario.Substations.UNIT;
@@ -68,6 +72,38 @@ class RestoredCommandsTest {
         grid.await(grid.client.sender("ops/new").ask(CREW, 1));
         grid.runSeconds(5);
         assertThat(grid.operated).hasSize(2);
+    }
+
+    /** One that was not restored knows as little as one that is founded afterwards. */
+    @Test
+    void norInADepotThatTookNoPartInTheRestore() {
+        grid.await(grid.client.pause(CREW));
+        grid.run(turn -> turn.effect(trip(GATEWAY)));
+        grid.runSeconds(1);
+        Backup.restoreOnly(grid.cluster, grid.cluster.founding().host("host-1").depot());
+        grid.runSeconds(2.0 * Backup.QUIET.toSeconds());
+        grid.await(grid.client.move(CREW, "host-3"));
+        grid.await(grid.client.resume(CREW));
+        grid.runSeconds(5);
+
+        assertThat(grid.operated).isEmpty();
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.UNKNOWN);
+    }
+
+    @Test
+    void aDeviceThatWasRewiredSinceTheCopyIsFoundWhereItIsNow() {
+        HostProfile wired = new HostProfile(List.of(), List.of("breaker-7"));
+        grid.await(grid.cluster.host("host-3").describe(wired));
+        Backup backup = new Backup(grid.cluster);
+        grid.await(grid.cluster.host("host-3").describe(new HostProfile(List.of(), List.of())));
+        grid.await(grid.cluster.host("host-5").describe(wired));
+        backup.restore();
+        grid.runSeconds(3);
+
+        List<Optional<String>> found = new ArrayList<>();
+        int script = grid.script(turn -> found.add(turn.hostOf("breaker-7")));
+        grid.await(grid.client.sender("ops/new").ask(CREW, script));
+        assertThat(found).endsWith(Optional.of("host-5"));
     }
 
     @Test

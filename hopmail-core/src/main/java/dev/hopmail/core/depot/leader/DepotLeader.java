@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader;
 
+import dev.hopmail.core.depot.state.RestoreRules;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
@@ -152,7 +153,7 @@ public final class DepotLeader implements DepotEvents {
         hosts = new HostSessions(context, state, earlyDelivery, outboxes::loaded);
         witnesses = new Witnesses(context);
         windDown = new WindDown(context, hosts, admission);
-        shipper = new Shipper(context, state.outbound, id -> context.proposeLazily(new DepotRecord.Landed(id)));
+        shipper = new Shipper(context, state.outbound, () -> RestoreRules.lastOf(state), id -> context.proposeLazily(new DepotRecord.Landed(id)));
         reports = new Reports(context, state);
         departures = new Departures(context, hosts, reports, shipper, mapCheck);
         rescue = new Rescue(context, uplinks, hosts, departures, shipper);

@@ -131,6 +131,7 @@ final class HopRules {
     }
 
     void receive(DepotRecord.Receive receive) {
+        rules.restores.adopt(receive.piece().restore());
         Cargo cargo = state.inbound.add(receive.source(), receive.piece());
         Resident agent = cargo == null
                 ? null

@@ -1,12 +1,14 @@
 package dev.hopmail.core.depot.state;
 
+import org.jspecify.annotations.Nullable;
+import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Input;
 import java.util.List;
 
 /** Goes on from a copy without trusting or repeating what happened after it was made. */
-final class RestoreRules {
+public final class RestoreRules {
     private static final String UNFINISHED = "it may have acted after the backup that was restored";
     private static final String REPEATED =
             "it was not sent, since the same work may have sent it after the backup that was restored";
@@ -21,13 +23,26 @@ final class RestoreRules {
 
     void restored(DepotRecord.Restored restored) {
         DepotState state = rules.state;
-        state.restore = new DepotItem.Restore(restored.stamp(), restored.stamp() + restored.quietMicros());
-        state.skipAttachments(restored.stamp());
+        adopt(new LastRestore(restored.stamp(), restored.stamp() + restored.quietMicros()));
         for (Resident agent : List.copyOf(state.agents())) {
             state.edit(agent);
             rules.detach(agent);
             fenceLanes(agent);
             doubtEffects(agent, Long.MAX_VALUE);
+        }
+    }
+
+    public static @Nullable LastRestore lastOf(DepotState state) {
+        DepotItem.Restore kept = state.restore;
+        return kept == null ? null : new LastRestore(kept.stamp(), kept.quietUntilMicros());
+    }
+
+    /** A depot that is founded after a restore learns of it from its first parcel. */
+    void adopt(@Nullable LastRestore restore) {
+        DepotItem.Restore known = rules.state.restore;
+        if (restore != null && (known == null || known.stamp() < restore.stamp())) {
+            rules.state.restore = new DepotItem.Restore(restore.stamp(), restore.quietUntilMicros());
+            rules.state.skipAttachments(restore.stamp());
         }
     }
 
