@@ -1,6 +1,5 @@
 package dev.hopmail.core.home;
 
-import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.Holdings;
@@ -13,6 +12,7 @@ import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Parcel;

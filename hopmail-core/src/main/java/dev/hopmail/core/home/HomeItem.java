@@ -1,10 +1,10 @@
 package dev.hopmail.core.home;
 
-import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.route.Place;
 import java.util.List;

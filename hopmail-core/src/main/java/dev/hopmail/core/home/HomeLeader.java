@@ -1,7 +1,5 @@
 package dev.hopmail.core.home;
 
-import org.jspecify.annotations.Nullable;
-import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
@@ -17,6 +15,7 @@ import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Parcel;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A home's leader: forwards envelopes without a log write, takes reports, and creates agents. */
 final class HomeLeader {
@@ -72,7 +72,8 @@ final class HomeLeader {
         this.floor = floor;
         this.desk = new Desk(context);
         this.forwarding = new Forwarding(context, _ -> {});
-        this.shipper = new Shipper(context, outbound, () -> lastRestore, id -> context.proposeLazily(new HomeRecord.Landed(id)));
+        this.shipper = new Shipper(
+                context, outbound, () -> lastRestore, id -> context.proposeLazily(new HomeRecord.Landed(id)));
         this.births = new Births(context, names, denied, shipper, mapCheck);
     }
 

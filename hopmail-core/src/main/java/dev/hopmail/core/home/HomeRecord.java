@@ -1,8 +1,8 @@
 package dev.hopmail.core.home;
 
-import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.route.RouteFrame;

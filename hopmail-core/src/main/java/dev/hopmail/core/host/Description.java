@@ -1,7 +1,7 @@
 package dev.hopmail.core.host;
 
-import dev.hopmail.core.log.Terms;
 import dev.hopmail.core.cluster.HostProfile;
+import dev.hopmail.core.log.Terms;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.roster.SupervisorRequest;
 import java.util.concurrent.CompletableFuture;

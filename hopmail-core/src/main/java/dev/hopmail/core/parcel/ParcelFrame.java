@@ -23,7 +23,8 @@ public sealed interface ParcelFrame extends Frame {
             Slice bytes,
             Observer.@Nullable Hop hop,
             @Since(3) int format,
-            @Since(4) @Nullable LastRestore restore) implements ParcelFrame {
+            @Since(4) @Nullable LastRestore restore)
+            implements ParcelFrame {
         public Piece(long number, int index, int count, Slice bytes, Observer.@Nullable Hop hop, int format) {
             this(number, index, count, bytes, hop, format, null);
         }

@@ -1,6 +1,5 @@
 package dev.hopmail.core.parcel;
 
-import java.util.function.Supplier;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's work on its outbound channels: sends each parcel until its target has committed it. A piece is sent again only when it is known to be lost. */
@@ -60,7 +60,11 @@ public final class Shipper {
     private long ticks;
 
     /** Resumes every parcel in {@code outbound}. {@code onLanded} must propose the record that removes one. */
-    public Shipper(GroupContext<?> context, Outbound outbound, Supplier<@Nullable LastRestore> lastRestore, Consumer<Parcel.Id> onLanded) {
+    public Shipper(
+            GroupContext<?> context,
+            Outbound outbound,
+            Supplier<@Nullable LastRestore> lastRestore,
+            Consumer<Parcel.Id> onLanded) {
         this.context = context;
         this.lastRestore = lastRestore;
         this.onLanded = onLanded;
@@ -176,7 +180,8 @@ public final class Shipper {
                             pieces.count(),
                             pieces.slice(index),
                             index == 0 ? shipment.hop : null,
-                            Codec.FORMAT, lastRestore.get()));
+                            Codec.FORMAT,
+                            lastRestore.get()));
         }
     }
 

@@ -1,9 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.List;
-import dev.hopmail.core.cluster.HostProfile;
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static dev.hopmail.sim.scenario.Substations.GATEWAY;
 import static dev.hopmail.sim.scenario.Substations.UNIT;
@@ -12,11 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Outcome;
+import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.restore.Restoration;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.world.Network;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator's word does not outweigh what a server knows about its own disk. */
 class TrustDiskTest {
@@ -41,6 +42,36 @@ class TrustDiskTest {
 
         trust(true);
         assertThat(verified()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aGroupThatWaitsForADeadMemberGoesOnAsTheManualSays(int rebooted) {
+        rig.create("a", "host-1");
+        rig.send("a", "before");
+        SimServer dead = rig.cluster.servers().getLast();
+        dead.machine().kill();
+        List<SimServer> trusted = List.copyOf(rig.cluster.servers().subList(0, rebooted));
+        trusted.forEach(each -> each.machine().cutPower());
+        trusted.forEach(each -> rig.cluster.restart(each.machine()));
+        rig.runSeconds(30);
+        assertThat(rig.cluster.leader(depot)).isEmpty();
+        assertThat(server.members().get(depot).member().logStatus().waitingFor())
+                .contains(dead.machine().name());
+
+        for (SimServer each : trusted) {
+            for (int group : each.members().keySet()) {
+                rig.await(rig.client.callMember(each.machine().name(), group, new ServerRequest.TrustDisk(false)));
+            }
+        }
+        rig.cluster.administrator().replace(dead, () -> {});
+        rig.until(rig.cluster.administrator()::idle);
+
+        rig.send("a", "after");
+        assertThat(rig.awaitDiary("a", 2)).containsExactly("before", "after");
+        assertThat(server.members().get(depot).member().logStatus().voters())
+                .hasSize(3)
+                .doesNotContain(dead.machine().name());
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader;
 
-import dev.hopmail.core.depot.state.RestoreRules;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
@@ -49,6 +48,7 @@ import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Lookahead;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.depot.state.RestoreRules;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.ReceiverQueue;
@@ -153,7 +153,11 @@ public final class DepotLeader implements DepotEvents {
         hosts = new HostSessions(context, state, earlyDelivery, outboxes::loaded);
         witnesses = new Witnesses(context);
         windDown = new WindDown(context, hosts, admission);
-        shipper = new Shipper(context, state.outbound, () -> RestoreRules.lastOf(state), id -> context.proposeLazily(new DepotRecord.Landed(id)));
+        shipper = new Shipper(
+                context,
+                state.outbound,
+                () -> RestoreRules.lastOf(state),
+                id -> context.proposeLazily(new DepotRecord.Landed(id)));
         reports = new Reports(context, state);
         departures = new Departures(context, hosts, reports, shipper, mapCheck);
         rescue = new Rescue(context, uplinks, hosts, departures, shipper);

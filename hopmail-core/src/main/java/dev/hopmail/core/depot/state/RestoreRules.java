@@ -1,11 +1,11 @@
 package dev.hopmail.core.depot.state;
 
-import org.jspecify.annotations.Nullable;
-import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.core.mail.StoredEntry;
+import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Input;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Goes on from a copy without trusting or repeating what happened after it was made. */
 public final class RestoreRules {
