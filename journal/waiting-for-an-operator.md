@@ -34,3 +34,6 @@ For the power cut, let C lose power too. It then knows no more than before, so t
 - With `group_size = 5`, one member down and one rebooted leave three verified, which is a majority.
 - Five members also wait after a power cut of all with one dead. Two of the four disks may be old, and those two and the dead
   one may have been the majority that committed.
+
+`TrustDiskTest.aGroupThatWaitsForADeadMemberGoesOnAsTheManualSays` takes the way out of both cases, and `ProcessesTest` does so
+for the first on real processes.

@@ -8,7 +8,7 @@
 
 **Fix.** A folder can tell that it is a copy (`CopyMarks`), votes say so, and a leader whose voters are mostly copies holds its group: the roll records the hold, and the service does not lead. `hopmail restored` compares every pair of groups' parcel numbers and the map's version (`Evenness`), and refuses copies that disagree. Otherwise it picks a stamp from the clock, and terms, attachments, lanes' epochs and the versions of maps and bundles go on from there. Raising the counters is what brings hosts, clients and spares round, with no change to them.
 
-The design also had leaders exchange parcel numbers and log each other's positions while they run, and hosts act as witnesses. That is not built. So copies of different moments pass if no agent was created or changed district between them, and mail between two depots may then be lost or repeated. Nothing mends copies that are refused: the way out is a backup of one moment. See also [what cannot be detected](../undetectable-rollbacks.md).
+Copies between which only mail has passed [were caught later](uneven-copies-lose-mail.md). Nothing mends copies that are refused: the way out is a backup of one moment. See also [what cannot be detected](../undetectable-rollbacks.md).
 
 **Test.** `RestoreTest`, `FileStorageTest.aCopyIsMarkedUntilItsGroupVouchesForItAndTheFolderItselfNeverIs`, and `ProcessesTest.aBackupIsRestoredAsTheManualSays`. Every other old disk of the simulator is a marked copy, and a hold fails a seed for want of progress.
 

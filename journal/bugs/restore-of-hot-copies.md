@@ -6,7 +6,7 @@
 
 **Cause.** Each group ended at another moment, even within one folder, and nothing compared them.
 
-**Fix.** [The hold and its step](restore-of-copies-made-in-turn.md), which compares groups and not servers. The note of the last start lies with the log, since this backup took only `format`, `map`, `wal` and `snapshots`. As there, the step lets such copies pass if no agent was created or changed district between their moments, and mail between depots may then be lost or repeated. That part is not fixed: the manual says to stop all servers.
+**Fix.** [The hold and its step](restore-of-copies-made-in-turn.md), which compares groups and not servers. The note of the last start lies with the log, since this backup took only `format`, `map`, `wal` and `snapshots`. Mail alone [is proof too](uneven-copies-lose-mail.md).
 
 **Test.** `RestoreTest.copiesFromBeforeAndAfterAHopAreRefused`, whose folders each hold two moments.
 
