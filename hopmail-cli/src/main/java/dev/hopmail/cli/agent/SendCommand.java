@@ -1,5 +1,6 @@
 package dev.hopmail.cli.agent;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.cli.Failures;
 import dev.hopmail.client.HopmailException;
@@ -82,8 +83,8 @@ public final class SendCommand extends AgentCommand {
     @Override
     protected void run(ClientNode client) {
         Numbering numbering = Objects.requireNonNullElseGet(given, Numbering::new);
-        Lane lane = client.openLane(connection.identity().name() + "/" + numbering.lane, agent)
-                .join();
+        String sender = Limits.checkName("a sender's", connection.identity().name() + "/" + numbering.lane);
+        Lane lane = client.openLane(sender, agent).join();
         Receipt receipt = client.post(lane, numbering.number, payload, null).join();
         Sent sent = new Sent(agent, Words.of(receipt.status()), numbering.lane, numbering.number, false, null);
         if (!receipt.acknowledged()) {

@@ -86,6 +86,12 @@ class AgentCommandsTest {
     }
 
     @Test
+    void aLaneWhoseNameIsTooLongIsBadInput() {
+        assertThat(cli.run("send", "anyone", "Say", say("a"), "--lane", "x".repeat(300), "--number", "1").exit())
+                .isEqualTo(2);
+    }
+
+    @Test
     void aNumberedSendIsSafeToRunAgain() {
         cli.ok("spawn", "twice", "Scribe");
         String[] send = {"send", "twice", "Say", say("a"), "--lane", "job", "--number", "1", "--wait"};

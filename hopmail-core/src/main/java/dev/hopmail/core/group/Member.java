@@ -102,6 +102,10 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     /** Takes a newer cluster map. */
     public void update(Topology newer) {
+        if (newer.members(group).isEmpty()) {
+            // A restore has taken the group back. Its supervisor stops it once the roster confirms that.
+            return;
+        }
         topology = newer;
         if (group != ClusterMap.ROSTER) {
             leaders.topologyChanged();

@@ -200,7 +200,7 @@ final class Candidate implements Role {
         phase = Phase.STANDING;
         votes.clear();
         // Hosts and other groups may have heard of terms that a restore has taken back.
-        long least = Math.max(log.roll().restoreStamp(), fromClock ? replica.env.micros() : 0);
+        long least = Math.max(replica.restoreStamp(), fromClock ? replica.env.micros() : 0);
         long term = Math.max(replica.term() + 1, least);
         Vote own = new Vote(term, replica.boot, replica.boot, replica.verified, true, replica.origin());
         castVote(new Ballot(term, replica.boot), () -> {

@@ -56,7 +56,8 @@ final class Leader implements Role {
         MembershipEntry roll = log.roll();
         this.heldSince = restored ? Math.max(1, replica.env.micros()) : roll.heldSince();
         this.heldAfter = roll.heldSince() > 0 ? roll.heldAfter() : log.end();
-        this.restoreStamp = roll.restoreStamp();
+        // The map may have become newer since the votes were asked for.
+        this.restoreStamp = Math.min(replica.restoreStamp(), replica.term());
         admit(roll.voters(), roll.learners());
         peers.forEach((name, peer) -> {
             Vote vote = votes.get(name);

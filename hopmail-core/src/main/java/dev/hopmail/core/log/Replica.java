@@ -107,6 +107,16 @@ final class Replica {
         return storage.leftAt().after(end);
     }
 
+    /**
+     * The least term, or 0. A group that is founded after a restore may have the number of one that was taken back, so it
+     * starts above that one's terms, at the version of its map.
+     */
+    long restoreStamp() {
+        return log.lastIndex() == 0 && Terms.restoredBetween(0, aim.version())
+                ? aim.version()
+                : log.roll().restoreStamp();
+    }
+
     DiskOrigin origin() {
         if (copied) {
             return DiskOrigin.COPY;

@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import java.util.Set;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.group.LineQuality;
@@ -20,8 +21,13 @@ public interface Members {
     /** Stops a member, and keeps its data until {@link #deleteStrays}. It is not started again before that. */
     void stop(int group);
 
-    /** Deletes the data of groups that are not running. */
-    void deleteStrays();
+    /**
+     * Deletes the data of groups that are not running. Of one that a restore has taken back it keeps no trace, since
+     * another will get its number.
+     *
+     * @param existing all the cluster's groups
+     */
+    void deleteStrays(Set<Integer> existing);
 
     /** Asks a running member for its log's status. The answer may come on any thread, or never. */
     void status(int group, Consumer<LogStatus> answer);

@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import java.util.stream.Collectors;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
@@ -110,6 +111,7 @@ public final class ServerSupervisor implements Node {
     private void adopt(Topology next) {
         // Saved first: a member's data must never be newer than the map that explains it.
         store.save(next.map());
+        tidied &= groupsOf(next).containsAll(groupsOf(topology));
         topology = next;
         tidied &= left().isEmpty();
         members.update(next);
@@ -126,6 +128,10 @@ public final class ServerSupervisor implements Node {
             running.forEach(members::stop);
             running.clear();
         }
+    }
+
+    private static Set<Integer> groupsOf(Topology topology) {
+        return topology.map().groups().stream().map(ClusterMap.Group::id).collect(Collectors.toSet());
     }
 
     /** The groups that run here although the map does not say so. */
@@ -145,7 +151,7 @@ public final class ServerSupervisor implements Node {
                 running.remove(group);
                 members.stop(group);
             }
-            members.deleteStrays();
+            members.deleteStrays(groupsOf(topology));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.cluster;
 
+import dev.hopmail.runtime.net.RevokedServers;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.tls.Credentials;
@@ -20,8 +21,9 @@ import java.util.stream.Stream;
  *
  * @param credentials by identity's name and then by file's name
  * @param removedHosts since a host that the kit does not list may still exist
+ * @param revokedServers as of {@code mapVersion}. After a restore a host may refuse every server that could tell it.
  */
-public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentials, List<String> removedHosts) {
+public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentials, List<String> removedHosts, long mapVersion, List<String> revokedServers) {
     private static final List<String> FILES =
             List.of(Credentials.CA_FILE, Credentials.KEY_FILE, Credentials.CERTIFICATE_FILE);
 
@@ -38,7 +40,7 @@ public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentia
         ClusterMap map = file.map();
         // A server may have to found the roster, from the whole map.
         if (map.servers().stream().anyMatch(server -> credentials.containsKey(server.name()))) {
-            return new Kit(file.toToml(), credentials, map.removedHosts());
+            return new Kit(file.toToml(), credentials, map.removedHosts(), map.version(), map.revokedServers());
         }
         List<ClusterMap.Host> hosts = map.hosts().stream()
                 .filter(host -> credentials.containsKey(host.name()))
@@ -47,7 +49,7 @@ public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentia
         return new Kit(
                 new ClusterFile(share, hosts.isEmpty() ? Map.of() : file.connectors()).toToml(),
                 credentials,
-                map.removedHosts());
+                map.removedHosts(), map.version(), map.revokedServers());
     }
 
     /** Writes the kit into a folder, keeping its connector settings, and its hosts that have not been removed. */
@@ -62,6 +64,9 @@ public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentia
             }
         }
         ClusterMap map = file.map();
+        credentials.keySet().stream()
+                .filter(name -> map.servers().stream().noneMatch(server -> server.name().equals(name)))
+                .forEach(name -> new RevokedServers(into.credentials(name)).update(mapVersion, revokedServers));
         Map<String, ClusterMap.Host> hosts = new LinkedHashMap<>();
         Stream.concat(earlier.map().hosts().stream(), map.hosts().stream())
                 .forEach(host -> hosts.put(host.name(), host));

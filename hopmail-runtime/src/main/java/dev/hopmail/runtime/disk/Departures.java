@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.disk;
 
+import java.util.Set;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
@@ -43,6 +44,19 @@ final class Departures {
             Files.createFile(file(group, end));
             PrivateFiles.sync(folder);
             Files.deleteIfExists(file(group, earlier));
+        }
+    }
+
+    /** Durable when it returns. */
+    void keepOnly(Set<Integer> groups) throws IOException {
+        if (ends.keySet().retainAll(groups)) {
+            for (Path file : Disk.list(folder)) {
+                Matcher name = NAME.matcher(file.getFileName().toString());
+                if (name.matches() && !groups.contains(Integer.valueOf(name.group(1)))) {
+                    Files.delete(file);
+                }
+            }
+            PrivateFiles.sync(folder);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.net;
 
+import java.util.ArrayList;
 import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * The revoked servers that an identity has heard of. They are kept beside its credentials, or after a restart a revoked
  * seed could be the first to answer. Only a newer map can bring one back, which happens after a restore.
  */
-final class RevokedServers {
+public final class RevokedServers {
     private static final Logger LOG = LoggerFactory.getLogger(RevokedServers.class);
 
     private static final String VERSION = "#";
@@ -28,29 +29,51 @@ final class RevokedServers {
     /** Of the map that last changed the names. */
     private long version = UNNOTED;
 
-    RevokedServers(Path credentials) {
+    public RevokedServers(Path credentials) {
         file = credentials.resolve(Credentials.REVOKED_FILE);
+        Noted noted = read();
+        names.addAll(noted.names());
+        version = noted.version();
+    }
+
+    private record Noted(long version, List<String> names) {}
+
+    private Noted read() {
+        long noted = UNNOTED;
+        List<String> listed = new ArrayList<>();
         try {
             if (Files.exists(file)) {
                 for (String line : Files.readAllLines(file)) {
                     if (line.startsWith(VERSION)) {
-                        version = Long.parseLong(line.substring(VERSION.length()));
+                        noted = Long.parseLong(line.substring(VERSION.length()));
                     } else {
-                        names.add(line);
+                        listed.add(line);
                     }
                 }
             }
         } catch (IOException | NumberFormatException e) {
             LOG.warn("ignoring {}: {}", file, e.toString());
         }
+        return new Noted(noted, listed);
     }
 
     boolean contains(String server) {
+        if (names.contains(server)) {
+            followFile();
+        }
         return names.contains(server);
     }
 
+    /** A host that refuses every server hears of a newer map only through the file, from {@code hopmail join}. */
+    private synchronized void followFile() {
+        Noted noted = read();
+        if (noted.version() != UNNOTED && noted.version() > version) {
+            update(noted.version(), noted.names());
+        }
+    }
+
     /** Takes the list of the map of that version, and returns whether anything changed. */
-    synchronized boolean update(long mapVersion, List<String> servers) {
+    public synchronized boolean update(long mapVersion, List<String> servers) {
         boolean forgot = mapVersion > version && names.retainAll(servers);
         if (!names.addAll(servers) && !forgot) {
             return false;

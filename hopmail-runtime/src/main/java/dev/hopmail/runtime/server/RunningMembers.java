@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.server;
 
+import java.util.Set;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.depot.Depot;
@@ -84,10 +85,11 @@ final class RunningMembers implements Members {
     }
 
     @Override
-    public void deleteStrays() {
+    public void deleteStrays(Set<Integer> existing) {
         List.copyOf(storage.groups()).stream()
                 .filter(group -> !running.containsKey(group))
                 .forEach(storage::delete);
+        storage.forgetAllBut(existing);
     }
 
     @Override

@@ -6,6 +6,8 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Planner;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,6 +57,28 @@ class KitTest {
 
         assertThat(new KnownServers(at(7400).seeds(), machine.data("host-0").resolve("servers")).addresses())
                 .containsAll(at(7500).seeds());
+    }
+
+    @Test
+    void onlyAKitFromANewerMapBringsARevokedServerBackEvenForARunningHost() throws IOException {
+        Identity server = new Identity(Identity.Role.SERVER, "server-0");
+        try (Network running = new Network(Credentials.load(machine.credentials("host-0")))) {
+            running.distrust(7, List.of(server.name()));
+
+            joinAt(6);
+            assertThat(running.isRevoked(server)).isTrue();
+            assertThat(machine.credentials("host-0").resolve(Credentials.REVOKED_FILE))
+                    .content()
+                    .contains(server.name());
+
+            joinAt(1_800_000_000_000_000L);
+            assertThat(running.isRevoked(server)).isFalse();
+        }
+    }
+
+    private void joinAt(long mapVersion) throws IOException {
+        Kit.pack(office, new ClusterFile(office.map().numbered(mapVersion), FLEETS), List.of("host-0"))
+                .unpack(machine);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.disk;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -517,6 +518,22 @@ class FileStorageTest {
         }
         try (FileStorage files = open()) {
             assertThat(files.group(1).leftAt()).isEqualTo(new LogPosition(6, 1));
+            assertThat(files.group(2).leftAt()).isEqualTo(LogPosition.START);
+        }
+    }
+
+    @Test
+    void aServerForgetsForGoodTheLogOfAGroupThatNoLongerExists() throws IOException {
+        try (FileStorage files = open()) {
+            for (int group = 1; group <= 2; group++) {
+                new TestLog(files, group).nextTerm().append(3).sync();
+                files.delete(group);
+            }
+            files.forgetAllBut(Set.of(1));
+            assertThat(files.group(2).leftAt()).isEqualTo(LogPosition.START);
+        }
+        try (FileStorage files = open()) {
+            assertThat(files.group(1).leftAt()).isEqualTo(new LogPosition(3, 1));
             assertThat(files.group(2).leftAt()).isEqualTo(LogPosition.START);
         }
     }

@@ -94,6 +94,10 @@ public final class Folder implements MapStore {
         return disk;
     }
 
+    void forgetAllBut(Collection<Integer> groups) {
+        left.keySet().retainAll(groups);
+    }
+
     void keepOnly(Collection<Integer> groups) {
         disks.forEach((group, disk) -> {
             if (!groups.contains(group)) {

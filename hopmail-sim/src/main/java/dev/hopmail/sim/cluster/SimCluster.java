@@ -1,6 +1,7 @@
 package dev.hopmail.sim.cluster;
 
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -33,6 +34,7 @@ public final class SimCluster {
 
     private final World world;
     private final Shape shape;
+    private final Software software;
     private final Network network;
     private final Topology founding;
     private final List<SimServer> servers = new ArrayList<>();
@@ -49,6 +51,7 @@ public final class SimCluster {
     public SimCluster(World world, Shape shape, Software software, Map<String, String> regions) {
         this.world = world;
         this.shape = shape;
+        this.software = software;
         network = new Network(world, Math.min(shape.farNanos(), 200 * World.MICRO), shape.farNanos());
         founding = new Topology(
                 shape.plan(List.copyOf(new TreeSet<>(software.agents().keySet())), regions));
@@ -84,6 +87,14 @@ public final class SimCluster {
             host.start();
         }
         servers.stream().filter(server -> server.machine().equals(machine)).forEach(SimServer::start);
+    }
+
+    /** Starts a host that the first map lacks. */
+    public SimHost startAdded(ClusterMap.Host added) {
+        SimHost host = new SimHost(this, added, software);
+        hosts.put(added.name(), host);
+        host.start();
+        return host;
     }
 
     public SimMachine addClientMachine() {

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.cluster;
 
+import java.util.Set;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
@@ -177,8 +178,9 @@ public final class SimServer {
         }
 
         @Override
-        public void deleteStrays() {
+        public void deleteStrays(Set<Integer> existing) {
             folder.keepOnly(running.keySet());
+            folder.forgetAllBut(existing);
         }
 
         @Override
