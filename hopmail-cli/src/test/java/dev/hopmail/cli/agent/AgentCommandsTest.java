@@ -87,7 +87,8 @@ class AgentCommandsTest {
 
     @Test
     void aLaneWhoseNameIsTooLongIsBadInput() {
-        assertThat(cli.run("send", "anyone", "Say", say("a"), "--lane", "x".repeat(300), "--number", "1").exit())
+        assertThat(cli.run("send", "anyone", "Say", say("a"), "--lane", "x".repeat(300), "--number", "1")
+                        .exit())
                 .isEqualTo(2);
     }
 

@@ -285,6 +285,10 @@ public final class Member<R> implements Node, GroupContext<R> {
                             + ". Bring the missing server back; or, if acknowledged mail may be lost, add --accept-loss");
         }
         log.trustDisk();
+        event(
+                "disk-trusted",
+                label(),
+                server + " counts on an operator's word" + (acceptLoss ? ", accepting loss" : ""));
         return new ServerAnswer.Done();
     }
 

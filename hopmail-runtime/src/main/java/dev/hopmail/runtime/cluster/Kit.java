@@ -1,8 +1,8 @@
 package dev.hopmail.runtime.cluster;
 
-import dev.hopmail.runtime.net.RevokedServers;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.runtime.files.PrivateFiles;
+import dev.hopmail.runtime.net.RevokedServers;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +23,12 @@ import java.util.stream.Stream;
  * @param removedHosts since a host that the kit does not list may still exist
  * @param revokedServers as of {@code mapVersion}. After a restore a host may refuse every server that could tell it.
  */
-public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentials, List<String> removedHosts, long mapVersion, List<String> revokedServers) {
+public record Kit(
+        String clusterFile,
+        Map<String, Map<String, byte[]>> credentials,
+        List<String> removedHosts,
+        long mapVersion,
+        List<String> revokedServers) {
     private static final List<String> FILES =
             List.of(Credentials.CA_FILE, Credentials.KEY_FILE, Credentials.CERTIFICATE_FILE);
 
@@ -49,7 +54,9 @@ public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentia
         return new Kit(
                 new ClusterFile(share, hosts.isEmpty() ? Map.of() : file.connectors()).toToml(),
                 credentials,
-                map.removedHosts(), map.version(), map.revokedServers());
+                map.removedHosts(),
+                map.version(),
+                map.revokedServers());
     }
 
     /** Writes the kit into a folder, keeping its connector settings, and its hosts that have not been removed. */
@@ -65,7 +72,8 @@ public record Kit(String clusterFile, Map<String, Map<String, byte[]>> credentia
         }
         ClusterMap map = file.map();
         credentials.keySet().stream()
-                .filter(name -> map.servers().stream().noneMatch(server -> server.name().equals(name)))
+                .filter(name ->
+                        map.servers().stream().noneMatch(server -> server.name().equals(name)))
                 .forEach(name -> new RevokedServers(into.credentials(name)).update(mapVersion, revokedServers));
         Map<String, ClusterMap.Host> hosts = new LinkedHashMap<>();
         Stream.concat(earlier.map().hosts().stream(), map.hosts().stream())

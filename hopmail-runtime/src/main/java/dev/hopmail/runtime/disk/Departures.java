@@ -1,12 +1,12 @@
 package dev.hopmail.runtime.disk;
 
-import java.util.Set;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

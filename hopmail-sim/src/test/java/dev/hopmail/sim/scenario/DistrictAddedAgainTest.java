@@ -88,4 +88,19 @@ class DistrictAddedAgainTest {
         rig.cluster.restart(host.machine());
         assertServes();
     }
+
+    @KnownIssue
+    void norIsThatLogElectedIfTheSecondHasYetToForm() {
+        host.machine().kill();
+        Folder later = server.folder().copy();
+        backup.restore();
+        rig.runSeconds(5);
+        server.machine().cutPower();
+        rig.await(rig.newClient().call(ClusterMap.ROSTER, new RosterRequest.AddHosts(List.of(HOST), true)));
+
+        startOn(later);
+        ExpectedFailure.rightBehaviour(
+                () -> assertThat(rig.cluster.leader(DEPOT).stream().flatMap(SimServer.Running::agents))
+                        .isEmpty());
+    }
 }

@@ -2,6 +2,7 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.sim.cluster.SimServer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,15 @@ class EventScenariosTest {
                 .containsSubsequence("server-down " + server, "server-up " + server)
                 .containsSubsequence("leader-elected " + depot, "leader-elected " + depot)
                 .contains("leader-ended " + depot);
+    }
+
+    /** The roster may have no leader yet, and then cannot audit it. */
+    @Test
+    void aServerRecordsThatItsDiskWasTrusted() {
+        int depot = rig.depotOf("host-1");
+        rig.await(rig.client.callMember("server-1", depot, new ServerRequest.TrustDisk(false)));
+
+        assertThat(events()).contains("disk-trusted depot " + depot);
     }
 
     @Test
