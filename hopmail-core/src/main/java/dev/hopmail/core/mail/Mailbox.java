@@ -7,7 +7,6 @@ import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.store.Arena;
 import dev.hopmail.core.store.Name;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -141,9 +140,9 @@ public final class Mailbox {
         return firstFrom(sender, entry -> !entry.isSent());
     }
 
-    public @Nullable StoredEntry nextUnsentNotFrom(Set<String> senders) {
+    public @Nullable StoredEntry nextUnsentFrom(Predicate<String> sender) {
         return entries()
-                .filter(entry -> !entry.isSent() && !senders.contains(entry.peer()))
+                .filter(entry -> !entry.isSent() && sender.test(entry.peer()))
                 .findFirst()
                 .orElse(null);
     }

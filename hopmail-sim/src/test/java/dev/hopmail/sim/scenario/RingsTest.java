@@ -4,9 +4,11 @@ import static dev.hopmail.sim.scenario.WaitsEndTest.padded;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
 import dev.hopmail.core.call.Counter;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -72,6 +74,30 @@ class RingsTest {
         }
 
         assertThat(rig.diary("ring-0")).filteredOn("order"::equals).hasSize(144);
+    }
+
+    @Test
+    void agentsThatAllWriteToEachOtherOneForOneFinishThoughTheirQueuesTakeHalfTheBudget() {
+        WaitsEndTest.limitMemory(rig, 400 << 20);
+        List<String> members = Rig.numbered("m-", 4);
+        members.forEach(name -> rig.create(name, "host-" + (1 + 2 * members.indexOf(name) % 6)));
+        for (int hops = 0; hops < 4; hops++) {
+            Payload token = padded("token " + (hops + 1), 1_000_000);
+            rig.on("token " + hops, (turn, _) -> {
+                int step = 1 + new SplittableRandom(turn.get(Rig.COUNT, 0)).nextInt(3);
+                turn.send(members.get((members.indexOf(turn.self()) + step) % 4), token);
+            });
+        }
+        int orders = 320;
+        rig.await(rig.client.pause("m-0"));
+        Stream.generate(() -> rig.sender.send("m-0", "token 0"))
+                .limit(orders)
+                .toList()
+                .forEach(rig::await);
+        rig.await(rig.client.resume("m-0"));
+        rig.runSeconds(180);
+
+        assertThat(members).flatMap(rig::diary).hasSize(5 * orders);
     }
 
     /** Two agents answer each message with three, for as long as {@code multiplying} holds. */

@@ -314,9 +314,9 @@ public final class Resident extends AgentHeader {
         return ring != null && ring.from().equals(sender);
     }
 
-    /** How many times the usual cap may wait for that receiver. */
-    public int caps(String receiver) {
-        return ring != null && ring.to().equals(receiver) ? ring.caps() : 1;
+    /** How many times the usual cap may wait for each receiver. */
+    public int caps() {
+        return ring == null ? 1 : ring.caps();
     }
 
     /** Whether its own mail to that agent is backed up. */

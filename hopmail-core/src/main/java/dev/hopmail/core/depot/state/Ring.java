@@ -4,7 +4,7 @@ package dev.hopmail.core.depot.state;
  * An agent's place in a ring of agents whose handlers all waited for each other. While it has one, it handles only the
  * mail that is in the ring already, and has more room for that, so the ring drains.
  *
- * @param caps how many times the usual cap its queue for {@code to} may hold
+ * @param caps how many times the usual cap each of its queues may hold, since the ring's mail need not all go to {@code to}
  * @param micros when it was given. Each new leader and each hop starts a leader's own count afresh
  */
 public record Ring(String from, String to, int caps, long micros) {}

@@ -247,7 +247,7 @@ final class TurnRules {
                     action instanceof Action.Send send ? agent.outbox().queueFor(send.receiver()) : null;
             if (queue != null && queue.backlogged()) {
                 sends = sends == null ? new HashMap<>() : sends;
-                long caps = agent.caps(queue.receiver());
+                long caps = agent.caps();
                 if (queue.size() + sends.merge(queue.receiver(), 1, Integer::sum) > caps * Limits.OUTBOX_MESSAGES
                         || queue.bytes() >= caps * Limits.QUEUE_BYTES) {
                     return true;

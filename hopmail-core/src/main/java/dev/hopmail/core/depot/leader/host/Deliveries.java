@@ -202,24 +202,29 @@ public final class Deliveries {
             }
             stay.returnsAhead = 0;
         }
-        if (agent.ring != null && mayReorder(agent)) {
-            String from = agent.ring.from();
-            return stay.passedOver.containsKey(from) ? null : agent.mailbox().nextUnsentFrom(Name.of(from));
-        }
-        return stay.passedOver.isEmpty()
-                ? agent.mailbox().nextUnsent()
-                : agent.mailbox().nextUnsentNotFrom(stay.passedOver.keySet());
+        return isChoosy(agent)
+                ? agent.mailbox().nextUnsentFrom(sender -> takesFrom(agent, sender))
+                : agent.mailbox().nextUnsent();
     }
 
-    /** Whether it runs and has only mail that is passed over, so that it would handle that sender's at once. */
+    private static boolean isChoosy(Resident agent) {
+        return inRing(agent) || !AgentSession.of(agent).passedOver.isEmpty();
+    }
+
+    private static boolean inRing(Resident agent) {
+        return agent.ring != null && mayReorder(agent);
+    }
+
+    /** Rings can cross, so a member also takes the mail of whoever its own mail waits for. */
+    private static boolean takesFrom(Resident agent, String sender) {
+        return !AgentSession.of(agent).passedOver.containsKey(sender)
+                && (!inRing(agent) || agent.followsInRing(sender) || agent.waitsFor(sender));
+    }
+
+    /** Whether it runs and has only mail that it does not take for now, so that it would handle that sender's at once. */
     public static boolean idleFor(Resident agent, String sender) {
         AgentSession stay = AgentSession.of(agent);
-        return !stay.passedOver.isEmpty()
-                && !stay.passedOver.containsKey(sender)
-                && stay.loaded
-                && stay.delivered == 0
-                && (agent.ring == null || sender.isEmpty() || agent.followsInRing(sender))
-                && next(agent) == null;
+        return isChoosy(agent) && takesFrom(agent, sender) && stay.loaded && stay.delivered == 0 && next(agent) == null;
     }
 
     /** Whether the message that created it is surely handled, which nothing may pass. Each incarnation may have an arrival. */

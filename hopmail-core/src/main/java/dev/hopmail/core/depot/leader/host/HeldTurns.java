@@ -106,6 +106,9 @@ public final class HeldTurns {
         if (stay.heldAttachment == turn.attachment()) {
             return false;
         }
+        if (agent.ring != null) {
+            Stall.of(agent).noteRingTurn(consumed(agent, turn), sent(turn.decode().actions().list()));
+        }
         if (turn.actions() <= FEW_ACTIONS
                 && turn.weight() <= context.headroom().spare()
                 && !crowded(agent)

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Tells an agent whose handler cannot go on from one that is merely slow. Its time counts from the first look. */
 public final class Stall {
     private static final long PATIENCE_NANOS = 5_000_000_000L;
+    private static final long MOST_RING_GROWTH = 1 << 20;
 
     private final Resident agent;
     private final Set<ReceiverQueue> backlogs = new LinkedHashSet<>();
@@ -22,6 +23,8 @@ public final class Stall {
     private long sinceNanos;
     private @Nullable String ringLimit;
     private long turnsAtRingLimit;
+    /** How much more its turns in rings have lately sent than consumed. */
+    private long ringGrowth;
 
     private Stall(Resident agent) {
         this.agent = agent;
@@ -42,6 +45,15 @@ public final class Stall {
         } else {
             backlogs.remove(queue);
         }
+    }
+
+    /** Takes the footprints of one turn in a ring. A message that is passed on may grow a little. */
+    void noteRingTurn(long consumed, long sent) {
+        ringGrowth = Math.max(0, ringGrowth + sent - consumed - consumed / 4);
+    }
+
+    public boolean multiplies() {
+        return ringGrowth > MOST_RING_GROWTH;
     }
 
     /** Its ring has jammed again, and that keeps it from getting more room. */
@@ -71,7 +83,7 @@ public final class Stall {
 
     /** One turn may send many messages, so its handler can be refused before the count is reached. */
     private boolean nearCap(ReceiverQueue queue) {
-        long caps = agent.caps(queue.receiver());
+        long caps = agent.caps();
         return queue.bytes() >= caps * Limits.QUEUE_BYTES
                 || queue.size() >= caps * Limits.OUTBOX_MESSAGES - Limits.OUTBOX_MESSAGES / 10;
     }

@@ -244,7 +244,7 @@ public final class OutboxSender {
     private static void tellBacklog(Resident sender, ReceiverQueue queue) {
         boolean over = queue.backlogged();
         // A host knows only the usual caps, so it is told of no mail that a ring's further room takes.
-        int further = sender.caps(queue.receiver()) - 1;
+        int further = sender.caps() - 1;
         int messages = over ? Math.max(1, queue.size() - further * Limits.OUTBOX_MESSAGES) : 0;
         long bytes = over ? Math.max(0, queue.bytes() - (long) further * Limits.QUEUE_BYTES) : 0;
         HostSessions.tell(sender, new DepotFrame.Backlog(sender.attachment, queue.receiver(), messages, bytes));

@@ -140,7 +140,7 @@ final class Rings {
                 continue;
             }
             String limit = limit(agent);
-            int caps = limit == null ? oneCapMore(agent, queue) : Math.max(agent.caps(to), 2);
+            int caps = limit == null ? oneCapMore(agent) : Math.max(agent.caps(), 2);
             Ring old = agent.ring;
             if (old == null || !old.equals(new Ring(from, to, caps, old.micros()))) {
                 watch.relievedAt = context.env().nanos();
@@ -157,13 +157,16 @@ final class Rings {
         if (HeldTurns.outgrows(agent, 2L * Limits.QUEUE_BYTES)) {
             return "it nears the " + (Limits.AGENT_BYTES >> 20) + " MiB that one agent may hold";
         }
-        return context.headroom().spare() < context.headroom().budget() / 4
+        return Stall.of(agent).multiplies() && context.headroom().spare() < context.headroom().budget() / 4
                 ? "over half of a server's memory budget is used"
                 : null;
     }
 
-    private static int oneCapMore(Resident agent, ReceiverQueue queue) {
-        long filled = Math.max(queue.size() / Limits.OUTBOX_MESSAGES, queue.bytes() / Limits.QUEUE_BYTES);
-        return 1 + (int) Math.max(agent.caps(queue.receiver()), filled);
+    private static int oneCapMore(Resident agent) {
+        long filled = agent.outbox().queues().stream()
+                .mapToLong(queue -> Math.max(queue.size() / Limits.OUTBOX_MESSAGES, queue.bytes() / Limits.QUEUE_BYTES))
+                .max()
+                .orElse(0);
+        return 1 + (int) Math.max(agent.caps(), filled);
     }
 }

@@ -86,7 +86,7 @@ public final class RoomRequests {
     /** A depot's senders share a request, so a call may fetch only mail that is refused again. That must not spin. */
     private boolean mayCallPastHeldMail(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
-        return !stay.passedOver.isEmpty()
+        return (agent.ring != null || !stay.passedOver.isEmpty())
                 && (agent.turns != stay.calledAtTurn || context.env().nanos() - stay.calledAtNanos > IDLE_CALL_NANOS);
     }
 
