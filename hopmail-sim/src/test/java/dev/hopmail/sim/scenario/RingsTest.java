@@ -8,7 +8,6 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.core.call.Counter;
 import java.time.Duration;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -77,27 +76,27 @@ class RingsTest {
     }
 
     @Test
-    void agentsThatAllWriteToEachOtherOneForOneFinishThoughTheirQueuesTakeHalfTheBudget() {
+    void twoRingsThatShareAMemberFinishThoughTheirQueuesTakeHalfTheBudget() {
         WaitsEndTest.limitMemory(rig, 400 << 20);
-        List<String> members = Rig.numbered("m-", 4);
-        members.forEach(name -> rig.create(name, "host-" + (1 + 2 * members.indexOf(name) % 6)));
-        for (int hops = 0; hops < 4; hops++) {
-            Payload token = padded("token " + (hops + 1), 1_000_000);
-            rig.on("token " + hops, (turn, _) -> {
-                int step = 1 + new SplittableRandom(turn.get(Rig.COUNT, 0)).nextInt(3);
-                turn.send(members.get((members.indexOf(turn.self()) + step) % 4), token);
-            });
+        rig.create("hub", "host-1");
+        rig.create("left", "host-3");
+        rig.create("right", "host-5");
+        List<String> way = List.of("left", "hub", "right", "hub", "left", "hub");
+        for (int step = 0; step < way.size(); step++) {
+            String receiver = way.get(step);
+            Payload token = padded("token " + (step + 1), 1_000_000);
+            rig.on("token " + step, (turn, _) -> turn.send(receiver, token));
         }
-        int orders = 320;
-        rig.await(rig.client.pause("m-0"));
-        Stream.generate(() -> rig.sender.send("m-0", "token 0"))
+        int orders = 280;
+        rig.await(rig.client.pause("hub"));
+        Stream.generate(() -> rig.sender.send("hub", "token 0"))
                 .limit(orders)
                 .toList()
                 .forEach(rig::await);
-        rig.await(rig.client.resume("m-0"));
-        rig.runSeconds(180);
+        rig.await(rig.client.resume("hub"));
+        rig.runSeconds(120);
 
-        assertThat(members).flatMap(rig::diary).hasSize(5 * orders);
+        assertThat(rig.diary("hub")).hasSize(4 * orders);
     }
 
     /** Two agents answer each message with three, for as long as {@code multiplying} holds. */
