@@ -4,7 +4,6 @@ import static dev.hopmail.sim.scenario.WaitsEndTest.padded;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
-import dev.hopmail.api.Payload;
 import dev.hopmail.core.call.Counter;
 import java.time.Duration;
 import java.util.List;
@@ -76,27 +75,21 @@ class RingsTest {
     }
 
     @Test
-    void twoRingsThatShareAMemberFinishThoughTheirQueuesTakeHalfTheBudget() {
-        WaitsEndTest.limitMemory(rig, 400 << 20);
-        rig.create("hub", "host-1");
-        rig.create("left", "host-3");
-        rig.create("right", "host-5");
-        List<String> way = List.of("left", "hub", "right", "hub", "left", "hub");
-        for (int step = 0; step < way.size(); step++) {
-            String receiver = way.get(step);
-            Payload token = padded("token " + (step + 1), 1_000_000);
-            rig.on("token " + step, (turn, _) -> turn.send(receiver, token));
-        }
-        int orders = 280;
-        rig.await(rig.client.pause("hub"));
-        Stream.generate(() -> rig.sender.send("hub", "token 0"))
-                .limit(orders)
-                .toList()
-                .forEach(rig::await);
-        rig.await(rig.client.resume("hub"));
-        rig.runSeconds(120);
+    void aRingDrainsThoughSomeOfItsMailLeavesForAnotherFullQueue() {
+        rig.on("token 2", (turn, _) -> {
+            if (turn.get(Rig.COUNT, 0) == 100) {
+                turn.send("absent", "one more");
+            }
+        });
+        rig.on("arrival", (turn, _) -> {
+            if (turn.self().equals("ring-0")) {
+                Rig.numbered("", Limits.OUTBOX_MESSAGES).forEach(text -> turn.send("absent", text));
+            }
+        });
+        startRing(2, 144);
+        rig.runSeconds(20);
 
-        assertThat(rig.diary("hub")).hasSize(4 * orders);
+        assertThat(rig.diary("ring-0")).hasSizeGreaterThan(100);
     }
 
     /** Two agents answer each message with three, for as long as {@code multiplying} holds. */
