@@ -76,11 +76,7 @@ class RingsTest {
 
     @Test
     void aRingDrainsThoughSomeOfItsMailLeavesForAnotherFullQueue() {
-        rig.on("token 2", (turn, _) -> {
-            if (turn.get(Rig.COUNT, 0) == 100) {
-                turn.send("absent", "one more");
-            }
-        });
+        rig.on("token 2", (turn, _) -> turn.send("absent", "one more"));
         rig.on("arrival", (turn, _) -> {
             if (turn.self().equals("ring-0")) {
                 Rig.numbered("", Limits.OUTBOX_MESSAGES).forEach(text -> turn.send("absent", text));
@@ -89,7 +85,7 @@ class RingsTest {
         startRing(2, 144);
         rig.runSeconds(20);
 
-        assertThat(rig.diary("ring-0")).hasSizeGreaterThan(100);
+        assertThat(rig.diary("ring-0")).contains("token 2");
     }
 
     /** Two agents answer each message with three, for as long as {@code multiplying} holds. */

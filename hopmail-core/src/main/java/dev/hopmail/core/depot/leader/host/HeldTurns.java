@@ -107,7 +107,9 @@ public final class HeldTurns {
             return false;
         }
         if (agent.ring != null) {
-            Stall.of(agent).noteRingTurn(consumed(agent, turn), sent(turn.decode().actions().list()));
+            Stall.of(agent)
+                    .noteRingTurn(
+                            consumed(agent, turn), sent(turn.decode().actions().list()));
         }
         if (turn.actions() <= FEW_ACTIONS
                 && turn.weight() <= context.headroom().spare()

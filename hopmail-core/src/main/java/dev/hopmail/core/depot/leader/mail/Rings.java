@@ -157,7 +157,8 @@ final class Rings {
         if (HeldTurns.outgrows(agent, 2L * Limits.QUEUE_BYTES)) {
             return "it nears the " + (Limits.AGENT_BYTES >> 20) + " MiB that one agent may hold";
         }
-        return Stall.of(agent).multiplies() && context.headroom().spare() < context.headroom().budget() / 4
+        return Stall.of(agent).multiplies()
+                        && context.headroom().spare() < context.headroom().budget() / 4
                 ? "over half of a server's memory budget is used"
                 : null;
     }

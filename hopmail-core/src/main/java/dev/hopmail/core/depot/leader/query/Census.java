@@ -222,7 +222,7 @@ public final class Census {
     private static String outlook(Resident jammed) {
         String limit = Stall.ringLimit(jammed);
         return limit == null
-                ? "a ring of such agents is freed by itself, while memory allows"
+                ? "a ring of such agents is freed by itself while memory allows, and otherwise once one is retired"
                 : "its ring multiplies its mail, and gets no more room because " + limit
                         + ". Nothing is dropped. Retire one member, or deploy code that catches OutboxFullException";
     }
