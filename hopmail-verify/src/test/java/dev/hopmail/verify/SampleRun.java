@@ -40,6 +40,7 @@ final class SampleRun {
     final Map<String, String> endings = new HashMap<>(Map.of("a", "", "b", ""));
     final List<Move> moves = new ArrayList<>();
     final List<Span> wrongClocks = new ArrayList<>();
+    final List<Span> calm = new ArrayList<>(List.of(new Span(0, Long.MAX_VALUE)));
     final List<Goodput> goodput = new ArrayList<>();
     final List<Flow> flows = new ArrayList<>(List.of(new Flow("source", new Totals(100, 7, 0), new Totals(100, 7, 0))));
     long millis = 1_000;
@@ -101,6 +102,10 @@ final class SampleRun {
 
     /** Returns its place in the list. */
     int attempt(Asked asked, Reaction reaction) {
+        return attempt(asked, reaction, true);
+    }
+
+    int attempt(Asked asked, Reaction reaction, boolean answered) {
         Act act = asked.act();
         operations.add(new Operation(
                 act.verb() != Verb.OPERATE_PLAIN,
@@ -112,7 +117,8 @@ final class SampleRun {
                 asked.token(),
                 reaction,
                 millis,
-                act.due()));
+                act.due(),
+                answered));
         return operations.size() - 1;
     }
 
@@ -168,6 +174,7 @@ final class SampleRun {
                 endings,
                 moves,
                 wrongClocks,
+                calm,
                 goodput,
                 flows,
                 List.of());

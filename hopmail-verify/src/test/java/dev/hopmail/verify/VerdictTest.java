@@ -90,7 +90,7 @@ class VerdictTest {
     void anEmptyRecordChecksNothing() {
         Evidence empty = new Evidence(
                 List.of(), List.of(), List.of(), List.of(), Map.of(), Map.of(), List.of(), List.of(), List.of(),
-                List.of(), List.of());
+                List.of(), List.of(), List.of());
         assertThat(with(Result.UNCHECKED, empty))
                 .containsExactlyElementsOf(EnumSet.complementOf(EnumSet.of(FLOOD, GOODPUT)));
     }
@@ -212,7 +212,7 @@ class VerdictTest {
                         ONE_INCARNATION,
                         "a fenced copy's command",
                         run -> run.operations.add(
-                                new Operation(true, "host-1", "a#9", "a", 1, "breaker", "a 2 777 0", ACTED, 0, 0))),
+                                new Operation(true, "host-1", "a#9", "a", 1, "breaker", "a 2 777 0", ACTED, 0, 0, true))),
                 breaks(ONE_INCARNATION, "a fenced copy's state", run -> run.see(Via.JAVA, Look.PEEK, "", 2, 2, 777)),
                 breaks(ONE_INCARNATION, "an old incarnation commits", run -> {
                     run.incarnation = 2;

@@ -4,9 +4,10 @@ import dev.hopmail.api.Agent;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Message;
+import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Turn;
-import tools.jackson.databind.JsonNode;
+import java.util.Map;
 
 /** Keeps what it is told, fails when told to, and operates a device. */
 public final class Scribe implements Agent {
@@ -16,7 +17,7 @@ public final class Scribe implements Agent {
 
     @Override
     public void onMessage(Turn turn, Message message) {
-        String text = message.as(JsonNode.class).get("text").asString();
+        String text = Payload.of(message.as(Map.class)).as(Say.class).text();
         switch (message.payload().kind()) {
             case "Fail" -> throw new IllegalStateException(text);
             case "Operate" -> turn.effect(Effect.of("hook", text, true));

@@ -1,10 +1,8 @@
 package dev.hopmail.verify.check;
 
-import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Outcome.Status;
 import dev.hopmail.verify.agent.Errand.Verb;
 import dev.hopmail.verify.agent.Step.Cause;
-import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.verify.check.Ledger.Output;
 import dev.hopmail.verify.evidence.Evidence.Guard;
 import dev.hopmail.verify.evidence.Evidence.Operation;
@@ -44,29 +42,19 @@ final class EffectChecks {
                                                 .host()
                                                 .equals(got.getFirst().host())),
                         () -> effect + " is for " + place.hosts() + ", and went to " + got);
-                boolean mayGiveUp = !storesIds
-                        || effect.act().due() != 0
-                        || effect.act().target().equals(Witness.STUBBORN)
-                        || place.displaced()
-                        || movedMeanwhile(
-                                ledger,
-                                effect,
-                                unknownUntil.getOrDefault(effect.queue(), -1)
-                                        > effect.step().number());
+                Excuses excuses = Excuses.of(
+                        ledger,
+                        effect,
+                        place,
+                        unknownUntil.getOrDefault(effect.queue(), -1) > effect.step().number(),
+                        repeated.contains(effect.act().effect()));
                 if (heard.contains(Status.UNKNOWN)) {
                     unknownUntil.put(
                             effect.queue(), ledger.endings(effect).getLast().number());
                 }
                 verdict.require(
                         got.stream().allMatch(operation -> isFor(effect, operation))
-                                && agree(
-                                        heard,
-                                        got,
-                                        storesIds,
-                                        mayGiveUp,
-                                        got.size() > 1
-                                                || repeated.contains(
-                                                        effect.act().effect())),
+                                && agree(heard, got, storesIds, excuses),
                         () -> effect + " ended as " + heard + ", and the device got " + got);
             }
         }
@@ -97,20 +85,6 @@ final class EffectChecks {
                 .toList();
     }
 
-    /** A hop that was asked for waits for the effect, so it excuses only one that was behind an unknown outcome. */
-    private static boolean movedMeanwhile(Ledger ledger, Output effect, boolean behindUnknown) {
-        return ledger.endings(effect).stream().anyMatch(ending -> {
-            long moves = ending.incarnation() - effect.step().incarnation();
-            long hops = ledger.history(effect.agent()).stream()
-                    .skip(effect.step().number() + 1L)
-                    .takeWhile(step -> step.number() < ending.number())
-                    .filter(step ->
-                            step.cause() == Cause.ARRIVAL && step.detail().equals(Arrival.Cause.HOPPED.name()))
-                    .count();
-            return moves > (behindUnknown ? 0 : hops);
-        });
-    }
-
     static boolean isFor(Output effect, Operation operation) {
         return operation.storesIds() == (effect.act().verb() != Verb.OPERATE_PLAIN)
                 && operation.id().equals(effect.act().effect())
@@ -120,7 +94,7 @@ final class EffectChecks {
     }
 
     private static boolean agree(
-            List<Status> heard, List<Operation> got, boolean storesIds, boolean mayGiveUp, boolean repeated) {
+            List<Status> heard, List<Operation> got, boolean storesIds, Excuses excuses) {
         if (heard.isEmpty() || (!storesIds && got.size() > 1)) {
             return false;
         }
@@ -129,17 +103,17 @@ final class EffectChecks {
             case CONFIRMED -> heard.size() == 1 && acted == 1;
             // Without ids, a command that found no connection is refused too. With them, it is tried until the
             // device answers, its deadline passes or its agent is away from its host.
-            case REFUSED -> heard.size() == 1 && acted == 0 && (mayGiveUp || count(got, Reaction.REFUSED) == 1);
+            case REFUSED -> heard.size() == 1 && acted == 0 && (excuses.refused() || count(got, Reaction.REFUSED) == 1);
             case EXPIRED -> heard.size() == 1 && got.isEmpty();
-            // The second outcome is the operator's word. A refusal is not final after an attempt that got no answer.
+            // The second outcome is the operator's word.
             case UNKNOWN ->
-                (mayGiveUp || (repeated && count(got, Reaction.REFUSED) == 1))
+                excuses.unknown()
                         && heard.size() == 2
                         && heard.getLast() != Status.UNKNOWN;
         };
     }
 
-    private static long count(List<Operation> operations, Reaction reaction) {
+    static long count(List<Operation> operations, Reaction reaction) {
         return operations.stream()
                 .filter(operation -> operation.reaction() == reaction)
                 .count();

@@ -6,12 +6,12 @@ import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.verify.evidence.Evidence.Move;
 import dev.hopmail.verify.evidence.Evidence.Operation;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * The one host of each effect: the one that it names, or else the one that its agent last asked for in an earlier turn,
@@ -27,7 +27,7 @@ final class Places {
      * Where one effect may act.
      *
      * @param hosts one, unless the record leaves it open
-     * @param displaced its agent may not have been on that host by choice
+     * @param displaced its agent may not have been on its own host by choice
      * @param afterHop it names no host, and its agent has asked for a hop before
      */
     record Place(Set<String> hosts, boolean displaced, boolean afterHop) {
@@ -36,17 +36,25 @@ final class Places {
         }
     }
 
+    /**
+     * A failed hop, which its agent may hear of long after.
+     *
+     * @param notBefore the last step that surely committed before it failed
+     */
+    private record Failure(String host, int heard, int notBefore) {}
+
     private final Ledger ledger;
     private final String agent;
     private final List<Move> moves;
-    /** By host, the last step that heard of a failed hop there. It comes after the turns that ran behind that hop. */
-    private final Map<String, Integer> lastFailures;
+    private final List<Failure> failures = new ArrayList<>();
 
     private final Set<String> goals = new HashSet<>();
     /** The hosts that it may last have reached by choice, and so may go back to for an effect. */
     private final Set<String> chosen = new HashSet<>();
     /** The host of its own hop, while that surely waits. No move is obeyed meanwhile. */
     private String awaited = "";
+    /** The last step at which that hop cannot have failed. */
+    private int awaitedThrough;
     /** It has asked for a hop, which has not been seen to succeed. */
     private boolean asking;
 
@@ -56,12 +64,42 @@ final class Places {
     private Places(Ledger ledger, String agent, List<Step> steps) {
         this.ledger = ledger;
         this.agent = agent;
-        moves = ledger.evidence.moves().stream()
+        List<Move> all = ledger.evidence.moves().stream()
                 .filter(move -> move.agent().equals(agent))
                 .toList();
-        lastFailures = steps.stream()
-                .filter(step -> step.cause() == Step.Cause.HOP_FAILED)
-                .collect(Collectors.toMap(Step::subject, Step::number, Math::max));
+        moves = all.stream().map(move -> ended(move, all)).toList();
+        dateFailures(steps);
+    }
+
+    /** An agent's moves are ordered one at a time. One that timed out can no longer act once a later one is done. */
+    private static Move ended(Move move, List<Move> all) {
+        long until = all.stream()
+                .filter(later -> later.done() && later.from() > move.from())
+                .mapToLong(Move::until)
+                .reduce(move.until(), Math::min);
+        return new Move(move.agent(), move.host(), move.from(), until, move.done());
+    }
+
+    /** Outcomes and failed hops are heard in order, so a hop failed after each turn whose outcome was heard first. */
+    private void dateFailures(List<Step> steps) {
+        Map<String, Integer> recordedAt = new HashMap<>();
+        int notBefore = -1;
+        for (Step step : steps) {
+            if (step.cause() == Step.Cause.OUTCOME || step.cause() == Step.Cause.READING) {
+                notBefore = Math.max(notBefore, recordedAt.getOrDefault(step.subject(), -1));
+            } else if (step.cause() == Step.Cause.HOP_FAILED) {
+                failures.add(new Failure(step.subject(), step.number(), notBefore));
+            }
+            step.acts().forEach(act -> recordedAt.put(act.effect(), step.number()));
+        }
+    }
+
+    /** The host that the turn asked to hop to, or empty. */
+    static String wantedIn(Step step) {
+        return step.acts().stream()
+                .filter(act -> act.verb() == Verb.HOP || act.verb() == Verb.ROAM)
+                .map(act -> act.verb() == Verb.HOP ? act.target() : act.effect())
+                .reduce("", (_, later) -> later);
     }
 
     /** By the token of each effect. */
@@ -95,7 +133,7 @@ final class Places {
     /** Follows what happened between two turns. */
     private void pass(Step before, Step step) {
         boolean unseenStay = step.incarnation() > before.incarnation() + 1;
-        awaited = unseenStay ? "" : awaited;
+        awaited = unseenStay || step.number() > awaitedThrough ? "" : awaited;
         for (Move move : moves) {
             boolean wasThere = unseenStay
                     || move.host().equals(before.host())
@@ -125,7 +163,7 @@ final class Places {
         return move.done()
                 && move.until() < step.millis() - DeadlineChecks.SKEW_MILLIS
                 && move.host().equals(step.host())
-                && moves.stream().allMatch(other -> other.equals(move) || !during(other, move.from(), step.millis()));
+                && moves.stream().allMatch(other -> other.from() <= move.from() || !during(other, move.from(), step.millis()));
     }
 
     private void arrive(Step step, boolean wasDisplaced) {
@@ -154,21 +192,23 @@ final class Places {
     }
 
     private void take(Step step, Map<String, Place> places) {
-        String wanted = "";
         for (int i = 0; i < step.acts().size(); i++) {
-            Step.Act act = step.acts().get(i);
             Ledger.Output output = ledger.outputs.get(step.token(agent, i));
-            if (act.verb() == Verb.HOP || act.verb() == Verb.ROAM) {
-                wanted = act.verb() == Verb.HOP ? act.target() : act.effect();
-            } else if (output != null && output.isForDevice()) {
+            if (output != null && output.isForDevice()) {
                 places.put(output.token(), place(output));
             }
         }
+        String wanted = wantedIn(step);
         if (!wanted.isEmpty()) {
             aimAt(wanted);
             asking = true;
             everAsked = true;
-            awaited = step.number() < lastFailures.getOrDefault(wanted, -1) ? "" : wanted;
+            awaited = wanted;
+            awaitedThrough = failures.stream()
+                    .filter(failure -> failure.heard() > step.number() && failure.host().equals(wanted))
+                    .mapToInt(Failure::notBefore)
+                    .min()
+                    .orElse(Integer.MAX_VALUE);
         }
     }
 
@@ -176,7 +216,7 @@ final class Places {
         String named = Witness.namedHost(output.act().target());
         Set<String> hosts = named.isEmpty() ? Set.copyOf(goals) : Set.of(named);
         Place place = new Place(
-                hosts, displaced || !hosts.equals(Set.of(output.step().host())), named.isEmpty() && everAsked);
+                hosts, displaced, named.isEmpty() && everAsked);
         List<Operation> attempts = ledger.attempts(output);
         if (named.isEmpty()
                 && !attempts.isEmpty()

@@ -15,6 +15,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param histories the steps in each lasting agent's state, read after the faults had ended
  * @param endings for each agent, empty if it came to rest, or else what it was still waiting for
  * @param wrongClocks when a fault had clocks jump
+ * @param calm when every server answered promptly, and no group had an election
  * @param goodput measured only in a run with overload, as are {@code flows}
  * @param faults what was done to the cluster, for people to read
  */
@@ -27,6 +28,7 @@ public record Evidence(
         Map<String, String> endings,
         List<Move> moves,
         List<Span> wrongClocks,
+        List<Span> calm,
         List<Goodput> goodput,
         List<Flow> flows,
         List<String> faults) {
@@ -62,7 +64,7 @@ public record Evidence(
     /**
      * An operator's move, with its times in milliseconds by the machine's clock.
      *
-     * @param until when it was done or refused, or {@code Long.MAX_VALUE} if it may take effect at any later time
+     * @param until when it was done or refused, or {@code Long.MAX_VALUE} if it got no answer
      */
     public record Move(String agent, String host, long from, long until, boolean done) {}
 
@@ -115,6 +117,7 @@ public record Evidence(
      *
      * @param millis when it arrived, in milliseconds since 1970
      * @param deadline the one that came with it, likewise, or 0
+     * @param answered false if the device hung up instead
      */
     public record Operation(
             boolean storesIds,
@@ -126,7 +129,8 @@ public record Evidence(
             String token,
             Reaction reaction,
             long millis,
-            long deadline) {}
+            long deadline,
+            boolean answered) {}
 
     /** In milliseconds since 1970. */
     public record Span(long from, long until) {}

@@ -22,11 +22,15 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Collects evidence as it happens. Safe for any thread. */
 public final class Recorder {
+    /** Any other refusal of a move may come after it was obeyed, when its hop failed. */
+    private static final String NEVER_OBEYED = " has asked to hop to ";
+
     private final long startNanos = System.nanoTime();
     private final AtomicLong order = new AtomicLong();
     private final AtomicLong acknowledged = new AtomicLong();
@@ -38,6 +42,7 @@ public final class Recorder {
     private final Map<String, String> stuck = new ConcurrentHashMap<>();
     private final Queue<Move> moves = new ConcurrentLinkedQueue<>();
     private final Queue<Evidence.Span> wrongClocks = new ConcurrentLinkedQueue<>();
+    private final Map<Long, Evidence.Span> calm = new ConcurrentSkipListMap<>();
     private final Queue<Evidence.Goodput> goodput = new ConcurrentLinkedQueue<>();
     private final Consumer<String> progress;
 
@@ -86,7 +91,9 @@ public final class Recorder {
             order.run();
             close(open, true);
         } catch (HopmailException refusal) {
-            if (refusal.problem() == Problem.CONFLICT) {
+            if (refusal.problem() == Problem.CONFLICT && String.valueOf(refusal.getMessage()).contains(NEVER_OBEYED)) {
+                moves.remove(open);
+            } else if (refusal.problem() == Problem.CONFLICT) {
                 close(open, false);
             }
             throw refusal;
@@ -109,6 +116,11 @@ public final class Recorder {
 
     public void clocksWereWrong(long fromMillis, long untilMillis) {
         wrongClocks.add(new Evidence.Span(fromMillis, untilMillis));
+    }
+
+    /** It replaces a shorter span with the same start. */
+    public void wasCalm(long fromMillis, long untilMillis) {
+        calm.put(fromMillis, new Evidence.Span(fromMillis, untilMillis));
     }
 
     public void measured(Evidence.Goodput measure) {
@@ -152,6 +164,7 @@ public final class Recorder {
                 allEndings,
                 List.copyOf(moves),
                 List.copyOf(wrongClocks),
+                List.copyOf(calm.values()),
                 List.copyOf(goodput),
                 flows,
                 List.copyOf(faults));

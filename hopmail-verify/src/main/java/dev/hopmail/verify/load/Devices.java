@@ -128,6 +128,7 @@ public final class Devices implements AutoCloseable {
         }
         String token =
                 body.path(body.has("query") ? "query" : "command").path("token").asString();
+        boolean answered = random.nextDouble() >= UNANSWERED_SHARE;
         recorder.operated(new Operation(
                 storesIds,
                 host,
@@ -138,8 +139,9 @@ public final class Devices implements AutoCloseable {
                 token,
                 reaction,
                 System.currentTimeMillis(),
-                deadline));
-        return new Answer(random.nextDouble() < UNANSWERED_SHARE ? NO_ANSWER : status, operations++);
+                deadline,
+                answered));
+        return new Answer(answered ? status : NO_ANSWER, operations++);
     }
 
     @Override

@@ -173,6 +173,7 @@ public final class Load implements AutoCloseable {
             crew.repeat(millis(30), () -> watcher.locate(door, script.any(script.agents)));
             crew.repeat(millis(30), () -> watcher.locate(door, script.any(script.hot)));
         }
+        crew.repeat(millis(250), new CalmWatcher(connect(target.admin(), SHORT_TIMEOUT), recorder));
         crew.repeat(millis(20), () -> ending.attend(script.any(script.agents)));
         crew.repeat(millis(300), () -> {
             String agent = script.any(script.agents);
