@@ -12,4 +12,6 @@ A large agent's first item still has the names of its outside lanes and its reca
 
 **Test.** `LargeSnapshotTest`: `soAreItsEffects`, `soAreItsReplies`, `soIsWhatItSkipped`, `soAreItsLanes`, `soIsAParcelEvenIfItsAgentHasComeBack` and `soIsAParcelThatHasPartlyLanded`.
 
+By hand, a snapshot in which 0.3.0 had written those commands as one item of 238 MiB opened on 768 MiB heaps, was written again and opened again.
+
 **Cost.** Four new kinds of item in snapshots of format 4. An agent with over about 500 waiting messages or effects is now written in parts too. Speed was not measured.

@@ -211,8 +211,8 @@ class VerdictTest {
                 breaks(
                         ONE_INCARNATION,
                         "a fenced copy's command",
-                        run -> run.operations.add(
-                                new Operation(true, "host-1", "a#9", "a", 1, "breaker", "a 2 777 0", ACTED, 0, 0, true))),
+                        run -> run.operations.add(new Operation(
+                                true, "host-1", "a#9", "a", 1, "breaker", "a 2 777 0", ACTED, 0, 0, true))),
                 breaks(ONE_INCARNATION, "a fenced copy's state", run -> run.see(Via.JAVA, Look.PEEK, "", 2, 2, 777)),
                 breaks(ONE_INCARNATION, "an old incarnation commits", run -> {
                     run.incarnation = 2;

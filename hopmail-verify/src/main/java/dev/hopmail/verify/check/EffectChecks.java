@@ -46,7 +46,8 @@ final class EffectChecks {
                         ledger,
                         effect,
                         place,
-                        unknownUntil.getOrDefault(effect.queue(), -1) > effect.step().number(),
+                        unknownUntil.getOrDefault(effect.queue(), -1)
+                                > effect.step().number(),
                         repeated.contains(effect.act().effect()));
                 if (heard.contains(Status.UNKNOWN)) {
                     unknownUntil.put(
@@ -93,8 +94,7 @@ final class EffectChecks {
                 && operation.incarnation() >= effect.step().incarnation();
     }
 
-    private static boolean agree(
-            List<Status> heard, List<Operation> got, boolean storesIds, Excuses excuses) {
+    private static boolean agree(List<Status> heard, List<Operation> got, boolean storesIds, Excuses excuses) {
         if (heard.isEmpty() || (!storesIds && got.size() > 1)) {
             return false;
         }
@@ -106,10 +106,7 @@ final class EffectChecks {
             case REFUSED -> heard.size() == 1 && acted == 0 && (excuses.refused() || count(got, Reaction.REFUSED) == 1);
             case EXPIRED -> heard.size() == 1 && got.isEmpty();
             // The second outcome is the operator's word.
-            case UNKNOWN ->
-                excuses.unknown()
-                        && heard.size() == 2
-                        && heard.getLast() != Status.UNKNOWN;
+            case UNKNOWN -> excuses.unknown() && heard.size() == 2 && heard.getLast() != Status.UNKNOWN;
         };
     }
 

@@ -163,7 +163,8 @@ final class Places {
         return move.done()
                 && move.until() < step.millis() - DeadlineChecks.SKEW_MILLIS
                 && move.host().equals(step.host())
-                && moves.stream().allMatch(other -> other.from() <= move.from() || !during(other, move.from(), step.millis()));
+                && moves.stream()
+                        .allMatch(other -> other.from() <= move.from() || !during(other, move.from(), step.millis()));
     }
 
     private void arrive(Step step, boolean wasDisplaced) {
@@ -205,7 +206,8 @@ final class Places {
             everAsked = true;
             awaited = wanted;
             awaitedThrough = failures.stream()
-                    .filter(failure -> failure.heard() > step.number() && failure.host().equals(wanted))
+                    .filter(failure ->
+                            failure.heard() > step.number() && failure.host().equals(wanted))
                     .mapToInt(Failure::notBefore)
                     .min()
                     .orElse(Integer.MAX_VALUE);
@@ -215,8 +217,7 @@ final class Places {
     private Place place(Ledger.Output output) {
         String named = Witness.namedHost(output.act().target());
         Set<String> hosts = named.isEmpty() ? Set.copyOf(goals) : Set.of(named);
-        Place place = new Place(
-                hosts, displaced, named.isEmpty() && everAsked);
+        Place place = new Place(hosts, displaced, named.isEmpty() && everAsked);
         List<Operation> attempts = ledger.attempts(output);
         if (named.isEmpty()
                 && !attempts.isEmpty()

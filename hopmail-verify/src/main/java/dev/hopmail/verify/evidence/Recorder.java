@@ -91,7 +91,8 @@ public final class Recorder {
             order.run();
             close(open, true);
         } catch (HopmailException refusal) {
-            if (refusal.problem() == Problem.CONFLICT && String.valueOf(refusal.getMessage()).contains(NEVER_OBEYED)) {
+            if (refusal.problem() == Problem.CONFLICT
+                    && String.valueOf(refusal.getMessage()).contains(NEVER_OBEYED)) {
                 moves.remove(open);
             } else if (refusal.problem() == Problem.CONFLICT) {
                 close(open, false);

@@ -28,9 +28,11 @@ final class CalmWatcher implements Runnable {
         List<MemberStatus> members = JavaDoor.await(client.status());
         long answered = System.currentTimeMillis();
         Map<Integer, Long> latest = members.stream()
-                .collect(Collectors.toMap(MemberStatus::group, member -> member.log().term(), Math::max));
+                .collect(Collectors.toMap(
+                        MemberStatus::group, member -> member.log().term(), Math::max));
         boolean allLed = members.stream()
-                        .filter(member -> member.leading() && member.log().term() == latest.getOrDefault(member.group(), 0L))
+                        .filter(member ->
+                                member.leading() && member.log().term() == latest.getOrDefault(member.group(), 0L))
                         .count()
                 == latest.size();
         if (!terms.isEmpty() && allLed && latest.equals(terms) && answered - lastAsked <= LONGEST_GAP_MILLIS) {
