@@ -2,9 +2,12 @@ package dev.hopmail.core.host;
 
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The time of a host's turns and timers: its own wall clock, kept within a second of those of most of its depot's members.
@@ -28,11 +31,12 @@ final class DepotClock {
 
     private final Env env;
     private final Map<String, Lead> leads = new HashMap<>();
+    private final Set<String> onThisMachine = new HashSet<>();
     private List<String> members = List.of();
     private long askedNanos;
     private boolean settled;
     private volatile Lead agreed = new Lead(-UNBOUNDED, UNBOUNDED, 0);
-    /** The most that any member's clock leads by, once a majority is known. */
+    /** The most that any other machine's clock leads by, once a majority is known. */
     private volatile long furthestMicros = UNBOUNDED;
 
     DepotClock(Env env) {
@@ -45,17 +49,19 @@ final class DepotClock {
     }
 
     /**
-     * The time for deadlines. If even one member is as far ahead as the host's own clock, that may be the right one. From
-     * any thread.
+     * The time for deadlines. If even one member on another machine is as far ahead as the host's own clock, that may be
+     * the right one. From any thread.
      */
     long latestMicros() {
         long own = env.micros();
         return Math.max(corrected(own), Math.min(own, env.nanos() / 1_000 + furthestMicros + TOLERANCE_MICROS));
     }
 
-    /** Whether it knows the clocks of a majority. */
-    boolean checked() {
-        return furthestMicros != UNBOUNDED;
+    HostFrame.Beat.Check check() {
+        if (furthestMicros != UNBOUNDED) {
+            return HostFrame.Beat.Check.MAJORITY;
+        }
+        return settled ? HostFrame.Beat.Check.NONE : HostFrame.Beat.Check.PENDING;
     }
 
     private long corrected(long own) {
@@ -99,6 +105,9 @@ final class DepotClock {
     void heard(String member, DepotFrame.Time time) {
         long now = env.nanos();
         if (members.contains(member) && now - time.askedNanos() >= 0) {
+            if (time.sameMachine()) {
+                onThisMachine.add(member);
+            }
             leads.put(member, new Lead(time.micros() - now / 1_000, time.micros() - time.askedNanos() / 1_000, now));
             review();
         }
@@ -117,7 +126,10 @@ final class DepotClock {
         long[] most =
                 leads.values().stream().mapToLong(Lead::mostMicros).sorted().toArray();
         agreed = new Lead(least[least.length - majority], most[majority - 1], 0);
-        furthestMicros = most[most.length - 1];
+        furthestMicros = leads.entrySet().stream()
+                .filter(lead -> !onThisMachine.contains(lead.getKey()))
+                .mapToLong(lead -> lead.getValue().mostMicros)
+                .reduce(-UNBOUNDED, Math::max);
         settled = true;
     }
 }

@@ -195,7 +195,7 @@ final class DepotLinks {
                 timersHeldMicros,
                 boot,
                 clock.correctionMicros(),
-                clock.checked(),
+                clock.check(),
                 wantsTime ? env.nanos() : 0);
     }
 

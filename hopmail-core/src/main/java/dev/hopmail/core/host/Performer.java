@@ -47,12 +47,9 @@ final class Performer {
     /** An attempt under way, with the latest order for it. */
     private record Running(DepotFrame.Perform order, Mandates.Mandate mandate) {}
 
-    /** An attempt that was made under that incarnation. One that was put off was not sent, through no fault of its device. */
+    /** An attempt that was made under that incarnation. */
     private record Ended(
-            long incarnation,
-            Ending ending,
-            boolean putOff,
-            @Nullable InstantSource clock) {}
+            long incarnation, Ending ending, @Nullable InstantSource clock) {}
 
     private final Env env;
     private final DepotClock clock;
@@ -123,7 +120,6 @@ final class Performer {
                     new Ended(
                             order.incarnation(),
                             new Ending(Result.LOST, "its host or its link failed after it was released"),
-                            false,
                             null));
         } else if (!effect.read() && mandates.paused()) {
             // The order may have waited in the socket while its agent was fenced. If it still holds, it comes again.
@@ -136,7 +132,8 @@ final class Performer {
     }
 
     private void putOff(Attempt attempt, DepotFrame.Perform order, @Nullable InstantSource earlier, String why) {
-        Ended putOff = new Ended(order.incarnation(), Ending.notSent(host + why), true, earlier);
+        Ended putOff = new Ended(
+                order.incarnation(), new Ending(Result.PUT_OFF, Reach.NOT_SENT, host + why, 0, Payload.EMPTY), earlier);
         remember(attempt, putOff);
         report(order, putOff);
     }
@@ -263,7 +260,6 @@ final class Performer {
         Ended known = new Ended(
                 command.incarnation(),
                 new Ending(ending.result(), ending.reach(), detail, ending.retryAfterMicros(), ending.value()),
-                false,
                 command.clock());
         // A read may be large, and can simply be repeated.
         if (!order.effect().read()) {
@@ -292,7 +288,7 @@ final class Performer {
     }
 
     private void report(DepotFrame.Perform order, Ended known) {
-        boolean repeatable = known.putOff() || repeatable(order);
+        boolean repeatable = known.ending().result() == Result.PUT_OFF || repeatable(order);
         Ending ending = known.ending();
         if (repeatable && ending.result() == Result.REFUSED && known.incarnation() != order.incarnation()) {
             // The device may have rejected that attempt only for its old incarnation.

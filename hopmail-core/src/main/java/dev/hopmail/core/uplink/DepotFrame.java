@@ -28,9 +28,9 @@ public sealed interface DepotFrame extends Frame {
         public static final Pulse FOLLOWING = new Pulse(0, 0, 0, 0, 0, 0);
     }
 
-    /** A member's wall clock, in answer to the beat that carried {@code askedNanos}. */
+    /** A member's wall clock, in answer to the beat that carried {@code askedNanos}, and whether the host shares it. */
     @Tag(147)
-    record Time(long askedNanos, long micros) implements DepotFrame, Control {}
+    record Time(long askedNanos, long micros, boolean sameMachine) implements DepotFrame, Control {}
 
     /** For the host to show to later leaders, unless it has a later one. */
     @Tag(170)

@@ -35,7 +35,6 @@ public sealed interface HostFrame extends Frame {
      * @param timersHeldMicros how late its timers are while it holds them back, and otherwise 0
      * @param boot drawn at each start, which tells two processes of one name apart
      * @param correctionMicros what it adds to its clock, for turns and timers
-     * @param checked that correction rests on a majority of the members
      * @param askedNanos its monotonic clock if it wants a {@link DepotFrame.Time}, and otherwise 0
      */
     @Tag(70)
@@ -46,10 +45,19 @@ public sealed interface HostFrame extends Frame {
             long timersHeldMicros,
             long boot,
             long correctionMicros,
-            boolean checked,
+            Check check,
             long askedNanos)
             implements HostFrame, Control {
         public static final long INTERVAL_NANOS = 400_000_000;
+
+        /** What its correction rests on. */
+        public enum Check {
+            /** It has just started, and runs nothing yet. */
+            PENDING,
+            /** It has not reached a majority of the members, and goes by its own clock. */
+            NONE,
+            MAJORITY
+        }
     }
 
     /** Asks for a pulse once the turns ahead of it have been applied, and so times the queues that they pass. */
@@ -155,7 +163,9 @@ public sealed interface HostFrame extends Frame {
             LATE,
             FAILED,
             /** Nobody knows what became of it. */
-            LOST
+            LOST,
+            /** It was not sent, through no fault of its device. */
+            PUT_OFF
         }
 
         @Override

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
  *
  * @param farNanos the one-way delay between regions
  * @param snapshotBytes how much log a member gathers before it takes a snapshot
+ * @param machines the servers on whose machines some hosts are listed. If there are any, homes get servers of their own
  */
 public record Shape(
         int servers,
@@ -24,8 +25,22 @@ public record Shape(
         long farNanos,
         int snapshotBytes,
         Tuning tuning,
-        LogTuning logTuning) {
+        LogTuning logTuning,
+        Map<String, String> machines) {
     private static final int REGIONS = 3;
+
+    public Shape(
+            int servers,
+            int groupSize,
+            int homes,
+            List<String> hosts,
+            int districtSize,
+            long farNanos,
+            int snapshotBytes,
+            Tuning tuning,
+            LogTuning logTuning) {
+        this(servers, groupSize, homes, hosts, districtSize, farNanos, snapshotBytes, tuning, logTuning, Map.of());
+    }
 
     /** {@code host-1}, {@code host-2} and so on. */
     public static List<String> numberedHosts(int count) {
@@ -51,11 +66,11 @@ public record Shape(
                         .mapToObj(i -> new ClusterMap.Host(
                                 hosts.get(i),
                                 regions.getOrDefault(hosts.get(i), region(i / districtSize)),
-                                hosts.get(i),
+                                machines.getOrDefault(hosts.get(i), hosts.get(i)),
                                 0,
                                 false))
                         .toList(),
-                new Layout(districtSize, groupSize, homes, 0, 0, false),
+                new Layout(districtSize, groupSize, homes, machines.isEmpty() ? 0 : groupSize, 0, false),
                 agentTypes);
     }
 }

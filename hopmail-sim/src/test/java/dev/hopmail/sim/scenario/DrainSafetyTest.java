@@ -7,6 +7,7 @@ import static dev.hopmail.sim.scenario.Substations.UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.Connector;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Turn;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -14,8 +15,10 @@ import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.World;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A host is safe to switch off only when its commands have ended, and then starts no more, whoever leads its depot. */
@@ -151,5 +154,49 @@ class DrainSafetyTest {
         grid.runSeconds(10);
 
         assertThat(grid.statuses()).as("%s", grid.outcomes).containsExactly(CONFIRMED, CONFIRMED);
+    }
+
+    @Test
+    void aCommandThatIsCalledOffInAnElectionDoesNotCountAsFailing() {
+        CompletableFuture<Connector.Result> answer = new CompletableFuture<>();
+        grid.nextAttempt = _ -> answer;
+        grid.run(turn -> turn.effect(Effect.of(UNIT, "breaker", "open")));
+        grid.awaitAttempt();
+        drain(true);
+        grid.runSeconds(1);
+        killLeader();
+        grid.world.runUntil(grid.attempts.getFirst()::late, World.SECOND);
+        answer.completeExceptionally(AttemptException.notSent("too late"));
+        grid.runSeconds(15);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"hop, true", "drain, true", "drain, false"})
+    void overlappingRetriesDoNotHoldAnAgent(String how, boolean shared) {
+        grid.shared = shared;
+        grid.nextAttempt = this::timeOut;
+        for (int i = 0; i < 100; i++) {
+            String device = "meter-" + i;
+            grid.run(turn -> turn.effect(Effect.of(GATEWAY, device, "reset")));
+            grid.runSeconds(0.25);
+        }
+        if (how.equals("hop")) {
+            grid.run(turn -> turn.hop("host-5"));
+        } else {
+            drain(true);
+        }
+        grid.runSeconds(15);
+
+        assertThat(grid.host()).isNotEqualTo("host-1");
+    }
+
+    private CompletableFuture<Connector.Result> timeOut(Connector.Command command) {
+        grid.nextAttempt = this::timeOut;
+        CompletableFuture<Connector.Result> answer = new CompletableFuture<>();
+        grid.world.after(
+                5 * World.SECOND, () -> answer.completeExceptionally(AttemptException.uncertain(command.id())));
+        return answer;
     }
 }

@@ -143,7 +143,14 @@ class MembershipScenariosTest {
             public void start() {
                 Link link = thread.connect(leader.name(), leader.address(), depot);
                 link.send(new HostFrame.Beat(
-                        thread.micros(), 1, thread.certificateExpiry(), 0, boots.get(host), 0, false, 0));
+                        thread.micros(),
+                        1,
+                        thread.certificateExpiry(),
+                        0,
+                        boots.get(host),
+                        0,
+                        HostFrame.Beat.Check.NONE,
+                        0));
                 link.send(frame);
             }
 

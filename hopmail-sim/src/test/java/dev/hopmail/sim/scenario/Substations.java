@@ -69,9 +69,13 @@ final class Substations {
     private final Set<String> storedIds = new HashSet<>();
 
     Substations(long seed, int districtSize) {
+        this(seed, districtSize, Map.of());
+    }
+
+    Substations(long seed, int districtSize, Map<String, String> machines) {
         world = new World(seed);
         Shape shape = new Shape(
-                3,
+                machines.isEmpty() ? 3 : 6,
                 3,
                 1,
                 Shape.numberedHosts(6),
@@ -79,7 +83,8 @@ final class Substations {
                 World.MILLI,
                 256 << 10,
                 Tuning.DEFAULT,
-                LogTuning.DEFAULT);
+                LogTuning.DEFAULT,
+                machines);
         cluster = new SimCluster(
                 world,
                 shape,

@@ -21,6 +21,8 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -32,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WrongClockTest {
     private static final long HOUR_MICROS = 3_600_000_000L;
 
-    private final Substations grid = new Substations(1, 2);
+    private Substations grid = new Substations(1, 2);
     private final List<Long> fired = new ArrayList<>();
 
     /** Sets a timer and a deadline of five seconds on host-1, for a device at host-5 that is busy for ten. */
@@ -246,5 +248,59 @@ class WrongClockTest {
                         .alerts())
                 .anyMatch(alert ->
                         alert.kind().equals("clock-skew") && alert.subject().equals("host-1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aFastMachineWithAHostAndAServerIsOneWrongClock(int server) {
+        grid = new Substations(1, 2, Map.of("host-1", "server-" + server));
+        assertThat(grid.cluster.founding().members(grid.inspect().location().depot()))
+                .contains("server-" + server);
+        grid.cluster.servers().get(server - 1).machine().skewClock(HOUR_MICROS);
+        grid.cluster.host("host-1").machine().skewClock(HOUR_MICROS);
+        grid.runSeconds(15);
+        close("host-1", 5);
+        grid.runSeconds(1);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
+    }
+
+    @Test
+    void aFastServerExpiresNothingAsItIsElected() {
+        SimMachine fast = grid.cluster.servers().stream()
+                .map(SimServer::machine)
+                .filter(machine -> !machine.equals(leader()))
+                .findFirst()
+                .orElseThrow();
+        fast.skewClock(HOUR_MICROS);
+        grid.failure = AttemptException.notSent("no connection");
+        close("host-1", 600);
+        grid.runSeconds(5);
+        for (int i = 0; i < 20 && !leader().equals(fast); i++) {
+            Objects.requireNonNull(leader().process()).pause(3 * World.SECOND);
+            grid.runSeconds(4);
+        }
+        assertThat(leader()).isSameAs(fast);
+        grid.failure = null;
+        grid.runSeconds(40);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
+    }
+
+    @Test
+    void aFastLeaderExpiresNothingAsAHostRestarts() {
+        leader().skewClock(HOUR_MICROS);
+        grid.run(Turn::stay);
+        grid.failure = AttemptException.notSent("no connection");
+        close("host-1", 100);
+        grid.awaitAttempt();
+        grid.runSeconds(0.1);
+        grid.kill("host-1");
+        grid.runSeconds(2);
+        grid.failure = null;
+        grid.restart("host-1");
+        grid.runSeconds(10);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
     }
 }

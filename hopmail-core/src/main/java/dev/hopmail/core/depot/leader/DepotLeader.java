@@ -162,7 +162,7 @@ public final class DepotLeader implements DepotEvents {
         departures = new Departures(context, hosts, reports, shipper, mapCheck);
         rescue = new Rescue(context, uplinks, hosts, departures, shipper);
         openAttempts = new OpenAttempts(context, state, hosts);
-        releases = new Releases(context, departures::goBack, openAttempts);
+        releases = new Releases(context, departures::goBack, openAttempts, uplinks);
         inquiries = new Inquiries(context, router, desk, departures, memory, copies, mapCheck);
         sweeper = new Sweeper(context, state, mailroom, reports::retired);
         alertEvents = new AlertEvents(context);

@@ -69,6 +69,8 @@ final class EffectRules {
             case REFUSED -> refused(agent, answered, detail);
             case LATE -> abandon(agent, answered, Status.EXPIRED, withLastError(detail, effect));
             case LOST -> retryOrEnd(agent, effect.with(false, before.lost(detail)), attempt);
+            case PUT_OFF ->
+                retryOrEnd(agent, effect.with(false, before.putOff(detail, rules.micros, end.waitMicros())), attempt);
             case FAILED -> {
                 retryOrEnd(
                         agent,

@@ -47,6 +47,11 @@ public final class Effects {
             return new Attempts(made, failed + 1, furthest, why, micros, wait, withdrawnBy, holders.answered());
         }
 
+        /** Not counted as a failure, so that a drain still waits for it. */
+        Attempts putOff(String why, long micros, long wait) {
+            return new Attempts(made, failed, reach, why, micros, wait, withdrawnBy, holders.answered());
+        }
+
         /** No fault of the device, so the next may start at once. */
         Attempts lost(String why) {
             return new Attempts(made, failed, Reach.UNCERTAIN, why, 0, 0, withdrawnBy, holders.lost());

@@ -69,6 +69,7 @@ public final class Releases {
         private @Nullable Long wakeNanos;
         private @Nullable Long askedNanos;
         private @Nullable Long awayNanos;
+        private @Nullable RetryLull lull;
         /** Outlasts the stay and the session. */
         private final EffectAges ages;
 
@@ -81,8 +82,10 @@ public final class Releases {
     private final WayBack wayBack;
     private final ReviewPace pace;
     private final OpenAttempts openAttempts;
+    private final Uplinks uplinks;
 
-    public Releases(GroupContext<DepotRecord> context, WayBack wayBack, OpenAttempts openAttempts) {
+    public Releases(GroupContext<DepotRecord> context, WayBack wayBack, OpenAttempts openAttempts, Uplinks uplinks) {
+        this.uplinks = uplinks;
         this.openAttempts = openAttempts;
         this.context = context;
         this.wayBack = wayBack;
@@ -130,12 +133,15 @@ public final class Releases {
         Map<String, Optional<String>> obstacles = new HashMap<>();
         List<Effects.Pending> heads = agent.effects.heads();
         askHolders(agent, progress, heads);
+        boolean lull = inLull(agent, progress, heads);
         for (Effects.Pending effect : heads) {
             if (effect.unknown() || progress.busy.contains(effect.number())) {
                 watch(agent, progress, effect);
             } else if (Binding.awaitsOtherHost(agent, effect)) {
                 away = true;
                 awaitHost(agent, progress, effect, obstacles);
+            } else if (lull && !effect.released() && retryHoldsDeparture(agent, effect)) {
+                wakeIn(agent, progress, POLL_NANOS);
             } else if (inSession(agent) && !stay.leaving) {
                 advance(agent, progress, effect);
             }
@@ -143,6 +149,28 @@ public final class Releases {
         if (away) {
             wakeIn(agent, progress, POLL_NANOS);
         }
+    }
+
+    private boolean inLull(Resident agent, Progress progress, List<Effects.Pending> heads) {
+        long now = context.env().nanos();
+        boolean underWay = heads.stream()
+                .anyMatch(effect -> !effect.unknown()
+                        && (effect.released() || progress.busy.contains(effect.number()))
+                        && retryHoldsDeparture(agent, effect));
+        if (underWay && progress.lull == null) {
+            progress.lull = new RetryLull(now);
+        }
+        return progress.lull != null && progress.lull.holds(underWay, now);
+    }
+
+    /** Whether its agent is to leave, and waits for this failing effect only while an attempt is under way. */
+    private boolean retryHoldsDeparture(Resident agent, Effects.Pending effect) {
+        if (effect.attempts().failed() == 0) {
+            return false;
+        }
+        ClusterMap.Host host = context.topology().host(agent.host);
+        return (host != null && host.draining())
+                || (!agent.wantedHost.isEmpty() && Binding.hostOf(agent, effect).isEmpty());
     }
 
     private void askHolders(Resident agent, Progress progress, List<Effects.Pending> heads) {
@@ -191,12 +219,7 @@ public final class Releases {
 
     /** The time by which an effect's deadline is judged. This leader's wrong clock, or one set back, does not move it. */
     private long micros(Resident agent, Effects.Pending effect) {
-        return Math.max(soundMicros(agent), effect.act().recordedMicros() + ageMicros(agent, effect));
-    }
-
-    private long soundMicros(Resident agent) {
-        HostSession host = AgentSession.of(agent).host;
-        return host == null || host.uplink == null ? context.env().micros() : host.uplink.soundMicros(context.env());
+        return Math.max(uplinks.soundMicros(agent.host), effect.act().recordedMicros() + ageMicros(agent, effect));
     }
 
     private long ageMicros(Resident agent, Effects.Pending effect) {
@@ -329,7 +352,7 @@ public final class Releases {
         if (deadline != 0 && micros(agent, effect) > deadline) {
             unsent(agent, effect, HostFrame.Performed.Result.LATE, HostFrame.Performed.DEADLINE_PASSED);
         } else if (!inSession(agent) || (holder != null && holder.boot() != boot(agent))) {
-            unsent(agent, effect, HostFrame.Performed.Result.FAILED, agent.host + " was out of reach");
+            unsent(agent, effect, HostFrame.Performed.Result.PUT_OFF, agent.host + " was out of reach");
         } else {
             perform(agent, effect, false);
         }

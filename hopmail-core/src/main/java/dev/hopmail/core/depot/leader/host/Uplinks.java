@@ -5,12 +5,12 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +26,6 @@ public final class Uplinks {
     private static final int BEATS_PER_ANSWER = 3;
     // Several times the longest wait of a host that dials again.
     private static final int RIVAL_TICKS = 300;
-    private static final long AGREEING_MICROS = 2_000_000;
 
     /** One host's link, kept after it has closed. */
     public static final class Uplink {
@@ -41,11 +40,6 @@ public final class Uplinks {
         public long clockOffsetMicros;
         /** The same for the time of its turns and timers. */
         public long turnOffsetMicros;
-
-        // The host's own clock and that of its turns, less this member's monotonic clock.
-        private long ownLeadMicros;
-        private long turnLeadMicros;
-        private boolean clockChecked;
 
         public long certificateExpiry = Long.MAX_VALUE;
 
@@ -74,16 +68,6 @@ public final class Uplinks {
             return beats % BEATS_PER_ANSWER == 1;
         }
 
-        /** This member's time, unless neither the host nor, by its word, most members share it. Then it is theirs. */
-        long soundMicros(Env env) {
-            long own = env.micros();
-            long lead = own - env.nanos() / 1_000;
-            boolean alone = clockChecked
-                    && Math.abs(lead - ownLeadMicros) > AGREEING_MICROS
-                    && Math.abs(lead - turnLeadMicros) > AGREEING_MICROS;
-            return alone ? own - lead + turnLeadMicros : own;
-        }
-
         private void heard() {
             longestSilence = Math.max(longestSilence, silentTicks);
             silentTicks = 0;
@@ -92,6 +76,9 @@ public final class Uplinks {
 
     private final GroupContext<DepotRecord> context;
     private final Map<String, Uplink> byHost = new LinkedHashMap<>();
+    /** Kept from one link and process of a host to the next. */
+    private final Map<String, HostClock> clocks = new HashMap<>();
+
     private long ticks;
     private long bundle;
 
@@ -131,11 +118,12 @@ public final class Uplinks {
             uplink.timersHeldMicros = beat.timersHeldMicros();
             uplink.clockOffsetMicros = beat.micros() - context.env().micros();
             uplink.turnOffsetMicros = uplink.clockOffsetMicros + beat.correctionMicros();
-            uplink.ownLeadMicros = beat.micros() - context.env().nanos() / 1_000;
-            uplink.turnLeadMicros = uplink.ownLeadMicros + beat.correctionMicros();
-            uplink.clockChecked = beat.checked();
+            boolean sameMachine = sharesMachine(name);
+            if (beat.check() != HostFrame.Beat.Check.PENDING) {
+                clocks.put(name, HostClock.of(beat, context.env(), sameMachine));
+            }
             if (beat.askedNanos() != 0) {
-                link.send(new DepotFrame.Time(beat.askedNanos(), context.env().micros()));
+                link.send(new DepotFrame.Time(beat.askedNanos(), context.env().micros(), sameMachine));
             }
             if (beat.version() < context.topology().map().version()) {
                 sendDistrict(uplink);
@@ -146,6 +134,18 @@ public final class Uplinks {
             link.send(DepotFrame.Pulse.FOLLOWING);
         }
         return uplink.open ? uplink : null;
+    }
+
+    private boolean sharesMachine(String name) {
+        ClusterMap.Host host = context.topology().host(name);
+        ClusterMap.Server self = context.topology().server(context.server());
+        return host != null && self != null && host.machine().equals(self.machine());
+    }
+
+    /** The time for that host's deadlines. It is 0 until the host has said what this member's clock is worth. */
+    long soundMicros(String host) {
+        HostClock clock = clocks.get(host);
+        return clock == null ? 0 : clock.soundMicros(context.env());
     }
 
     /** A host must hear of a deploy before it is sent an agent of a new type, so that cannot wait for its next beat. */
