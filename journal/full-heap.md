@@ -16,3 +16,6 @@ No process ended by itself, and after each trial all 803 agents answered. Each r
 | 32 turns rewrite 22.5 MiB each | | 22 s |
 | A server is killed, and is back after 5 s | | 36 s |
 | So is every process | | 66 s |
+
+A second run filled the servers again, discarded 12 of the outboxes and drained their host, so that parcels did move. The host was safe with no agent left, all answered
+within 60 s, and no process ended. No trial aimed at large request bodies, or at sending a snapshot to an empty server.
