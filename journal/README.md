@@ -67,6 +67,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Waiting for an operator](waiting-for-an-operator.md) |
 | | [What a host's key can still do](host-key.md) |
 | | [Whom to blame for a host's death](whom-to-blame.md) |
+| | [Getters that change](changing-getters.md) |
 | | [Agents from before commands were bound](upgrading-unbound-agents.md) |
 | **The product** | [Bundles](bundles.md) |
 | | [Values that come back as written](values.md) |

@@ -84,6 +84,45 @@ class ContainerTest {
                 .containsExactlyEntriesOf(filled(new LinkedHashMap<>(), size));
     }
 
+    static final class Watched extends LinkedHashMap<String, Long> {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        protected boolean removeEldestEntry(Map.Entry<String, Long> eldest) {
+            assertThat(keySet()).isSubsetOf("a", "b", "c");
+            return false;
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3})
+    void aWriteShowsAMapNoKeyButItsOwn(int size) {
+        StateKey<Watched> key = StateKey.of("key", Watched.class);
+
+        assertThat(key.decode(key.encode(filled(new Watched(), size)))).hasSize(size);
+        assertRefused(MAP, filled(new Watched(), size), "key has a rule for eviction");
+    }
+
+    @Test
+    void aMapMayBeWrittenInALoopOverItself() {
+        Recent recent = filled(new Recent(), 3);
+        Map<String, Long> plain = filled(new LinkedHashMap<>(4, 0.75f, true), 3);
+
+        recent.forEach((_, _) -> Payload.of(recent));
+        plain.forEach((_, _) -> Payload.forOutside(plain));
+
+        assertThat(recent).containsExactlyEntriesOf(plain);
+    }
+
+    record Report(Map<String, Long> recent, Queue<Long> latest) {}
+
+    @Test
+    void anOutsideReaderLosesNothingWithAnOrderOrABound() {
+        Report report = new Report(filled(new LinkedHashMap<>(4, 0.75f, true), 1), new LinkedBlockingQueue<>(5));
+
+        assertThat(Payload.forOutside(report)).hasToString("Report {\"recent\":{\"c\":1},\"latest\":[]}");
+    }
+
     record Names(Set<String> all, int skip) {
         Names {
             if (!(all instanceof SortedSet)) {

@@ -33,6 +33,16 @@ final class Containers {
     private static final Class<?> STACK =
             Collections.asLifoQueue(new ArrayDeque<>()).getClass();
 
+    private static final ClassValue<Boolean> EVICTS = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return type != LinkedHashMap.class
+                    && (Arrays.stream(type.getDeclaredMethods())
+                                    .anyMatch(method -> method.getName().equals("removeEldestEntry"))
+                            || get(type.getSuperclass()));
+        }
+    };
+
     private Containers() {}
 
     /** Whether the default class of its interface behaves as it does. */
@@ -40,11 +50,17 @@ final class Containers {
         return comparator(container) == null && !inAccessOrder(container);
     }
 
-    /** What one has and the other lacks, or null. {@code same} compares what two comparators were made from. */
-    static @Nullable String difference(Object written, Object read, BiPredicate<Object, Object> same) {
-        if (!areSame(comparator(written), comparator(read), same)) {
-            // It also decides which keys are the same, whatever the declared type.
-            return "a comparator";
+    /** {@code same} compares what two comparators were made from. */
+    static boolean sortAlike(Object written, Object read, BiPredicate<Object, Object> same) {
+        return areSame(comparator(written), comparator(read), same);
+    }
+
+    /** What makes one treat later changes as the other does not, or null. */
+    static @Nullable String otherRule(Object written, Object read) {
+        if (written.getClass() != read.getClass()
+                && written instanceof LinkedHashMap
+                && EVICTS.get(written.getClass())) {
+            return "a rule for eviction";
         } else if (inAccessOrder(written) != inAccessOrder(read)) {
             return "an access order";
         }
@@ -120,16 +136,16 @@ final class Containers {
                         .anyMatch(wrapped -> wrapped instanceof LinkedHashMap<?, ?> map && reordersOnGet(map));
     }
 
-    /** The map does not say, so it is tried. */
+    /** The map does not say, so a copy is tried. One that evicts must see no made-up key, and is tried once it has two. */
     @SuppressWarnings({"unchecked", "ReferenceEquality", "NonApiType"})
     private static boolean reordersOnGet(LinkedHashMap<?, ?> given) {
-        var map = (LinkedHashMap<Object, Object>) (given.size() < 2 ? given.clone() : given);
-        if (given.size() < 2) {
+        var map = (LinkedHashMap<Object, Object>) given.clone();
+        if (map.size() < 2 && !EVICTS.get(map.getClass())) {
             try {
                 map.putIfAbsent("", "");
                 map.putIfAbsent(" ", "");
             } catch (ClassCastException _) {
-                // A subclass has looked at the keys. It is tried again once it has two of its own.
+                // A subclass has looked at the keys.
                 return false;
             }
         }
@@ -137,12 +153,8 @@ final class Containers {
             return false;
         }
         Map.Entry<Object, Object> first = map.firstEntry();
-        boolean moved = map.getOrDefault(first.getKey(), null) == first.getValue()
+        return map.getOrDefault(first.getKey(), null) == first.getValue()
                 && map.firstEntry().getKey() != first.getKey();
-        if (moved) {
-            map.putFirst(first.getKey(), first.getValue());
-        }
-        return moved;
     }
 
     /**

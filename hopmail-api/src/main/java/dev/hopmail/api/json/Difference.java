@@ -36,13 +36,13 @@ final class Difference {
         }
     };
 
-    private final boolean untypedMayDiffer;
+    private final boolean forOutside;
     // Jackson's annotations for identity let a cycle be written.
     private final IdentityHashMap<Object, Object> compared = new IdentityHashMap<>(4);
 
-    /** With {@code untypedMayDiffer}, whatever was read as plain JSON, for want of a declared class, passes. */
-    Difference(boolean untypedMayDiffer) {
-        this.untypedMayDiffer = untypedMayDiffer;
+    /** With {@code forOutside}, whatever was read as plain JSON, for want of a declared class, passes. */
+    Difference(boolean forOutside) {
+        this.forOutside = forOutside;
     }
 
     /** The fields that hold a value's data. Its class opts out of one with {@code transient} or {@code @JsonIgnore}. */
@@ -107,7 +107,7 @@ final class Difference {
                 || read instanceof Boolean
                 || read instanceof LinkedHashMap
                 || read instanceof ArrayList;
-        return plainJson && untypedMayDiffer
+        return plainJson && forOutside
                 ? null
                 : changed(written, read)
                         + (plainJson
@@ -205,7 +205,11 @@ final class Difference {
     }
 
     private @Nullable String lost(Object written, Object read) {
-        String lost = Containers.difference(written, read, (one, other) -> between(one, other) == null);
+        if (!Containers.sortAlike(written, read, (one, other) -> between(one, other) == null)) {
+            // It also decides which keys are the same, whatever the declared type.
+            return " has a comparator, which is not stored";
+        }
+        String lost = forOutside ? null : Containers.otherRule(written, read);
         return lost == null ? null : " has " + lost + ", which is not stored";
     }
 
