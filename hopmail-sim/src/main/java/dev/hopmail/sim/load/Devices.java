@@ -1,5 +1,11 @@
 package dev.hopmail.sim.load;
 
+import java.util.List;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.sim.check.DeviceKind;
@@ -44,14 +50,32 @@ public final class Devices {
         cluster = served;
     }
 
-    /** The host's own clock, unless it is ahead of what a whole majority of servers has lately shown. */
+    /** The host's own clock, unless a majority of its depot's members were behind that together, now or lately. */
     private long deadlineMicros(SimMachine host) {
-        SimCluster known = Objects.requireNonNull(cluster);
-        long overruling = known.servers().stream()
-                .mapToLong(server -> server.machine().lowestSkewMicros(CLOCK_NEWS_NANOS))
-                .sorted()
-                .toArray()[known.shape().groupSize() / 2];
+        List<SimMachine> members = membersFor(host.name());
+        long since = stage.world.now() - CLOCK_NEWS_NANOS;
+        long overruling = Stream.concat(
+                        Stream.of(Long.MAX_VALUE), members.stream().flatMap(member -> member.clockSetSince(since).stream()))
+                .mapToLong(moment -> members.stream()
+                        .mapToLong(member -> member.skewMicrosAt(moment))
+                        .sorted()
+                        .toArray()[members.size() / 2])
+                .min()
+                .orElseThrow();
         return Math.min(host.micros(), SimMachine.trueMicros(stage.world) + overruling);
+    }
+
+    private List<SimMachine> membersFor(String host) {
+        List<SimServer> servers = Objects.requireNonNull(cluster).servers();
+        Topology newest = new Topology(servers.stream()
+                .map(SimServer::map)
+                .max(Comparator.comparingLong(ClusterMap::version))
+                .orElseThrow());
+        List<String> names = newest.members(Objects.requireNonNull(newest.host(host)).depot());
+        return servers.stream()
+                .map(SimServer::machine)
+                .filter(machine -> names.contains(machine.name()))
+                .toList();
     }
 
     public Map<String, Connector> connectors(SimProcess host) {

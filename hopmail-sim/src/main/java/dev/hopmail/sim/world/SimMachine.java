@@ -1,5 +1,6 @@
 package dev.hopmail.sim.world;
 
+import java.util.Set;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
 import java.time.Instant;
@@ -78,13 +79,19 @@ public final class SimMachine {
 
     /** Sets how far the wall clock is from true time. */
     public void skewClock(long micros) {
-        skewsUntil.merge(world.now(), skewMicros, Math::min);
+        skewsUntil.putIfAbsent(world.now(), skewMicros);
         skewMicros = micros;
     }
 
-    /** The furthest behind that its clock has been within that time. */
-    public long lowestSkewMicros(long withinNanos) {
-        return skewsUntil.tailMap(world.now() - withinNanos).values().stream().reduce(skewMicros, Math::min);
+    /** Its skew up to that moment of the world's time, or its present one for a later moment. */
+    public long skewMicrosAt(long nanos) {
+        SortedMap<Long, Long> later = skewsUntil.tailMap(nanos);
+        return later.isEmpty() ? skewMicros : later.firstEntry().getValue();
+    }
+
+    /** When its clock has been set, from that moment on. */
+    public Set<Long> clockSetSince(long nanos) {
+        return Set.copyOf(skewsUntil.tailMap(nanos).keySet());
     }
 
     public long skewMicros() {
