@@ -19,6 +19,11 @@ The same stretch is possible, without that proof, when the command gets both ano
 or another leader before its first attempt. The age that the old leader knew is then lost. Logging it with each release would save a part of it, but
 not the time since the last one.
 
+## Two machines against two
+
+A host and one member, on separate machines, are ahead of the other two members. Either pair may be right, so the later time judges deadlines. Commands may
+then expire, and `clock-skew` is raised. This is refused safely, and so is not one of the two.
+
 ## All servers behind, and a deadline from outside
 
 A host is an hour ahead of all its depot's servers. Either it is fast or they are all slow, and nothing inside the cluster tells which. Taking the host's

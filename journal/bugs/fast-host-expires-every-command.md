@@ -14,7 +14,8 @@ rests on a majority, and its own is over 2 s from both of the host's.
 Shifting the deadline by the correction was rejected. The gateway would be told a wrong deadline, and mending the clock would stretch it.
 
 **Test.** `WrongClockTest.oneWrongClockExpiresNothing` and the two after it. The simulator's check judged an attempt by its host's clock alone. It now
-excuses a host whose clock is ahead of what a majority of servers showed in the last 10 s.
+excuses a host whose clock is ahead of what a majority of its depot's members showed at one moment of the last 10 s. The first version took any servers, each at
+any such moment, which a tester found too weak.
 
 **Cost.** `Connector.Command` has a new component, and keeps its old constructors. A connector that still calls `lateAt(Instant.now())` follows its
 machine's clock. A beat has one more flag. Speed not measured.

@@ -15,5 +15,5 @@ The tester proposed calling off only on the depot's question. That leaves the se
 
 **Test.** `QueuedCommandTest`. Its first version cut the host off for only 5 s, in which the agent came back and the command rightly acted.
 
-**Cost.** A command whose turn comes during an election waits for one more release. That counts as a failed attempt, so a drain stops waiting for it. A
+**Cost.** A command whose turn comes during an election waits for one more release. At first that [counted as a failure](called-off-commands-lose-drain.md). A
 freeze just after the check is [still possible](k1-frozen-host-acts-after-resolve.md). Speed not measured.

@@ -1,28 +1,28 @@
 package dev.hopmail.sim.load;
 
-import java.util.List;
-import java.util.Comparator;
-import java.util.stream.Stream;
-import dev.hopmail.core.cluster.Topology;
-import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.sim.check.DeviceKind;
 import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +55,8 @@ public final class Devices {
         List<SimMachine> members = membersFor(host.name());
         long since = stage.world.now() - CLOCK_NEWS_NANOS;
         long overruling = Stream.concat(
-                        Stream.of(Long.MAX_VALUE), members.stream().flatMap(member -> member.clockSetSince(since).stream()))
+                        Stream.of(Long.MAX_VALUE),
+                        members.stream().flatMap(member -> member.clockSetSince(since).stream()))
                 .mapToLong(moment -> members.stream()
                         .mapToLong(member -> member.skewMicrosAt(moment))
                         .sorted()
@@ -71,7 +72,8 @@ public final class Devices {
                 .map(SimServer::map)
                 .max(Comparator.comparingLong(ClusterMap::version))
                 .orElseThrow());
-        List<String> names = newest.members(Objects.requireNonNull(newest.host(host)).depot());
+        List<String> names =
+                newest.members(Objects.requireNonNull(newest.host(host)).depot());
         return servers.stream()
                 .map(SimServer::machine)
                 .filter(machine -> names.contains(machine.name()))

@@ -1,9 +1,9 @@
 package dev.hopmail.sim.world;
 
-import java.util.Set;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
 import java.time.Instant;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
