@@ -6,7 +6,7 @@
 
 **Cause.** Local storage belongs to one port, and the console takes any free one. The key also held the cluster's name, which was not yet known.
 
-**Fix.** The number in doubt is kept in a cookie, which all ports share, and a send is refused if the browser does not keep it. Send asks for the cluster's name if it lacks it. A fixed port would have failed in silence whenever it was taken.
+**Fix.** The number in doubt is kept in a cookie, which all ports share, and a send is refused if the browser does not keep it. Its key [no longer needs the status](console-shares-doubts-between-clusters.md). A fixed port would have failed in silence whenever it was taken.
 
 **Test.** `neverDoublesASendInDoubt`, in the tour that `ConsoleTest` runs.
 

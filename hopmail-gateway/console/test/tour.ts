@@ -180,10 +180,17 @@ async function neverDoublesASendInDoubt(): Promise<void> {
   // A console that is started again has another port, and so other local storage.
   await sendUnheard({ ...reading, Value: '{"number": 400}' });
   await page.evaluate(() => {
-    for (const key of Object.keys(localStorage).filter((each) => each !== "hopmail-token")) {
+    for (const key of Object.keys(localStorage).filter((each) => each.startsWith("hopmail-send"))) {
       localStorage.removeItem(key);
     }
   });
+  const signInTo = (authority: string) =>
+    page.evaluate((id) => localStorage.setItem("hopmail-authority", id), authority);
+  const authority = await page.evaluate(() => localStorage.getItem("hopmail-authority"));
+  assert.ok(authority);
+  await signInTo("another cluster's");
+  await act("Send", { ...reading, Value: '{"number": 450}' }, "Saved as message 5");
+  await signInTo(authority);
   await act("Send", { ...reading, Value: '{"number": 400}' }, "Saved earlier, as message 4");
 
   await sendUnheard({ ...reading, Value: '{"number": 500}' });
@@ -191,7 +198,7 @@ async function neverDoublesASendInDoubt(): Promise<void> {
   await page.reload();
   await confirm("Send", { ...reading, Value: '{"number": 500}' });
   await release();
-  await see("Saved earlier, as message 5", "dialog [role]");
+  await see("Saved earlier, as message 6", "dialog [role]");
   await dialog.getByRole("button", { name: "Close" }).click();
 }
 

@@ -1,20 +1,20 @@
 import { type Action, field } from "../actions";
-import { ApiError, call, describe, inDoubt, poll, STATUS_PATH } from "../api";
+import { ApiError, call, clusterKey, describe, inDoubt, poll } from "../api";
 import { el } from "../dom";
-import type { Message, Status } from "../model";
+import type { Message } from "../model";
 import type { Visit } from "../page";
 import { messageView } from "../values";
 import { DoubtStore } from "./doubts";
 
 const ADVICE = "It may be saved. Send the same message again from this browser: it cannot double.";
 
-export function sending({ caller, feed }: Visit, agent: string): Action {
+export function sending({ caller }: Visit, agent: string): Action {
   const sender = `${caller.name}/console`;
-  let store = feed.latest && new DoubtStore(feed.latest.cluster, sender, agent);
+  const store = new DoubtStore(clusterKey(), sender, agent);
   // Kept here too, since another tab may settle it while this dialog still gives the advice.
-  let doubt = store?.get() ?? null;
+  let doubt = store.get();
   const settle = () => {
-    store?.remove(doubt);
+    store.remove(doubt);
     doubt = null;
   };
   const placeholder = "The message's class, such as Reading";
@@ -22,7 +22,6 @@ export function sending({ caller, feed }: Visit, agent: string): Action {
   const value = el("textarea", { required: true, value: doubt?.value || "{}", rows: 5, spellcheck: false });
 
   const send = async () => {
-    store ??= new DoubtStore((await poll<Status>(STATUS_PATH)).cluster, sender, agent);
     doubt ??= store.get();
     // Spliced as text, since parsing would round numbers.
     const body = `{"kind":${JSON.stringify(kind.value.trim())},"value":${value.value}}`;
@@ -62,8 +61,7 @@ export function sending({ caller, feed }: Visit, agent: string): Action {
     perform: async () => {
       JSON.parse(value.value);
       return send().catch((error) => {
-        const advice =
-          store?.get()?.number === doubt?.number ? ADVICE : "It may be saved: see the later Send's answer.";
+        const advice = store.get()?.number === doubt?.number ? ADVICE : "It may be saved: see the later Send's answer.";
         throw new Error(`${describe(error)} ${doubt ? advice : "This message was not sent now."}`);
       });
     },

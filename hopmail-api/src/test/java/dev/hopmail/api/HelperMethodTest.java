@@ -167,7 +167,7 @@ class HelperMethodTest {
         feeder.open.add("b-7");
         feeder.taps = feeder.scratch = feeder.cached = 3;
 
-        assertThat(Payload.of(feeder)).hasToString("Feeder {\"cached\":3,\"open\":[\"b-7\"],\"taps\":3}");
+        assertThat(Payload.of(feeder)).hasToString("Feeder {\"open\":[\"b-7\"],\"taps\":3}");
         assertThat(Payload.of(feeder).as(Feeder.class).open).containsExactly("b-7");
     }
 

@@ -58,6 +58,18 @@ class ReleasedValuesTest {
             return attempt(() -> key().decode(json.getBytes(UTF_8)));
         }
 
+        /** Or without the value of a transient field, which 0.3.0 now and then wrote though it could not read it. */
+        boolean isAsReleased(String json) {
+            String without = released;
+            for (AnnotatedShape.Field field : shape.fields) {
+                if (field.habit() == AnnotatedShape.Habit.TRANSIENT_GETTER
+                        && !field.value().equals(field.kind().blank())) {
+                    without = without.replace("\"" + field.name() + "\":" + field.value() + ",", "");
+                }
+            }
+            return json.equals(released) || json.equals(without);
+        }
+
         boolean isWhole(String shown) {
             return shown.equals(value.toString());
         }
@@ -150,10 +162,10 @@ class ReleasedValuesTest {
     void whatTheReleaseKeptIsWrittenAsTheSameJson() {
         forEachReleased(sample -> {
             String state = sample.write().replace("\t", "");
-            expect(sample, state.equals(sample.released), state);
+            expect(sample, sample.isAsReleased(state), state);
             String command = attempt(() ->
                     new String(Effect.of("rtu", "b-7", sample.value).command().bytes(), UTF_8));
-            expect(sample, command.equals(sample.released), command);
+            expect(sample, sample.isAsReleased(command), command);
         });
     }
 

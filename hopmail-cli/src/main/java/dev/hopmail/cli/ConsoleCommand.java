@@ -3,6 +3,7 @@ package dev.hopmail.cli;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.gateway.LocalConsole;
+import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -23,13 +24,15 @@ final class ConsoleCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Identity operator = connection.identity();
+        Credentials credentials = Credentials.load(connection.credentials());
+        Identity operator = credentials.identity();
+        String authority = credentials.authority().getSerialNumber().toString(Character.MAX_RADIX);
         if (!operator.may(Identity.Role.READ)) {
             throw new IllegalArgumentException(
                     operator.name() + " is a server or a host; give a client's --credentials");
         }
         try (ClientNode client = connection.open();
-                LocalConsole console = new LocalConsole(client, operator, port)) {
+                LocalConsole console = new LocalConsole(client, operator, authority, port)) {
             output.progress("Open this link, to act as " + operator.name() + ". It works once, within five minutes.");
             output.progress("Press Enter for another, and Ctrl-C to stop.");
             console.offerLinks(System.in, link -> output.print(Map.of("link", link), link));

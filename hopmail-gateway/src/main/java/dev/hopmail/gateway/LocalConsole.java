@@ -27,19 +27,19 @@ public final class LocalConsole implements AutoCloseable {
     private final LinkDoor door;
     private final Javalin site;
 
-    /** Starts serving on that port, or on a free one for 0. */
-    public LocalConsole(ClientNode client, Identity operator, int port) {
-        this(client, operator, port, StatusFeed.of(client));
+    /** Starts serving on that port, or on a free one for 0. {@code authority} tells its cluster from every other. */
+    public LocalConsole(ClientNode client, Identity operator, String authority, int port) {
+        this(client, operator, authority, port, StatusFeed.of(client));
     }
 
-    LocalConsole(ClientNode client, Identity operator, int port, StatusFeed status) {
+    LocalConsole(ClientNode client, Identity operator, String authority, int port, StatusFeed status) {
         door = new LinkDoor(operator, client, InstantSource.system());
         Api api = new Api(door, status, (_, _, _) -> {});
         site = Site.start(InetSocketAddress.createUnresolved("127.0.0.1", port), null, config -> {
             config.routes.before(LinkDoor::checkHost);
             config.routes.post("/sign-in", context -> {
                 Fields body = Fields.parse(context.bodyInputStream().readNBytes(SIGN_IN_BYTES), List.of("code"));
-                Json.respond(context, 200, Map.of("token", door.redeem(body.text("code"))));
+                Json.respond(context, 200, Map.of("token", door.redeem(body.text("code")), "authority", authority));
             });
             api.mount(config.routes);
         });

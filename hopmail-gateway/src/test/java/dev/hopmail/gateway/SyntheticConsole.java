@@ -13,7 +13,8 @@ public final class SyntheticConsole {
         SyntheticFleet fleet = new SyntheticFleet();
         long start = System.nanoTime();
         StatusFeed status = new StatusFeed(() -> fleet.at((System.nanoTime() - start) / 1e9));
-        try (LocalConsole console = new LocalConsole(null, new Identity(Identity.Role.READ, "viewer"), 0, status)) {
+        try (LocalConsole console =
+                new LocalConsole(null, new Identity(Identity.Role.READ, "viewer"), "synthetic", 0, status)) {
             console.offerLinks(System.in, System.out::println);
         }
     }

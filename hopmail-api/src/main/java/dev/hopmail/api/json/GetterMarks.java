@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -77,28 +76,40 @@ public final class GetterMarks {
         @Override
         public List<BeanPropertyWriter> changeProperties(
                 SerializationConfig config, BeanDescription.Supplier bean, List<BeanPropertyWriter> properties) {
-            Set<String> computed = Helpers.computed(bean.get())
-                    .map(BeanPropertyDefinition::getName)
-                    .collect(Collectors.toSet());
-            properties.replaceAll(property -> computed.contains(property.getName()) && !property.isUnwrapping()
-                    ? new MarkedProperty(property, property.getFullName())
+            Map<String, Boolean> ofTransientField = Helpers.computed(bean.get())
+                    .collect(Collectors.toMap(
+                            BeanPropertyDefinition::getName,
+                            getter -> TransientGetters.isOne(bean.getBeanClass(), getter)));
+            properties.replaceAll(property -> ofTransientField.containsKey(property.getName())
+                            && !property.isUnwrapping()
+                    ? new MarkedProperty(property, property.getFullName(), ofTransientField.get(property.getName()))
                     : property);
             return properties;
         }
     }
 
     private static final class MarkedProperty extends BeanPropertyWriter {
-        MarkedProperty(BeanPropertyWriter property, PropertyName name) {
+        private final boolean ofTransientField;
+
+        MarkedProperty(BeanPropertyWriter property, PropertyName name, boolean ofTransientField) {
             super(property, name);
+            this.ofTransientField = ofTransientField;
         }
 
         @Override
         protected BeanPropertyWriter _new(PropertyName name) {
-            return new MarkedProperty(this, name);
+            return new MarkedProperty(this, name, ofTransientField);
         }
 
         @Override
         public void serializeAsProperty(Object bean, JsonGenerator out, SerializationContext context) throws Exception {
+            TransientGetters watch = ofTransientField ? TransientGetters.of(context) : null;
+            if (watch != null) {
+                if (!watch.areWritten()) {
+                    return;
+                }
+                watch.gave(get(bean));
+            }
             // A buffer of tokens has no spacing.
             boolean text = out.streamWriteOutputTarget() instanceof OutputStream;
             super.serializeAsProperty(bean, text ? new MarkingFirstName(out) : out, context);

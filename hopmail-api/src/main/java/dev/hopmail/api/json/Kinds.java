@@ -131,7 +131,7 @@ public final class Kinds {
         return erase(type).getSimpleName() + (type instanceof ParameterizedType generic ? spelled(generic) : "");
     }
 
-    private static String withoutArguments(String kind) {
+    public static String withoutArguments(String kind) {
         int open = kind.indexOf('<');
         return open > 0 && kind.endsWith(">") ? kind.substring(0, open) : kind;
     }

@@ -2,6 +2,8 @@ package dev.hopmail.core.mail;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.api.json.GetterMarks;
+import dev.hopmail.api.json.Kinds;
 import dev.hopmail.core.store.Footprint;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -64,6 +66,14 @@ public final class OutsideLane {
 
     public Image image() {
         return new Image(epoch, token, last, List.copyOf(window));
+    }
+
+    /** The digest that 0.3.0 kept of the same value, whose JSON had no marks and whose kind had no type arguments. */
+    public static long digestInFormat3(Payload payload) {
+        return digest(
+                payload.kind().isEmpty()
+                        ? payload
+                        : new Payload(Kinds.withoutArguments(payload.kind()), GetterMarks.removed(payload.bytes())));
     }
 
     public static long digest(Payload payload) {

@@ -158,10 +158,11 @@ class ListingTest {
         assertThat(whole).map(Event::kind).doesNotContain("incomplete");
         rig.drop(frame -> frame instanceof CallFrame.Call call && call.request() instanceof RosterRequest.ReadMap);
 
-        Event last = rig.await(rig.newClient().events()).getLast();
+        List<Event> events = rig.await(rig.newClient().events());
 
-        assertThat(last.kind()).isEqualTo("incomplete");
-        assertThat(last.text()).contains("roster");
+        assertThat(events).map(Event::subject).contains("depot " + rig.depotOf("host-1"));
+        assertThat(events.getLast().kind()).isEqualTo("incomplete");
+        assertThat(events.getLast().text()).contains("roster");
     }
 
     @Test

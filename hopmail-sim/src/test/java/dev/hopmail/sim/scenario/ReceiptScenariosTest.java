@@ -17,10 +17,12 @@ import dev.hopmail.sim.world.Capacity;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.World;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +32,20 @@ class ReceiptScenariosTest {
 
     private final Rig rig = new Rig();
     private final List<AgentRequest.Op> arrived = new ArrayList<>();
+
+    @Test
+    void aRepeatIsKnownThoughTheLastReleaseSpeltItsOriginal() {
+        Lane lane = open();
+        rig.await(rig.client.pause("a"));
+        BiFunction<String, String, Receipt.Status> post = (kind, json) -> rig.await(
+                        rig.client.post(lane, 1, new Payload(kind, json.getBytes(StandardCharsets.UTF_8)), null))
+                .status();
+
+        assertThat(post.apply("List", "[{\"live\":true}]")).isEqualTo(Receipt.Status.SAVED);
+        assertThat(post.apply("List<Open>", "[{\"live\"\t:true}]")).isEqualTo(Receipt.Status.DUPLICATE);
+        assertThat(post.apply("List<Open>", "[{\"live\"\t:false}]")).isEqualTo(Receipt.Status.REFUSED);
+        assertThat(post.apply("Set<Open>", "[{\"live\"\t:true}]")).isEqualTo(Receipt.Status.REFUSED);
+    }
 
     private Lane open() {
         rig.create("a", "host-1");

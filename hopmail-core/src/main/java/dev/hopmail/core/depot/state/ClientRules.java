@@ -107,7 +107,7 @@ public final class ClientRules {
             if (slot == null) {
                 return tooOld(post.number());
             }
-            return slot.digest() == digest
+            return slot.digest() == digest || slot.digest() == OutsideLane.digestInFormat3(post.payload())
                     ? new AgentAnswer.Posted(true)
                     : new ServerAnswer.Refused(
                             Problem.NUMBER_REUSED,

@@ -1,0 +1,13 @@
+# A transient field with a getter was stored
+
+**Found by.** A model, as tester of the fixes to values.
+
+**How it showed.** A `transient` password was saved, and shown over HTTP. 0.3.0 refused that write.
+
+**Cause.** [Writing every getter's value](message-as-map-loses-getter.md) took the field's own getter for a helper. The test that held this had been changed to expect it.
+
+**Fix.** Such getters are written only if the value that is read back gives the same, as with a cache. Otherwise the value is written again without them (`TransientGetters`). Always leaving them out was tried first: `ReleasedValuesTest` showed that it changed 0.3.0's JSON, and broke builders that take such a value.
+
+**Test.** `HelperMethodTest.anIgnoredMethodLeavesOutOnlyTheFieldThatItGets`, with its earlier assertion. In one of its 1,000 classes 0.3.0 wrote such a value too, so `ReleasedValuesTest` now accepts its JSON without that value.
+
+**Cost.** Each write makes a writer with an attribute. A class with such a getter is written up to three times. Not measured.
