@@ -161,6 +161,11 @@ public final class OutsideLane {
         return window.get(oldestWithReply()).entry();
     }
 
+    /** It must have one. */
+    public boolean hasSeveralReplies() {
+        return replyFootprint > footprint(window.get(oldestWithReply()));
+    }
+
     /** Gives the footprint that this frees. */
     public long forgetOldestReply() {
         long before = replyFootprint;

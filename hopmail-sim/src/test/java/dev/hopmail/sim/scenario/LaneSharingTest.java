@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,6 +87,24 @@ class LaneSharingTest {
         }
 
         assertThat(rig.await(rig.client.awaitReply(light, 1))).contains(Payload.of("kept"));
+        assertThatThrownBy(() -> rig.await(rig.client.awaitReply(lanes.getFirst(), 1)))
+                .hasMessageContaining("too long ago");
+    }
+
+    @Test
+    void eachLaneKeepsItsLastReplyUntilTheyWouldStopTheirAgent() {
+        rig.create("a", "host-1");
+        rig.on("large", (turn, _) -> turn.reply(WaitsEndTest.padded("chart", 1_100_000)));
+        List<Lane> lanes = open(rig.client, "ops/screen-", 150);
+        Consumer<Lane> ask = lane -> {
+            rig.await(rig.client.post(lane, 1, Payload.of("large"), null));
+            assertThat(rig.await(rig.client.awaitReply(lane, 1))).isPresent();
+        };
+
+        lanes.subList(0, 50).forEach(ask);
+        assertThat(rig.await(rig.client.awaitReply(lanes.getFirst(), 1))).isPresent();
+
+        lanes.subList(50, 150).forEach(ask);
         assertThatThrownBy(() -> rig.await(rig.client.awaitReply(lanes.getFirst(), 1)))
                 .hasMessageContaining("too long ago");
     }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import java.util.function.Predicate;
 import dev.hopmail.core.mail.OutsideLane;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -10,36 +11,40 @@ import java.util.PriorityQueue;
  */
 public final class KeptReplies {
     private static final long MOST_BYTES = 64 << 20;
-    // Somewhat less, so that the lanes are not sorted for each reply.
-    private static final long TRIMMED_BYTES = MOST_BYTES / 8 * 7;
+    /** A lane's last reply is the likeliest to be unread, so those go only to keep the agent within its limit. */
+    private static final long MOST_WITH_LAST_BYTES = 3 * MOST_BYTES;
 
     private KeptReplies() {}
 
     /** Forgets the oldest replies of the lanes that have more than an equal share. That of {@code newestEntry} stays. */
     static void trim(Resident agent, long newestEntry) {
+        trim(agent, MOST_BYTES, OutsideLane::hasSeveralReplies);
+        trim(agent, MOST_WITH_LAST_BYTES, lane -> lane.oldestReply() != newestEntry);
+    }
+
+    private static void trim(Resident agent, long mostBytes, Predicate<OutsideLane> mayForget) {
         // This count differs between members, but is never less than the replies'.
-        if (agent.keptBytes <= MOST_BYTES) {
+        if (agent.keptBytes <= mostBytes) {
             return;
         }
         long bytes = agent.outside.values().stream()
                 .mapToLong(OutsideLane::replyFootprint)
                 .sum();
-        if (bytes <= MOST_BYTES) {
+        if (bytes <= mostBytes) {
             return;
         }
-        long share = TRIMMED_BYTES / agent.outside.size();
+        // Somewhat less, so that the lanes are not sorted for each reply.
+        long trimmedBytes = mostBytes / 8 * 7;
+        long share = trimmedBytes / agent.outside.size();
+        Predicate<OutsideLane> gives = lane -> lane.replyFootprint() > share && mayForget.test(lane);
         PriorityQueue<OutsideLane> over = new PriorityQueue<>(Comparator.comparingLong(OutsideLane::oldestReply));
-        agent.outside.values().stream()
-                .filter(lane -> lane.replyFootprint() > share)
-                .forEach(over::add);
-        while (bytes > TRIMMED_BYTES && !over.isEmpty()) {
+        agent.outside.values().stream().filter(gives).forEach(over::add);
+        while (bytes > trimmedBytes && !over.isEmpty()) {
             OutsideLane lane = over.remove();
-            if (lane.oldestReply() != newestEntry) {
-                bytes -= lane.forgetOldestReply();
-                agent.keptBytes += lane.recount();
-                if (lane.replyFootprint() > share) {
-                    over.add(lane);
-                }
+            bytes -= lane.forgetOldestReply();
+            agent.keptBytes += lane.recount();
+            if (gives.test(lane)) {
+                over.add(lane);
             }
         }
     }
