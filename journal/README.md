@@ -68,6 +68,11 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [What a host's key can still do](host-key.md) |
 | | [Whom to blame for a host's death](whom-to-blame.md) |
 | | [Getters that change](changing-getters.md) |
+| | [Deadlines that no clock can keep](undecidable-clocks.md) |
+| | [Group numbers after a restore](reused-group-numbers.md) |
+| | [Large turns on a small host](large-turns-on-a-small-host.md) |
+| | [Large copies on a full heap](full-heap.md) |
+| | [Stricter checks of commands](stricter-command-checks.md) |
 | | [Agents from before commands were bound](upgrading-unbound-agents.md) |
 | **The product** | [Bundles](bundles.md) |
 | | [Values that come back as written](values.md) |

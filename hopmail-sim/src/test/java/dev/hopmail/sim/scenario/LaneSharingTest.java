@@ -1,6 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.node.Identity;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class LaneSharingTest {

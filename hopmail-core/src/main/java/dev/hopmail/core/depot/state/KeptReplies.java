@@ -1,9 +1,9 @@
 package dev.hopmail.core.depot.state;
 
-import java.util.function.Predicate;
 import dev.hopmail.core.mail.OutsideLane;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 
 /**
  * Bounds the replies that all of one agent's outside lanes remember. Nothing else frees them, since a client that waits for
