@@ -1,5 +1,8 @@
 package dev.hopmail.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Set;
@@ -50,6 +53,7 @@ public interface Connector {
      * @param clock the time by which the deadline is judged, which is right even if this machine's clock is not
      * @param calledOff whether this host may have lost the agent, so that the attempt must not be sent either
      */
+    @JsonIgnoreProperties({"clock", "calledOff"})
     record Command(
             String id,
             String agent,
@@ -61,16 +65,19 @@ public interface Connector {
             @Nullable String traceparent,
             InstantSource clock,
             BooleanSupplier calledOff) {
-        /** With this machine's clock, for testing a connector. */
+        private static final BooleanSupplier NEVER = () -> false;
+
+        /** With this machine's clock, for testing a connector or reading a command that was passed on. */
+        @JsonCreator
         public Command(
-                String id,
-                String agent,
-                long incarnation,
-                String device,
-                Payload payload,
-                String host,
-                @Nullable Instant deadline,
-                @Nullable String traceparent) {
+                @JsonProperty("id") String id,
+                @JsonProperty("agent") String agent,
+                @JsonProperty("incarnation") long incarnation,
+                @JsonProperty("device") String device,
+                @JsonProperty("payload") Payload payload,
+                @JsonProperty("host") String host,
+                @JsonProperty("deadline") @Nullable Instant deadline,
+                @JsonProperty("traceparent") @Nullable String traceparent) {
             this(
                     id,
                     agent,
@@ -81,7 +88,7 @@ public interface Connector {
                     deadline,
                     traceparent,
                     InstantSource.system(),
-                    () -> false);
+                    NEVER);
         }
 
         /** With no host and no deadline, for testing a connector. */

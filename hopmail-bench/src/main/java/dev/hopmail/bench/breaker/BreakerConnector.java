@@ -50,6 +50,6 @@ public final class BreakerConnector implements Connector {
 
     @Override
     public CompletableFuture<Result> perform(Command command) {
-        return caller.call(new BreakerServer.Call(host, command)).orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        return caller.call(BreakerServer.Call.of(host, command)).orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.bench.breaker;
 
+import dev.hopmail.api.Payload;
 import dev.hopmail.api.Connector;
 import dev.hopmail.bench.wire.Answerer;
 import java.io.IOException;
@@ -11,7 +12,15 @@ import org.jspecify.annotations.Nullable;
 /** Serves a {@link Breaker} over TCP. */
 public final class BreakerServer implements AutoCloseable {
     /** A command, and the host that it came from. */
-    public record Call(String host, Connector.Command command) {}
+    public record Call(String host, String id, String agent, long incarnation, String device, Payload payload) {
+        static Call of(String host, Connector.Command command) {
+            return new Call(host, command.id(), command.agent(), command.incarnation(), command.device(), command.payload());
+        }
+
+        Connector.Command command() {
+            return new Connector.Command(id, agent, incarnation, device, payload, host, null, null);
+        }
+    }
 
     /** The network between hosts and the breaker. */
     public interface Route {
