@@ -6,8 +6,8 @@
 
 **Cause.** A lane keeps a digest of the bytes and the kind, which now have getters' marks and type arguments.
 
-**Fix.** A repeat is also compared in 0.3.0's spelling.
+**Fix.** A repeat of a message that 0.3.0 saved is also compared in its spelling. [The first try](other-content-is-called-duplicate.md) did that for every message.
 
-**Test.** `ReceiptScenariosTest.aRepeatIsKnownThoughTheLastReleaseSpeltItsOriginal`.
+**Test.** `SlotDigestTest.aRepeatIsKnownThoughTheLastReleaseSpeltItsOriginal`.
 
-**Cost.** A second digest, only where the first differs. A message of the kind `List` is matched by the same JSON as any `List<X>`.
+**Cost.** A second digest, only where the first differs. A message that 0.3.0 saved under the kind `List` is matched by the same JSON as any `List<X>`.

@@ -1,8 +1,8 @@
 package dev.hopmail.api;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Set;
@@ -78,17 +78,7 @@ public interface Connector {
                 @JsonProperty("host") String host,
                 @JsonProperty("deadline") @Nullable Instant deadline,
                 @JsonProperty("traceparent") @Nullable String traceparent) {
-            this(
-                    id,
-                    agent,
-                    incarnation,
-                    device,
-                    payload,
-                    host,
-                    deadline,
-                    traceparent,
-                    InstantSource.system(),
-                    NEVER);
+            this(id, agent, incarnation, device, payload, host, deadline, traceparent, InstantSource.system(), NEVER);
         }
 
         /** With no host and no deadline, for testing a connector. */

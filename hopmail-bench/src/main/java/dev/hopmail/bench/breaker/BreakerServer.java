@@ -1,7 +1,7 @@
 package dev.hopmail.bench.breaker;
 
-import dev.hopmail.api.Payload;
 import dev.hopmail.api.Connector;
+import dev.hopmail.api.Payload;
 import dev.hopmail.bench.wire.Answerer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -14,7 +14,8 @@ public final class BreakerServer implements AutoCloseable {
     /** A command, and the host that it came from. */
     public record Call(String host, String id, String agent, long incarnation, String device, Payload payload) {
         static Call of(String host, Connector.Command command) {
-            return new Call(host, command.id(), command.agent(), command.incarnation(), command.device(), command.payload());
+            return new Call(
+                    host, command.id(), command.agent(), command.incarnation(), command.device(), command.payload());
         }
 
         Connector.Command command() {

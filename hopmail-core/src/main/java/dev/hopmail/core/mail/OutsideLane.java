@@ -2,7 +2,6 @@ package dev.hopmail.core.mail;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
-import dev.hopmail.api.json.GetterMarks;
 import dev.hopmail.api.json.Kinds;
 import dev.hopmail.core.store.Footprint;
 import java.nio.ByteBuffer;
@@ -68,12 +67,19 @@ public final class OutsideLane {
         return new Image(epoch, token, last, List.copyOf(window));
     }
 
-    /** The digest that 0.3.0 kept of the same value, whose JSON had no marks and whose kind had no type arguments. */
-    public static long digestInFormat3(Payload payload) {
-        return digest(
-                payload.kind().isEmpty()
-                        ? payload
-                        : new Payload(Kinds.withoutArguments(payload.kind()), GetterMarks.removed(payload.bytes())));
+    /** What a slot keeps of its message. From format 4 it is inverted, so that it never passes for an earlier one's. */
+    public static long slotDigest(Payload payload, int format) {
+        return format < 4 ? digest(payload) : ~digest(payload);
+    }
+
+    /** Whether an earlier release saved that message in the slot. It wrote no marks in JSON, and no type arguments. */
+    public static boolean savedBeforeFormat4(Slot slot, Payload payload) {
+        if (slot.digest() == digest(payload)) {
+            return true;
+        }
+        String json = new String(payload.bytes(), StandardCharsets.ISO_8859_1).replace("\"\t:", "\":");
+        Payload spelt = new Payload(Kinds.withoutArguments(payload.kind()), json.getBytes(StandardCharsets.ISO_8859_1));
+        return !payload.kind().isEmpty() && slot.digest() == digest(spelt);
     }
 
     public static long digest(Payload payload) {

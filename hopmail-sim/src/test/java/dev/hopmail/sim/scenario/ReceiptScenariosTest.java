@@ -34,7 +34,7 @@ class ReceiptScenariosTest {
     private final List<AgentRequest.Op> arrived = new ArrayList<>();
 
     @Test
-    void aRepeatIsKnownThoughTheLastReleaseSpeltItsOriginal() {
+    void contentThatTheLastReleaseWouldHaveSpeltAlikeIsNoRepeat() {
         Lane lane = open();
         rig.await(rig.client.pause("a"));
         BiFunction<String, String, Receipt.Status> post = (kind, json) -> rig.await(
@@ -42,9 +42,9 @@ class ReceiptScenariosTest {
                 .status();
 
         assertThat(post.apply("List", "[{\"live\":true}]")).isEqualTo(Receipt.Status.SAVED);
-        assertThat(post.apply("List<Open>", "[{\"live\"\t:true}]")).isEqualTo(Receipt.Status.DUPLICATE);
-        assertThat(post.apply("List<Open>", "[{\"live\"\t:false}]")).isEqualTo(Receipt.Status.REFUSED);
-        assertThat(post.apply("Set<Open>", "[{\"live\"\t:true}]")).isEqualTo(Receipt.Status.REFUSED);
+        assertThat(post.apply("List", "[{\"live\":true}]")).isEqualTo(Receipt.Status.DUPLICATE);
+        assertThat(post.apply("List<Open>", "[{\"live\":true}]")).isEqualTo(Receipt.Status.REFUSED);
+        assertThat(post.apply("List", "[{\"live\"\t:true}]")).isEqualTo(Receipt.Status.REFUSED);
     }
 
     private Lane open() {

@@ -101,13 +101,13 @@ public final class ClientRules {
         if (lane == null || lane.epoch() != post.epoch()) {
             return fenced(post.sender());
         }
-        long digest = OutsideLane.digest(post.payload());
+        long digest = OutsideLane.slotDigest(post.payload(), rules.format);
         if (post.number() <= lane.last()) {
             OutsideLane.Slot slot = lane.slot(post.number());
             if (slot == null) {
                 return tooOld(post.number());
             }
-            return slot.digest() == digest || slot.digest() == OutsideLane.digestInFormat3(post.payload())
+            return slot.digest() == digest || OutsideLane.savedBeforeFormat4(slot, post.payload())
                     ? new AgentAnswer.Posted(true)
                     : new ServerAnswer.Refused(
                             Problem.NUMBER_REUSED,
