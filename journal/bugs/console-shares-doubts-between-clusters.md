@@ -6,7 +6,7 @@
 
 **Cause.** [The cookie](console-forgets-send-in-doubt.md) is shared by all ports, and was keyed by the cluster's name, which is usually the default.
 
-**Fix.** Signing in gives the serial number of the cluster's authority, which is random, and the key holds that. So Send no longer needs the status.
+**Fix.** `/v1/whoami` gives the serial number of the cluster's authority, which is random, and the key holds that. So Send no longer needs the status.
 
 **Test.** `neverDoublesASendInDoubt` in the console's tour. Only the script was run without the fix.
 

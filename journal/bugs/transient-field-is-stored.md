@@ -6,8 +6,8 @@
 
 **Cause.** [Writing every getter's value](message-as-map-loses-getter.md) took the field's own getter for a helper. The test that held this had been changed to expect it.
 
-**Fix.** Such getters are written only if the value that is read back gives the same, as with a cache. Otherwise the value is written again without them (`TransientGetters`). Always leaving them out was tried first: `ReleasedValuesTest` showed that it changed 0.3.0's JSON, and broke builders that take such a value.
+**Fix.** Such getters are written only if the value that is read back gives the same, as with a cache. [Each is judged alone](command-loses-cached-getter.md). Always leaving them out was tried first: `ReleasedValuesTest` showed that it changed 0.3.0's JSON, and broke builders that take such a value.
 
 **Test.** `HelperMethodTest.anIgnoredMethodLeavesOutOnlyTheFieldThatItGets`, with its earlier assertion. In one of its 1,000 classes 0.3.0 wrote such a value too, so `ReleasedValuesTest` now accepts its JSON without that value.
 
-**Cost.** Each write makes a writer with an attribute. A class with such a getter is written up to three times. Not measured.
+**Cost.** One more write and read of an object with such a getter. Not measured.

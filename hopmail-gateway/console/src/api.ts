@@ -1,6 +1,5 @@
 // Local storage belongs to one origin. A cookie would be sent to every other port on this machine too.
 const TOKEN = "hopmail-token";
-const AUTHORITY = "hopmail-authority";
 
 /** The one answer whose decimals are for arithmetic, and not someone's data. */
 export const STATUS_PATH = "/v1/status";
@@ -77,15 +76,9 @@ export async function redeemLink(): Promise<void> {
   const code = new URLSearchParams(location.hash.slice(1)).get("code");
   if (code) {
     history.replaceState(null, "", "/");
-    const { token, authority } = await call<{ token: string; authority: string }>("POST", "/sign-in", { code });
+    const { token } = await call<{ token: string }>("POST", "/sign-in", { code });
     localStorage.setItem(TOKEN, token);
-    localStorage.setItem(AUTHORITY, authority);
   }
-}
-
-/** Tells apart the clusters that this machine name serves. Their names may be equal. A server keeps its port. */
-export function clusterKey(): string {
-  return localStorage.getItem(AUTHORITY) ?? location.port;
 }
 
 export function describe(error: unknown): string {

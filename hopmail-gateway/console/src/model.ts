@@ -5,6 +5,7 @@ export type Role = "read" | "send" | "admin";
 export interface Caller {
   name: string;
   role: Role;
+  authority: string;
 }
 
 export interface Status {

@@ -1,6 +1,6 @@
 // Uses the console as an operator would. ConsoleTest runs it, with a sign-in link, against a real cluster.
 import assert from "node:assert/strict";
-import type { Status } from "../src/model";
+import type { Caller, Status } from "../src/model";
 import { launch } from "./browser";
 
 const [link = "", hostile = "", screenshots = ".", gateway = "", credentials = ""] = process.argv.slice(2);
@@ -184,13 +184,14 @@ async function neverDoublesASendInDoubt(): Promise<void> {
       localStorage.removeItem(key);
     }
   });
-  const signInTo = (authority: string) =>
-    page.evaluate((id) => localStorage.setItem("hopmail-authority", id), authority);
-  const authority = await page.evaluate(() => localStorage.getItem("hopmail-authority"));
-  assert.ok(authority);
-  await signInTo("another cluster's");
+  await alter<Caller>("**/v1/whoami", (caller) => {
+    assert.ok(caller.authority);
+    caller.authority = "another cluster's";
+  });
+  await page.reload();
   await act("Send", { ...reading, Value: '{"number": 450}' }, "Saved as message 5");
-  await signInTo(authority);
+  await page.unrouteAll({ behavior: "wait" });
+  await page.reload();
   await act("Send", { ...reading, Value: '{"number": 400}' }, "Saved earlier, as message 4");
 
   await sendUnheard({ ...reading, Value: '{"number": 500}' });

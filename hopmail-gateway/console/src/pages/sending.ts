@@ -1,16 +1,16 @@
 import { type Action, field } from "../actions";
-import { ApiError, call, clusterKey, describe, inDoubt, poll } from "../api";
+import { ApiError, call, describe, inDoubt, poll } from "../api";
 import { el } from "../dom";
 import type { Message } from "../model";
 import type { Visit } from "../page";
 import { messageView } from "../values";
 import { DoubtStore } from "./doubts";
 
-const ADVICE = "It may be saved. Send the same message again from this browser: it cannot double.";
+const ADVICE = "It may be saved. Send the same message again from this browser, at this host name: it cannot double.";
 
 export function sending({ caller }: Visit, agent: string): Action {
   const sender = `${caller.name}/console`;
-  const store = new DoubtStore(clusterKey(), sender, agent);
+  const store = new DoubtStore(caller.authority, sender, agent);
   // Kept here too, since another tab may settle it while this dialog still gives the advice.
   let doubt = store.get();
   const settle = () => {

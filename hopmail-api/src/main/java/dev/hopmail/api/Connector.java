@@ -65,7 +65,7 @@ public interface Connector {
             @Nullable String traceparent,
             InstantSource clock,
             BooleanSupplier calledOff) {
-        private static final BooleanSupplier NEVER = () -> false;
+        private static final BooleanSupplier NEVER = Boolean.FALSE::booleanValue;
 
         /** With this machine's clock, for testing a connector or reading a command that was passed on. */
         @JsonCreator

@@ -101,6 +101,7 @@ class ContainerTest {
 
         assertThat(key.decode(key.encode(filled(new Watched(), size)))).hasSize(size);
         assertRefused(MAP, filled(new Watched(), size), "key has a rule for eviction");
+        assertRefused(MAP, Collections.synchronizedMap(filled(new Watched(), size)), "key has a rule for eviction");
     }
 
     @Test

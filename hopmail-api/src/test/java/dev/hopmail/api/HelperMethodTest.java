@@ -171,6 +171,30 @@ class HelperMethodTest {
         assertThat(Payload.of(feeder).as(Feeder.class).open).containsExactly("b-7");
     }
 
+    static final class Load {
+        int amps = 2;
+        transient Integer watts;
+        transient String secret;
+
+        public Integer getWatts() {
+            watts = watts == null ? amps * 230 : watts;
+            return watts;
+        }
+
+        public String getSecret() {
+            return secret;
+        }
+    }
+
+    @Test
+    void aCacheIsWrittenBesideATransientSecretAndInsideAList() {
+        Load load = new Load();
+        load.secret = "s3cret";
+
+        assertThat(Payload.of(load)).hasToString("Load {\"amps\":2,\"watts\":460}");
+        assertThat(Payload.forOutside(List.of(load))).hasToString("List [{\"amps\":2,\"watts\":460}]");
+    }
+
     static final class Login {
         private String password = "";
         private ArrayList<String> tokens = new ArrayList<>();

@@ -26,13 +26,12 @@ final class ConsoleCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Credentials credentials = Credentials.load(connection.credentials());
         Identity operator = credentials.identity();
-        String authority = credentials.authority().getSerialNumber().toString(Character.MAX_RADIX);
         if (!operator.may(Identity.Role.READ)) {
             throw new IllegalArgumentException(
                     operator.name() + " is a server or a host; give a client's --credentials");
         }
         try (ClientNode client = connection.open();
-                LocalConsole console = new LocalConsole(client, operator, authority, port)) {
+                LocalConsole console = new LocalConsole(client, operator, credentials.authorityId(), port)) {
             output.progress("Open this link, to act as " + operator.name() + ". It works once, within five minutes.");
             output.progress("Press Enter for another, and Ctrl-C to stop.");
             console.offerLinks(System.in, link -> output.print(Map.of("link", link), link));

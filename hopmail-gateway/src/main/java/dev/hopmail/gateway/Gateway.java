@@ -46,7 +46,7 @@ public final class Gateway implements AutoCloseable {
                 System::nanoTime,
                 () -> OwnMembers.ask(watcher, server, network.credentials().expiry()));
         metrics = new Metrics(members);
-        Api api = new Api(door, StatusFeed.of(watcher), metrics::served);
+        Api api = new Api(door, StatusFeed.of(watcher), network.credentials().authorityId(), metrics::served);
         site = Site.start(Addresses.parse(address), network.credentials().sslContext(), config -> {
             config.routes.before(context -> {
                 // An HTTP client cannot learn that a server was removed, so the server itself hangs up.

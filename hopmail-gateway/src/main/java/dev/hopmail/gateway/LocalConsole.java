@@ -34,12 +34,12 @@ public final class LocalConsole implements AutoCloseable {
 
     LocalConsole(ClientNode client, Identity operator, String authority, int port, StatusFeed status) {
         door = new LinkDoor(operator, client, InstantSource.system());
-        Api api = new Api(door, status, (_, _, _) -> {});
+        Api api = new Api(door, status, authority, (_, _, _) -> {});
         site = Site.start(InetSocketAddress.createUnresolved("127.0.0.1", port), null, config -> {
             config.routes.before(LinkDoor::checkHost);
             config.routes.post("/sign-in", context -> {
                 Fields body = Fields.parse(context.bodyInputStream().readNBytes(SIGN_IN_BYTES), List.of("code"));
-                Json.respond(context, 200, Map.of("token", door.redeem(body.text("code")), "authority", authority));
+                Json.respond(context, 200, Map.of("token", door.redeem(body.text("code"))));
             });
             api.mount(config.routes);
         });

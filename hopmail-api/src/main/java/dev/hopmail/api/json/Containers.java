@@ -47,7 +47,7 @@ final class Containers {
 
     /** Whether the default class of its interface behaves as it does. */
     static boolean isPlain(Object container) {
-        return comparator(container) == null && !inAccessOrder(container);
+        return comparator(container) == null && !evicts(container) && !inAccessOrder(container);
     }
 
     /** {@code same} compares what two comparators were made from. */
@@ -57,9 +57,7 @@ final class Containers {
 
     /** What makes one treat later changes as the other does not, or null. */
     static @Nullable String otherRule(Object written, Object read) {
-        if (written.getClass() != read.getClass()
-                && written instanceof LinkedHashMap
-                && EVICTS.get(written.getClass())) {
+        if (evicts(written) && !evicts(read)) {
             return "a rule for eviction";
         } else if (inAccessOrder(written) != inAccessOrder(read)) {
             return "an access order";
@@ -120,9 +118,19 @@ final class Containers {
                 && Arrays.equals(form.toByteArray(), otherForm.toByteArray());
     }
 
+    private static boolean evicts(Object container) {
+        return hasLinkedMap(container, map -> EVICTS.get(map.getClass()));
+    }
+
     private static boolean inAccessOrder(Object container) {
+        return hasLinkedMap(container, Containers::reordersOnGet);
+    }
+
+    /** Whether it is such a map, or one of the JDK's views of one. */
+    @SuppressWarnings("NonApiType")
+    private static boolean hasLinkedMap(Object container, Predicate<LinkedHashMap<?, ?>> test) {
         if (container instanceof LinkedHashMap<?, ?> map) {
-            return reordersOnGet(map);
+            return test.test(map);
         }
         Collection<?> keys = container instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) container;
         return container.getClass().getNestHost() == Collections.class
@@ -133,7 +141,7 @@ final class Containers {
                                 part -> part.getClass().getNestHost() != Collections.class,
                                 OutputStream.nullOutputStream())
                         .stream()
-                        .anyMatch(wrapped -> wrapped instanceof LinkedHashMap<?, ?> map && reordersOnGet(map));
+                        .anyMatch(wrapped -> wrapped instanceof LinkedHashMap<?, ?> map && test.test(map));
     }
 
     /** The map does not say, so a copy is tried. One that evicts must see no made-up key, and is tried once it has two. */

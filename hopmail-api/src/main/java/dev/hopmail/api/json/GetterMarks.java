@@ -103,12 +103,8 @@ public final class GetterMarks {
 
         @Override
         public void serializeAsProperty(Object bean, JsonGenerator out, SerializationContext context) throws Exception {
-            TransientGetters watch = ofTransientField ? TransientGetters.of(context) : null;
-            if (watch != null) {
-                if (!watch.areWritten()) {
-                    return;
-                }
-                watch.gave(get(bean));
+            if (ofTransientField && !TransientGetters.mayWrite(this, bean, context)) {
+                return;
             }
             // A buffer of tokens has no spacing.
             boolean text = out.streamWriteOutputTarget() instanceof OutputStream;

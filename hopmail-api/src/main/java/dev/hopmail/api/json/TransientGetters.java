@@ -1,25 +1,18 @@
 package dev.hopmail.api.json;
 
 import java.lang.reflect.Modifier;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
+import tools.jackson.databind.ser.BeanPropertyWriter;
 
 /**
- * What the getters of transient fields gave during one write. A value that the stored fields give again is a helper's, as
- * a cache's is. Any other is data that its class has left out, such as a password, so it must not be written.
+ * Judges the getters of transient fields. A value that the stored fields give again is a helper's, as a cache's is. Any
+ * other is data that its class has left out, such as a password, so it must not be written.
  */
 final class TransientGetters {
-    private final List<@Nullable Object> values = new ArrayList<>();
-    private final boolean written;
-
-    TransientGetters(boolean written) {
-        this.written = written;
-    }
+    private TransientGetters() {}
 
     /** An annotation asks for the value whatever its field is. */
     static boolean isOne(Class<?> type, BeanPropertyDefinition getter) {
@@ -29,34 +22,18 @@ final class TransientGetters {
                                 && field.getName().equalsIgnoreCase(getter.getInternalName()));
     }
 
-    static @Nullable TransientGetters of(SerializationContext context) {
-        return (TransientGetters) context.getAttribute(TransientGetters.class);
-    }
-
-    byte[] write(ObjectWriter writer, Object value) {
-        return writer.withAttribute(TransientGetters.class, this).writeValueAsBytes(value);
-    }
-
-    boolean areWritten() {
-        return written;
-    }
-
-    void gave(@Nullable Object value) {
-        values.add(value);
-    }
-
-    /** Whether a value that was read back gives the same. */
-    boolean agreeWith(ObjectWriter writer, Object read) {
-        if (values.isEmpty()) {
+    static boolean mayWrite(BeanPropertyWriter getter, Object bean, SerializationContext context) {
+        // The trial writes them all, since a builder may take one.
+        if (context.getAttribute(TransientGetters.class) != null) {
             return true;
         }
-        TransientGetters again = new TransientGetters(true);
+        ObjectWriter trial = Values.untypedWriter().withAttribute(TransientGetters.class, true);
         try {
-            again.write(writer, read);
-        } catch (RuntimeException _) {
-            // A getter needs what was left out.
+            Object copy = Values.read(trial.writeValueAsBytes(bean), bean.getClass());
+            return Arrays.equals(trial.writeValueAsBytes(getter.get(bean)), trial.writeValueAsBytes(getter.get(copy)));
+        } catch (Exception _) {
+            // It needs what was left out, or nothing shows that it does not.
             return false;
         }
-        return Arrays.deepEquals(values.toArray(), again.values.toArray());
     }
 }

@@ -82,34 +82,31 @@ public final class Values {
     }
 
     private static byte[] write(Object value, Type type, String name, Use use) {
-        return write(value, type, name, use, new TransientGetters(true));
-    }
-
-    private static byte[] write(Object value, Type type, String name, Use use, TransientGetters transients) {
         Values values = current();
         Codec codec;
         byte[] json;
         try {
             codec = values.codec(type);
             // First, since it refuses a cycle, which the checks would follow for ever.
-            json = transients.write(codec.writer(), value);
+            json = codec.writer().writeValueAsBytes(value);
         } catch (JacksonException e) {
             throw new IllegalArgumentException(name + path(e) + " could not be written: " + e.getOriginalMessage(), e);
         }
         if (!codec.exact().test(value)) {
             SpareValues reading = new SpareValues(values.mapper, json);
-            Object read = readBack(reading, codec, name);
-            String difference = new Difference(use == Use.OUTSIDE).between(value, read);
+            String difference = new Difference(use == Use.OUTSIDE).between(value, readBack(reading, codec, name));
             if (difference != null) {
                 throw new IllegalArgumentException(name + difference);
-            } else if (!transients.agreeWith(codec.writer(), read)) {
-                return write(value, type, name, use, new TransientGetters(false));
             } else if (!reading.allAccountedFor()) {
                 // A class's own writer has added a helper's value, and not marked it.
                 return json;
             }
         }
         return use == Use.STATE ? GetterMarks.sealed(json) : json;
+    }
+
+    static ObjectWriter untypedWriter() {
+        return current().mapper.writer();
     }
 
     private static Object readBack(SpareValues reading, Codec codec, String name) {

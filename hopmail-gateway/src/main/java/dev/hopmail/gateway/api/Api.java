@@ -27,15 +27,19 @@ public final class Api {
     private final List<Route> routes;
     private final Allowance allowance = new Allowance();
 
-    public Api(Door door, StatusFeed status, Meter meter) {
+    public Api(Door door, StatusFeed status, String authority, Meter meter) {
         this.door = door;
         this.meter = meter;
-        this.routes = routes(status);
+        this.routes = routes(status, authority);
     }
 
-    public static List<Route> routes(StatusFeed status) {
+    public static List<Route> routes(StatusFeed status, String authority) {
         return Stream.of(
-                        AgentRoutes.ALL, FailureRoutes.ALL, MailRoutes.ALL, ClusterRoutes.all(status), BundleRoutes.ALL)
+                        AgentRoutes.ALL,
+                        FailureRoutes.ALL,
+                        MailRoutes.ALL,
+                        ClusterRoutes.all(status, authority),
+                        BundleRoutes.ALL)
                 .flatMap(List::stream)
                 .toList();
     }

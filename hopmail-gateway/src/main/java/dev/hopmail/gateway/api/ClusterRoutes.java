@@ -19,7 +19,7 @@ final class ClusterRoutes {
     private static final Map<String, Identity.Role> KINDS =
             Map.of("client", Identity.Role.READ, "host", Identity.Role.HOST, "server", Identity.Role.SERVER);
 
-    record Who(String name, Identity.Role role) {}
+    record Who(String name, Identity.Role role, String authority) {}
 
     record Action(Instant time, String operator, String action, String subject, String detail) {}
 
@@ -29,12 +29,12 @@ final class ClusterRoutes {
 
     private ClusterRoutes() {}
 
-    static List<Route> all(StatusFeed status) {
+    static List<Route> all(StatusFeed status, String authority) {
         return List.of(
                 Route.get(
                         "/v1/whoami",
                         call -> call.answer(
-                                new Who(call.caller().name(), call.caller().role()))),
+                                new Who(call.caller().name(), call.caller().role(), authority))),
                 Route.get("/v1/status", call -> status.latest().respond(call.context())),
                 Route.get("/v1/audit", ClusterRoutes::audit, "limit"),
                 Route.get("/v1/events", ClusterRoutes::events, "limit"),

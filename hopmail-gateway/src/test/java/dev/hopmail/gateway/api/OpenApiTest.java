@@ -34,7 +34,7 @@ class OpenApiTest {
                                 .toList())));
         Map<String, List<String>> served =
                 new TreeMap<>(Map.of("GET /healthz", List.of(), "GET /readyz", List.of(), "GET /metrics", List.of()));
-        Api.routes(new StatusFeed(() -> null))
+        Api.routes(new StatusFeed(() -> null), "")
                 .forEach(route -> served.put(route.method() + " " + route.path(), route.query()));
         assertThat(described).isEqualTo(served);
     }

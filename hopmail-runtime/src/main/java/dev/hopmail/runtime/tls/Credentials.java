@@ -202,6 +202,11 @@ public final class Credentials {
         return authority;
     }
 
+    /** Tells its cluster from every other, whatever their names. */
+    public String authorityId() {
+        return authority().getSerialNumber().toString(Character.MAX_RADIX);
+    }
+
     public X509Certificate certificate() {
         return proof().certificate();
     }

@@ -192,6 +192,22 @@ class DrainSafetyTest {
         assertThat(grid.host()).isNotEqualTo("host-1");
     }
 
+    @Test
+    void anotherDevicesRetryDoesNotCostACommandItsDeadline() {
+        grid.shared = true;
+        grid.nextAttempt = this::timeOut;
+        grid.run(turn -> turn.effect(Effect.of(GATEWAY, "silent", "reset")));
+        grid.runSeconds(5.5);
+        grid.nextAttempt = _ -> CompletableFuture.failedFuture(AttemptException.uncertain("busy"));
+        grid.run(turn -> {
+            turn.effect(Effect.of(GATEWAY, "breaker", "open").before(turn.now().plusSeconds(3)));
+            turn.hop("host-5");
+        });
+        grid.runSeconds(4);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
+    }
+
     private CompletableFuture<Connector.Result> timeOut(Connector.Command command) {
         grid.nextAttempt = this::timeOut;
         CompletableFuture<Connector.Result> answer = new CompletableFuture<>();

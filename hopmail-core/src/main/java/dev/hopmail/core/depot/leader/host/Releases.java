@@ -140,7 +140,7 @@ public final class Releases {
             } else if (Binding.awaitsOtherHost(agent, effect)) {
                 away = true;
                 awaitHost(agent, progress, effect, obstacles);
-            } else if (lull && !effect.released() && retryHoldsDeparture(agent, effect)) {
+            } else if (lull && !effect.released() && retryHoldsDeparture(agent, effect) && !isUrgent(agent, effect)) {
                 wakeIn(agent, progress, POLL_NANOS);
             } else if (inSession(agent) && !stay.leaving) {
                 advance(agent, progress, effect);
@@ -161,6 +161,12 @@ public final class Releases {
             progress.lull = new RetryLull(now);
         }
         return progress.lull != null && progress.lull.holds(underWay, now);
+    }
+
+    /** A lull could outlast its deadline, which also bounds how long its own retries hold its agent. */
+    private boolean isUrgent(Resident agent, Effects.Pending effect) {
+        long deadline = effect.act().deadlineMicros();
+        return deadline != 0 && deadline - micros(agent, effect) < LONGEST_WAIT_MICROS;
     }
 
     /** Whether its agent is to leave, and waits for this failing effect only while an attempt is under way. */
