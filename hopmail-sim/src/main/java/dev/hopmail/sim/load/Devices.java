@@ -50,7 +50,7 @@ public final class Devices {
         cluster = served;
     }
 
-    /** The host's own clock, unless a majority of its depot's members were behind that together, now or lately. */
+    /** The host's own clock, unless most of all the clocks, its own and its depot's members', were behind it together, now or lately. */
     private long deadlineMicros(SimMachine host) {
         List<SimMachine> members = membersFor(host.name());
         long since = stage.world.now() - CLOCK_NEWS_NANOS;
@@ -60,7 +60,7 @@ public final class Devices {
                 .mapToLong(moment -> members.stream()
                         .mapToLong(member -> member.skewMicrosAt(moment))
                         .sorted()
-                        .toArray()[members.size() / 2])
+                        .toArray()[members.size() / 2 + 1])
                 .min()
                 .orElseThrow();
         return Math.min(host.micros(), SimMachine.trueMicros(stage.world) + overruling);
