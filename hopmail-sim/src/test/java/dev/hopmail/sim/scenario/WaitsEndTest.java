@@ -1,10 +1,12 @@
 package dev.hopmail.sim.scenario;
 
+import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
+import dev.hopmail.api.Turn;
 import dev.hopmail.sim.cluster.SimServer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Work that waits goes on by itself once its cause has gone, and never waits for what only it could free. */
@@ -292,6 +295,101 @@ class WaitsEndTest {
 
         assertThat(rig.awaitDiary("dispatcher", 600)).hasSize(600);
         assertThat(rig.alerts()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 100, 500000", "100, 3, 500000", "3, 2000, 3000"})
+    void resultsPassTheOrdersOfManyAgents(int offices, int orders, int bytes) {
+        dispatch(offices, orders, 1, bytes);
+
+        rig.until(() -> dispatched() == 2 * offices * orders);
+    }
+
+    @KnownIssue
+    void resultsPassOrdersThatEachBecomeSeveralSmallJobs() {
+        dispatch(1, 5_000, 2, 1_500);
+        rig.runSeconds(60);
+
+        rightBehaviour(() -> assertThat(dispatched()).isEqualTo(3 * 5_000));
+    }
+
+    private int dispatched() {
+        return rig.await(rig.client.peek("dispatcher")).get(Rig.COUNT).orElse(0);
+    }
+
+    /** Each order becomes that many jobs, and each job a result of the same size. */
+    private void dispatch(int offices, int orders, int jobs, int bytes) {
+        limitMemory(bytes < 100_000 ? 16 << 20 : 64 << 20);
+        rig.create("dispatcher", "host-1");
+        Rig.numbered("worker-", 4).forEach(worker -> rig.create(worker, "host-3"));
+        rig.on("begin", (turn, _) -> Rig.numbered("", orders).forEach(_ -> turn.send("dispatcher", "order")));
+        rig.on("order", (turn, _) -> {
+            forgetLastLine(turn);
+            for (int i = 0; i < jobs; i++) {
+                turn.send("worker-" + turn.get(Rig.COUNT, 0) % 4, padded("job", bytes));
+            }
+        });
+        rig.on("job", (turn, _) -> {
+            forgetLastLine(turn);
+            turn.send("dispatcher", padded("result", bytes));
+        });
+        rig.on("result", (turn, _) -> forgetLastLine(turn));
+        rig.await(rig.client.pause("dispatcher"));
+        for (String office : Rig.numbered("office-", offices)) {
+            rig.create(office, "host-2");
+            rig.await(rig.sender.ask(office, "begin"));
+        }
+        rig.await(rig.client.resume("dispatcher"));
+    }
+
+    private static void forgetLastLine(Turn turn) {
+        turn.remove(StateKey.bytes("line " + (turn.get(Rig.COUNT, 0) - 1)));
+    }
+
+    /** Each turn adds a line to its agent's diary, and that many bytes to the token. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void aMeshThatFillsMemoryFinishesThoughEachTurnAddsALittle(int added) {
+        limitMemory(64 << 20);
+        List<String> mesh = Rig.numbered("node-", 4);
+        List<String> stages = List.of("order", "first", "second", "last");
+        for (int stage = 1; stage < stages.size(); stage++) {
+            Payload token = padded(stages.get(stage), 500_000 + stage * added);
+            rig.on(stages.get(stage - 1), (turn, _) -> {
+                int next = mesh.indexOf(turn.self()) + 1 + turn.get(Rig.COUNT, 0) % 3;
+                turn.send(mesh.get(next % 4), token);
+            });
+        }
+        rig.on("last", (turn, _) -> turn.send("tally", "done"));
+        rig.create("tally", "host-6");
+        for (String node : mesh) {
+            rig.create(node, "host-" + (1 + mesh.indexOf(node)));
+            rig.send(node, "hello");
+            rig.awaitDiary(node, 1);
+            rig.await(rig.client.pause(node));
+            Rig.numbered("", 60).forEach(_ -> rig.send(node, "order"));
+        }
+        mesh.stream().map(rig.client::resume).toList().forEach(rig::await);
+        rig.runSeconds(60);
+
+        assertThat(rig.awaitDiary("tally", 240)).hasSize(240);
+    }
+
+    @Test
+    void aMessageThatGoesRoundForEverGrowsItsAgentOnlySoFarWhileMemoryIsShort() {
+        rig.create("juggler", "host-2");
+        rig.on("ball", (turn, _) -> {
+            turn.set(StateKey.bytes("note " + turn.get(Rig.COUNT, 0)), new byte[2_000]);
+            turn.send("juggler", padded("ball", 500_000));
+        });
+        rig.await(rig.client.pause("juggler"));
+        rig.await(rig.sender.send("juggler", padded("ball", 500_000)));
+        fillMemory(padded("order", 50_000));
+        rig.await(rig.client.resume("juggler"));
+        rig.runSeconds(30);
+
+        assertThat(rig.alerts()).contains("memory-held juggler");
+        assertThat(rig.inspect("juggler").stateBytes()).isBetween(50_000L, 300_000L);
     }
 
     @Test

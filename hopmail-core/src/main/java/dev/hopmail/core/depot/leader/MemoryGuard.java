@@ -48,6 +48,16 @@ public final class MemoryGuard {
                 && headroom.left() - footprint >= headroom.budget() / 16;
     }
 
+    /** Whether a depot may grow by that much in one shortage, so that far more mail gets to where it is used up. */
+    public boolean lendsToMoveMail(long footprint) {
+        return footprint <= headroom.budget() / 128 && mailMayMove();
+    }
+
+    /** A burst in several depots at once can pass the budget, and only moving its mail on can end that. */
+    private boolean mailMayMove() {
+        return headroom.left() > -headroom.budget() / 8;
+    }
+
     /** Whether a mailbox may grow by that much. */
     public boolean admits(Resident agent, long footprint) {
         return !isShort() || agent.mailbox().footprint() + footprint <= allowance();
@@ -55,12 +65,12 @@ public final class MemoryGuard {
 
     /** Whether it would handle a message at once. That empties an outbox somewhere, so it is let in even past the budget. */
     public boolean wouldConsume(Resident agent) {
-        return agent.mailbox().size() == 0 && agent.attachment != 0 && headroom.left() > -headroom.budget() / 8;
+        return agent.mailbox().size() == 0 && agent.attachment != 0 && mailMayMove();
     }
 
-    /** The same for one sender's message, which may pass mail that waits for memory. Agents that multiply mail stop that early. */
+    /** The same for one sender's message, which may pass mail that waits for memory. */
     public boolean wouldConsume(Resident agent, String sender) {
-        return wouldConsume(agent) || (headroom.left() > headroom.budget() / 8 && Deliveries.idleFor(agent, sender));
+        return wouldConsume(agent) || (mailMayMove() && Deliveries.idleFor(agent, sender));
     }
 
     /** A reading that memory has no room for counts as a failed attempt. */

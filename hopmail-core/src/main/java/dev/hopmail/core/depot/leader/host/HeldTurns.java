@@ -38,11 +38,8 @@ public final class HeldTurns {
 
     private static final int REVIEWS_PER_TICK = 64;
 
-    /** Passing over a sender costs a load of the agent. */
-    private static final int MOST_PASSED_OVER = 64;
-
-    /** Agents' mail is still fetched meanwhile, so a cascade would go on for as long as it found new senders. */
-    private static final int MOST_AGENTS_PASSED_OVER = 2;
+    /** A turn that adds no more than this part of the message that it consumes adds little. */
+    private static final int LITTLE = 64;
 
     /** What a turn ran on. */
     public enum Cause {
@@ -56,6 +53,8 @@ public final class HeldTurns {
      *
      * @param growth of the whole depot
      * @param passedOn the part of that which is mail, and so leaves again, if the turn empties the mailbox too
+     * @param forwards whether it makes no more mail than it consumes, so that only its state grows
+     * @param addsLittle whether the growth is slight beside the message that it consumes
      * @param receiver a neighbour whose mailbox has no room for it
      * @param sender whose mail alone waits, while the agent handles the rest; or null
      */
@@ -64,6 +63,8 @@ public final class HeldTurns {
             long attachment,
             long growth,
             long passedOn,
+            boolean forwards,
+            boolean addsLittle,
             @Nullable Resident receiver,
             Cause cause,
             @Nullable String sender,
@@ -74,7 +75,7 @@ public final class HeldTurns {
         }
 
         Hold grownBy(long more) {
-            return new Hold(agent, attachment, growth + more, passedOn, receiver, cause, sender, bundle);
+            return new Hold(agent, attachment, growth + more, passedOn, forwards, addsLittle, receiver, cause, sender, bundle);
         }
     }
 
@@ -91,6 +92,8 @@ public final class HeldTurns {
 
     private boolean wasShort;
     private long uncommittedGrowth;
+    /** What the turns that add little have taken in this shortage. */
+    private long littleGrowth;
 
     public HeldTurns(
             GroupContext<DepotRecord> context, DepotState state, MemoryGuard memory, EarlyDelivery earlyDelivery) {
@@ -121,7 +124,9 @@ public final class HeldTurns {
         List<Action> actions = turn.decode().actions().list();
         long stateGrowth = stateGrowth(agent, actions, input);
         long sent = sent(actions);
-        long growth = stateGrowth + sent + kept(actions) - consumed(agent, turn);
+        long consumed = consumed(agent, turn);
+        long mailGrowth = sent + kept(actions) - consumed;
+        long growth = stateGrowth + mailGrowth;
         if (growth <= 0) {
             return true;
         }
@@ -129,11 +134,15 @@ public final class HeldTurns {
         Cause cause = causeOf(input);
         boolean yields = sent > 0 && cause != Cause.OTHER && crowded(agent);
         // The mail behind it may be all that could free the memory.
-        boolean passesOver = cause == Cause.MESSAGE && !yields && mayPassOver(agent, input.key(), growth);
+        boolean passesOver = cause == Cause.MESSAGE && !yields && mayPassOver(agent, input.key(), actions, growth);
         String sender = passesOver ? input.key() : null;
-        Hold hold =
-                new Hold(agent, turn.attachment(), growth, passedOn, fullNeighbour(actions), cause, sender, bundle());
-        if (!yields && ((hold.receiver() == null && fits(hold, 0)) || lend(hold))) {
+        boolean forwards = mailGrowth <= 0;
+        boolean addsLittle = growth <= consumed / LITTLE;
+        // Mail that only changes its place takes no more memory in a neighbour's mailbox than it did here.
+        Resident receiver = forwards || addsLittle ? null : fullNeighbour(actions);
+        Hold hold = new Hold(
+                agent, turn.attachment(), growth, passedOn, forwards, addsLittle, receiver, cause, sender, bundle());
+        if (!yields && ((receiver == null && fits(hold, 0)) || addLittle(hold) || lend(hold))) {
             if (turn.actions() > FEW_ACTIONS || outgrows(agent, growth + UNCOMMITTED_BYTES)) {
                 uncommittedGrowth += growth;
                 context.afterCommit(() -> uncommittedGrowth -= growth);
@@ -155,16 +164,10 @@ public final class HeldTurns {
         return false;
     }
 
-    private boolean mayPassOver(Resident agent, String sender, long growth) {
-        Set<String> others = AgentSession.of(agent).passedOver.keySet();
-        if (!Deliveries.mayReorder(agent) || others.size() >= MOST_PASSED_OVER) {
-            return false;
-        }
+    private boolean mayPassOver(Resident agent, String sender, List<Action> actions, long growth) {
         // In a cascade of small turns, each load would let another burst of them through.
-        boolean cascade = memory.isShort() && growth <= memory.allowance();
-        return sender.startsWith("@")
-                || (!cascade
-                        && others.stream().filter(name -> !name.startsWith("@")).count() < MOST_AGENTS_PASSED_OVER);
+        boolean cascade = memory.isShort() && growth <= memory.allowance() && actions.stream().filter(Action.Send.class::isInstance).count() > 1;
+        return Deliveries.mayReorder(agent) && (sender.startsWith("@") || !cascade);
     }
 
     private void keep(Hold hold) {
@@ -263,8 +266,12 @@ public final class HeldTurns {
             stay.shortage = shortages;
             stay.footprintBeforeShortage = own;
         }
-        long used =
-                Math.max(0, own - stay.footprintBeforeShortage) + agent.outbox().footprint() + growth;
+        long grown = Math.max(0, own - stay.footprintBeforeShortage) + growth;
+        if (hold.forwards()) {
+            // Its outbox may wait for agents whose outboxes wait for this one.
+            return grown <= memory.allowance();
+        }
+        long used = grown + agent.outbox().footprint();
         // Its own mailbox may be what fills memory, and then nothing but its turns can end the shortage.
         boolean lent = agent.outbox().isEmpty() && memory.lends(growth + uncommittedGrowth + margin / 2);
         return used - (lent ? hold.passedOn() : 0) <= memory.allowance();
@@ -272,6 +279,17 @@ public final class HeldTurns {
 
     private boolean outgrows(Hold hold) {
         return outgrows(hold.agent(), hold.growth() + Math.min(uncommittedGrowth, UNCOMMITTED_BYTES));
+    }
+
+    /** Large mail must get to where it is used up, though each turn on its way notes something. All share one small pool. */
+    private boolean mayAddLittle(Hold hold) {
+        return hold.addsLittle() && !outgrows(hold) && memory.lendsToMoveMail(littleGrowth + hold.growth());
+    }
+
+    private boolean addLittle(Hold hold) {
+        boolean may = mayAddLittle(hold);
+        littleGrowth += may ? hold.growth() : 0;
+        return may;
     }
 
     /** A turn must not wait for the room that the mail behind it takes. One loan at a time stops an agent that only grows. */
@@ -306,6 +324,7 @@ public final class HeldTurns {
         if (memory.isShort() != wasShort) {
             wasShort = !wasShort;
             shortages += wasShort ? 1 : 0;
+            littleGrowth = 0;
         }
         for (int left = Math.min(holds.size(), REVIEWS_PER_TICK); left > 0; left--) {
             Hold hold = holds.remove();
@@ -339,6 +358,7 @@ public final class HeldTurns {
                 || returnsMayPass(hold)
                 || (hold.sender() != null && !hold.agent().mailbox().hasAnyFrom(Name.of(hold.sender())))
                 || (receiverHasRoom && fits(hold, margin))
+                || mayAddLittle(hold)
                 || mayBorrow(hold, margin);
     }
 
