@@ -75,7 +75,8 @@ public final class HeldTurns {
         }
 
         Hold grownBy(long more) {
-            return new Hold(agent, attachment, growth + more, passedOn, forwards, addsLittle, receiver, cause, sender, bundle);
+            return new Hold(
+                    agent, attachment, growth + more, passedOn, forwards, addsLittle, receiver, cause, sender, bundle);
         }
     }
 
@@ -166,7 +167,9 @@ public final class HeldTurns {
 
     private boolean mayPassOver(Resident agent, String sender, List<Action> actions, long growth) {
         // In a cascade of small turns, each load would let another burst of them through.
-        boolean cascade = memory.isShort() && growth <= memory.allowance() && actions.stream().filter(Action.Send.class::isInstance).count() > 1;
+        boolean cascade = memory.isShort()
+                && growth <= memory.allowance()
+                && actions.stream().filter(Action.Send.class::isInstance).count() > 1;
         return Deliveries.mayReorder(agent) && (sender.startsWith("@") || !cascade);
     }
 
