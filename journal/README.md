@@ -73,6 +73,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Large turns on a small host](large-turns-on-a-small-host.md) |
 | | [Large copies on a full heap](full-heap.md) |
 | | [Stricter checks of commands](stricter-command-checks.md) |
+| | [Keeping the record check true](record-check.md) |
 | | [Dispatchers and cascades](dispatchers-and-cascades.md) |
 | | [Agents from before commands were bound](upgrading-unbound-agents.md) |
 | **The product** | [Bundles](bundles.md) |

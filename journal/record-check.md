@@ -1,0 +1,11 @@
+# Keeping the record check true to the rules
+
+The [record check](../faults/record-check/README.md) was written for 0.3.0. The fixes replaced its rules for where a command acts, for refusals and for
+clocks, so its judge had to follow. Each change that accepts more was written by one model and read by another, and has planted near misses that must still fail.
+Its README lists what it excuses.
+
+Four models worked on it in turn. Each reader found rules that accepted too much, such as a refused move that adopted a host. Each also met right behaviour
+that the judge called wrong, such as a crash that took an agent to the very host that it had asked for. Those failed records were judged again, and not run again.
+
+Its runs found [a put-off timer that cost commands](bugs/put-off-timer-refuses-commands.md) and [a parked agent that no list showed](bugs/parked-agent-is-not-listed.md).
+None showed lost, doubled or reordered mail. Two early runs stalled on an overloaded machine, and that cause was not proved.
