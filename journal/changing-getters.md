@@ -9,9 +9,4 @@ Refusing both would pause, at the upgrade, every agent whose state, mail or time
 
 Messages from Java could be sealed as state is. That was left out: it changes the bytes of every message, so a numbered send that is repeated across
 the upgrade would be called other content, and equal values from Java and from HTTP would make unequal payloads. Messages from outside cannot be sealed,
-and may be replies that are sent back with their getters' values.
-
-## A transient field with a setter
-
-Open, and found by a model as tester. A getter and a setter make a property, whatever their field is, so 0.3.0 stored such a value and read it back.
-Leaving it out would drop what programs have kept that way, in silence. Refusing the write would pause their agents. Neither was built.
+and may be replies that are sent back with their getters' values. So the script's message has the very bytes of one that must be read, and no rule can tell them apart.

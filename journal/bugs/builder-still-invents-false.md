@@ -14,5 +14,5 @@ although `setLive` had set it.
 
 **Test.** `MissingFieldTest.norDoesABuilderWhoseValueHasOtherNames` and `aFieldThatASetterOfAnotherNameHasSetIsNotMissing`.
 
-**Cost.** A method that sets no field itself, as in an immutable builder, is still judged only by a namesake. Setters' code is read when a class is
+**Cost.** Setters' code is read when a class is
 first used; not measured.

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -193,6 +194,77 @@ class HelperMethodTest {
 
         assertThat(Payload.of(load)).hasToString("Load {\"amps\":2,\"watts\":460}");
         assertThat(Payload.forOutside(List.of(load))).hasToString("List [{\"amps\":2,\"watts\":460}]");
+    }
+
+    static final class Account {
+        private transient String password;
+        private transient List<String> cache = new ArrayList<>();
+        private transient int tries;
+        private transient Pattern filter = Pattern.compile("");
+
+        @JsonProperty
+        private transient int kept;
+
+        public String getPassword() {
+            return password;
+        }
+
+        public void setPassword(String password) {
+            this.password = password;
+        }
+
+        public List<String> getCache() {
+            return cache;
+        }
+
+        public void setCache(List<String> cache) {
+            this.cache = cache;
+        }
+
+        public int getTries() {
+            return tries;
+        }
+
+        public void setTries(int tries) {
+            this.tries = tries;
+        }
+
+        public String getFilter() {
+            return filter.pattern();
+        }
+
+        public void setFilter(String filter) {
+            this.filter = Pattern.compile(filter);
+        }
+
+        public int getKept() {
+            return kept;
+        }
+
+        public void setKept(int kept) {
+            this.kept = kept;
+        }
+    }
+
+    @Test
+    void aTransientFieldWithASetterIsNeitherShownNorDropped() {
+        Account account = stored("{'password':'s3cret','tries':2,'kept':0}", Account.class);
+
+        assertThatThrownBy(() -> Payload.of(account))
+                .hasMessageContainingAll("Account.password", "transient", "@JsonIgnore", "@JsonProperty")
+                .hasMessageNotContaining("s3cret");
+        account.password = null;
+        assertThatThrownBy(() -> Payload.forOutside(List.of(account))).hasMessageContaining("tries");
+    }
+
+    @Test
+    void butItIsWrittenIfItHoldsNothingOrTheClassAsksForIt() {
+        Account account = new Account();
+        account.setFilter("b-.*");
+        account.setKept(7);
+
+        assertThat(Payload.of(account).as(Account.class))
+                .matches(copy -> copy.getFilter().equals("b-.*") && copy.kept == 7);
     }
 
     static final class Login {

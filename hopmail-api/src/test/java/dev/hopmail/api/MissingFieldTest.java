@@ -213,6 +213,71 @@ class MissingFieldTest {
         assertThat(read("{'formerClose':true}", Verb.class).verb()).isEqualTo("close 3");
     }
 
+    @JsonDeserialize(builder = Act.Builder.class)
+    record Act(String verb) {
+        static final class Builder {
+            private final boolean shut;
+            private final int attempts;
+
+            Builder() {
+                this(false, 3);
+            }
+
+            private Builder(boolean shut, int attempts) {
+                this.shut = shut;
+                this.attempts = attempts;
+            }
+
+            public Builder withClose(boolean value) {
+                return new Builder(value, attempts);
+            }
+
+            public Builder withTries(int value) {
+                return new Builder(shut, value);
+            }
+
+            public Act build() {
+                return new Act((shut ? "close " : "open ") + attempts);
+            }
+        }
+    }
+
+    @JsonDeserialize(builder = Move.Builder.class)
+    record Move(String verb) {
+        static final class Builder {
+            private boolean shut;
+
+            public Builder withClose(boolean value) {
+                Builder next = copy();
+                next.shut = value;
+                return next;
+            }
+
+            public Builder withOpen(boolean value) {
+                return withClose(!value);
+            }
+
+            private Builder copy() {
+                Builder copy = new Builder();
+                copy.shut = shut;
+                return copy;
+            }
+
+            public Move build() {
+                return new Move(shut ? "close" : "open");
+            }
+        }
+    }
+
+    @Test
+    void norDoesABuilderThatCopiesItself() {
+        assertRefused("{}", Act.class, "close");
+        assertRefused("{'tries':1}", Act.class, "close");
+        assertThat(read("{'close':false}", Act.class).verb()).isEqualTo("open 3");
+        assertRefused("{}", Move.class, "close");
+        assertThat(read("{'close':true}", Move.class).verb()).isEqualTo("close");
+    }
+
     static final class Line {
         private boolean isLive;
 

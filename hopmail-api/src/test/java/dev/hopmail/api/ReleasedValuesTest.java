@@ -58,8 +58,11 @@ class ReleasedValuesTest {
             return attempt(() -> key().decode(json.getBytes(UTF_8)));
         }
 
-        /** Or without the value of a transient field, which 0.3.0 now and then wrote though it could not read it. */
+        /** 0.3.0 wrote some transient fields' values. Those with a setter are now refused, and the others left out. */
         boolean isAsReleased(String json) {
+            if (shape.form == Form.BEAN && shape.fields.stream().anyMatch(this::isTransientAndWasStored)) {
+                return json.contains("it is transient, but can be set");
+            }
             String without = released;
             for (AnnotatedShape.Field field : shape.fields) {
                 if (field.habit() == AnnotatedShape.Habit.TRANSIENT_GETTER
@@ -68,6 +71,18 @@ class ReleasedValuesTest {
                 }
             }
             return json.equals(released) || json.equals(without);
+        }
+
+        private boolean isTransientAndWasStored(Field field) {
+            return field.habit() == Habit.TRANSIENT
+                    && !field.value().equals(field.kind().blank())
+                    && released.matches("(?i).*" + field.name() + "\".*");
+        }
+
+        boolean hasPrimitive(String property) {
+            return shape.fields.stream()
+                    .anyMatch(field -> property.matches("(?i)(is)?" + field.name() + "x?")
+                            && !field.kind().blank().equals("null"));
         }
 
         boolean isWhole(String shown) {
@@ -174,7 +189,9 @@ class ReleasedValuesTest {
         forEach(sample -> {
             String read = sample.read(sample.plain);
             Matcher missing = Pattern.compile("Missing.*?'(?:in\\.)?(\\w+)'").matcher(read);
-            boolean lacking = missing.find() && !sample.plain.matches("(?i).*" + missing.group(1) + "\".*");
+            boolean lacking = missing.find()
+                    && !sample.plain.matches("(?i).*" + missing.group(1) + "\".*")
+                    && sample.hasPrimitive(missing.group(1));
             expect(sample, sample.plain.isEmpty() || sample.isWhole(read) || lacking, sample.plain + " " + read);
         });
     }

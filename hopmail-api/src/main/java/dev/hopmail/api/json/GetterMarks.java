@@ -79,7 +79,8 @@ public final class GetterMarks {
             Map<String, Boolean> ofTransientField = Helpers.computed(bean.get())
                     .collect(Collectors.toMap(
                             BeanPropertyDefinition::getName,
-                            getter -> TransientGetters.isOne(bean.getBeanClass(), getter)));
+                            getter -> TransientGetters.fieldOf(bean.getBeanClass(), getter)
+                                    .isPresent()));
             properties.replaceAll(property -> ofTransientField.containsKey(property.getName())
                             && !property.isUnwrapping()
                     ? new MarkedProperty(property, property.getFullName(), ofTransientField.get(property.getName()))

@@ -69,7 +69,9 @@ final class Primitives {
         if (property.hasField()) {
             names.add(property.getField().getName());
         }
-        return names;
+        return names.isEmpty() && property.hasSetter()
+                ? CopyingBuilders.fieldsSetBy(property.getSetter().getAnnotated())
+                : names;
     }
 
     private Set<String> targets(String property) {
