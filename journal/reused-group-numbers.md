@@ -1,11 +1,21 @@
-# A district can be founded from the log of one that a restore took back
+# Group numbers after a restore
 
-Open. A model found it in the simulator, while fixing [its wider case](bugs/district-added-again-never-forms.md). It has not been tried on real processes.
+A restored roster cannot know which numbers the lost future gave out, so a new district may get the number of one that was taken back. Servers may still
+have the first's log. Two empty founders could not tell that from an old group in which two disks were emptied, and [elected it](bugs/district-founded-from-lost-log.md).
 
-It takes all of these: a district was added after a backup; the backup was restored; a district is added again; and one of its founders, which the roster heard within the last 3 s, starts on a disk with the first district's log before the second has formed. That log is elected, and the lost agents return. A founder that has first had a confirmed map without the group deletes the log, and one that comes after the founding is repaired.
+| Design | Verdict |
+|---|---|
+| Empty members refuse any log from before the map's restore | Groups that did not go back under `--accept-loss` rightly have such logs, and would stall |
+| The roster waits for a fresh heartbeat from each founder | It only shortens the window |
+| Numbers from the restore's stamp | It ends the kind, but seconds outgrow an `int` in 2038, and operators would read `depot 1799330000` |
+| A server sets its logs aside until it has a confirmed map | It does not know that there was a restore, so every start would wait for the roster. And that map has the number again |
+| Founders ask the roster when the group was made | A held roster answers nothing, so a restore with an empty folder would never end |
+| **The map says which logs are too old** | Built. The saved map cannot gain a component, so it is an entry among the revocations |
 
-The two empty founders cannot tell this from an old group in which two disks were emptied, because the map does not say when a group was made, and the saved map cannot gain a component. Designs that were weighed, and not built:
+Logs are told apart by their roll's restore stamp. Terms would not do: a member takes a higher term from anyone, and a hold takes one from the clock.
 
-- **Empty members refuse a log from before the map's restore.** Groups that did not go back under `--accept-loss` rightly have such logs, and would stall.
-- **The roster waits for a fresh heartbeat from each founder.** That only shortens the 3 s.
-- **Group numbers from the restore's stamp.** That ends the kind, but seconds since 1970 outgrow an `int` in 2038, and operators would read `depot 1799330000`.
+## Limits
+
+- A leader of the first district serves until it hears the map with the second. For that, most of the first's members must have had no confirmed map between the restore and the new order.
+- Take a backup that has the first district, restored after the second was added. If a running spare spreads the later map and one of that district's folders is empty, the district elects nobody.
+  Nothing is deleted. The manual's steps, which stop the spare, get out of it.

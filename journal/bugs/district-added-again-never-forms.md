@@ -10,7 +10,7 @@
 
 Not chosen: emptying the folder as soon as such a map is heard. A spare can bring the map of an earlier restore, and that would delete the backup that has just been put back. Group numbers from the clock would not fit in an `int` for long.
 
-One narrow case [stays open](../reused-group-numbers.md).
+One narrow case [was fixed later](district-founded-from-lost-log.md).
 
 **Test.** `DistrictAddedAgainTest`, whose three cases failed first, and `FileStorageTest` for the note.
 

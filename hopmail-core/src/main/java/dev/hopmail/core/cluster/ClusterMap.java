@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param agentTypes every type that can be created: those built in and those of the active bundle
  * @param bundle the active code bundle's version, or 0. A roll-back lowers it.
  * @param retiring servers that are handing their groups over, and leave the map once they have
- * @param revoked identities as {@link #revocationOf} writes them
+ * @param revoked identities as {@link #revocationOf} writes them, and logs as {@link #revocationOfLogs} does
  * @param replaceAfterSeconds how long a server stays down before a spare replaces it; 0 for never
  */
 public record ClusterMap(
@@ -66,6 +66,26 @@ public record ClusterMap(
         return kind + identity.name();
     }
 
+    /**
+     * The entry of {@link #revoked} that bars a group's logs with a lower restore stamp. A group that is founded after a
+     * restore may get the number of one that was taken back. No identity's entry can start with that sign.
+     */
+    public static String revocationOfLogs(int group, long leastStamp) {
+        return logsOf(group) + leastStamp;
+    }
+
+    private static String logsOf(int group) {
+        return "@logs:" + group + ":";
+    }
+
+    /** A log of that number with a lower restore stamp is another group's. 0 unless it was founded after a restore. */
+    public long leastStamp(int group) {
+        return revokedAfter(logsOf(group)).stream()
+                .mapToLong(Long::parseLong)
+                .max()
+                .orElse(0);
+    }
+
     /** Every identity that {@link #revoked} bars. */
     public Set<Identity> revokedIdentities() {
         Set<String> entries = Set.copyOf(revoked);
@@ -86,7 +106,10 @@ public record ClusterMap(
     }
 
     private List<String> revokedNames(Identity.Role role) {
-        String kind = revocationOf(new Identity(role, ""));
+        return revokedAfter(revocationOf(new Identity(role, "")));
+    }
+
+    private List<String> revokedAfter(String kind) {
         return revoked.stream()
                 .filter(entry -> entry.startsWith(kind))
                 .map(entry -> entry.substring(kind.length()))

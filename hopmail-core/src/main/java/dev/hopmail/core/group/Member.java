@@ -112,7 +112,8 @@ public final class Member<R> implements Node, GroupContext<R> {
         }
         boolean moving = topology.map().groups().stream()
                 .anyMatch(each -> each.id() == group && !each.leaving().isEmpty());
-        log.aimFor(new MembershipGoal(topology.members(group), topology.map().version(), moving));
+        ClusterMap map = topology.map();
+        log.aimFor(new MembershipGoal(topology.members(group), map.version(), moving, map.leastStamp(group)));
         service.topologyChanged();
     }
 

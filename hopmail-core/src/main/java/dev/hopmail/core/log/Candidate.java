@@ -97,6 +97,9 @@ final class Candidate implements Role {
         if (!replica.storage.fault().isEmpty()) {
             return replica.storage.fault();
         }
+        if (replica.awaitsDeletion()) {
+            return "the roster, since " + replica.self + " has the log of a group that a restore took back";
+        }
         // With an empty log and a membership that has since changed, the group exists elsewhere.
         boolean foundedElsewhere = log.lastIndex() == 0
                 && !replica.verified
@@ -136,7 +139,7 @@ final class Candidate implements Role {
         }
         // At first the others may only be a moment late in noticing that the leader has gone.
         nextPollAt = now + (now - pollingSince < tuning.silenceMillis() ? 1 : tuning.heartbeatMillis());
-        Poll poll = new Poll(replica.term(), replica.log.lastIndex(), replica.log.lastTerm());
+        Poll poll = new Poll(replica.term(), replica.log.lastIndex(), replica.log.lastTerm(), replica.restoreStamp());
         for (String voter : replica.log.roll().voters()) {
             if (!voter.equals(replica.self)) {
                 replica.network.send(voter, poll);
@@ -213,7 +216,14 @@ final class Candidate implements Role {
                 Heard heard = answers.get(voter);
                 long voterBoot = heard == null ? 0 : heard.answer().boot();
                 replica.network.send(
-                        voter, new VoteRequest(term, replica.boot, voterBoot, log.lastIndex(), log.lastTerm()));
+                        voter,
+                        new VoteRequest(
+                                term,
+                                replica.boot,
+                                voterBoot,
+                                log.lastIndex(),
+                                log.lastTerm(),
+                                replica.restoreStamp()));
             }
         }
     }

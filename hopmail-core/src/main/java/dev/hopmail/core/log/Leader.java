@@ -330,7 +330,7 @@ final class Leader implements Role {
         long patienceMillis = 2L * replica.tuning.silenceMillis() + extraMillis;
         boolean cutOff = now - electedAt > patienceMillis
                 && !Quorum.reached(log.roll().voters(), voter -> heard(voter, patienceMillis));
-        if (cutOff || !replica.storage.fault().isEmpty()) {
+        if (cutOff || !replica.storage.fault().isEmpty() || replica.awaitsDeletion()) {
             resign();
             return;
         }

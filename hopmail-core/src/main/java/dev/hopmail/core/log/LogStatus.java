@@ -19,6 +19,7 @@ public record LogStatus(
         List<String> voters,
         List<String> learners,
         long mapVersion,
+        long restoreStamp,
         long lastIndex,
         long appliedIndex,
         long appendedBytes,

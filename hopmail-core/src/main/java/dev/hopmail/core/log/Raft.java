@@ -34,7 +34,7 @@ public final class Raft implements ReplicatedLog {
 
     private Raft(Setup setup) {
         this.setup = setup;
-        this.aim = new MembershipGoal(setup.founders(), 0, false);
+        this.aim = new MembershipGoal(setup.founders(), 0, false, 0);
     }
 
     /**

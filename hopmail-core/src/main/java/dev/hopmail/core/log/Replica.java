@@ -104,7 +104,25 @@ final class Replica {
      * rejoin it with nothing would elect any disk that still has a roll from their first stay.
      */
     boolean leftAfter(LogPosition end) {
-        return storage.leftAt().after(end);
+        return storage.leftAt().term() >= aim.leastStamp() && storage.leftAt().after(end);
+    }
+
+    /** Whether the map says that this log is of an earlier group with the same number. */
+    private boolean outdated() {
+        return log.lastIndex() > 0 && log.roll().restoreStamp() < aim.leastStamp();
+    }
+
+    /**
+     * Whether a candidate with that stamp is of an earlier group than this member's. Two such members still elect each
+     * other, since theirs may be the backup that is being restored, and the map the thing that is being taken back.
+     */
+    boolean disowns(long stamp) {
+        return stamp < aim.leastStamp() && !outdated();
+    }
+
+    /** Such a log may lead only to be held, since its server deletes it once the roster confirms the map. */
+    boolean awaitsDeletion() {
+        return outdated() && !copied && log.roll().heldSince() == 0;
     }
 
     /**
@@ -256,6 +274,7 @@ final class Replica {
                 log.roll().voters(),
                 log.roll().learners(),
                 log.roll().aimVersion(),
+                log.roll().restoreStamp(),
                 log.lastIndex(),
                 applier.applied(),
                 log.appendedBytes(),

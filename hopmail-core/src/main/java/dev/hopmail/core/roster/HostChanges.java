@@ -69,7 +69,11 @@ final class HostChanges {
             seated.add(host.inDistrict(depot));
             count.accept(seated.getLast());
         }
-        decision.edit(RosterRecord.Edited.ofHosts(depots, seated));
+        List<String> earlierLogs = depots.stream()
+                .filter(_ -> decision.state.restoreStamp() > 0)
+                .map(depot -> ClusterMap.revocationOfLogs(depot.id(), map.version()))
+                .toList();
+        decision.edit(new RosterRecord.Edited(List.of(), depots, seated, List.of(), earlierLogs));
         depots.forEach(
                 depot -> decision.audit("add district", depot.label(), "on " + String.join(", ", depot.members())));
         decision.audit("add hosts", Names.summary(fresh.stream().map(Host::name).toList()), "");
@@ -179,7 +183,6 @@ final class HostChanges {
         if (!hosts.isEmpty()) {
             String why = draining ? "it is being shut down" : "it has started again";
             decision.records.add(RosterRecord.Edited.ofHosts(
-                    List.of(),
                     hosts.stream().map(host -> host.withDraining(draining)).toList()));
             decision.audit(
                     draining ? "drain" : "undo drain",

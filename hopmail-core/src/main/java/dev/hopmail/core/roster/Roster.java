@@ -389,7 +389,10 @@ public final class Roster implements Service<RosterRecord> {
             return;
         }
         watchers.heard(link, watch.have());
-        watchers.formed.addAll(watch.formed());
+        // An earlier map may have a group that the restore took back, whose number another will get.
+        if (watch.have() >= state.restoreStamp()) {
+            watchers.formed.addAll(watch.formed());
+        }
         link.send(new RosterFrame.Pulse(true, state.version(), null));
         if (!watch.settled().isEmpty()) {
             decideAlone(decision -> {

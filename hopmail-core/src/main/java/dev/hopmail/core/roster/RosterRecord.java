@@ -31,8 +31,8 @@ public sealed interface RosterRecord {
             return new Edited(List.of(server), List.of(), List.of(), List.of(), List.of());
         }
 
-        static Edited ofHosts(List<ClusterMap.Group> groups, List<ClusterMap.Host> hosts) {
-            return new Edited(List.of(), groups, hosts, List.of(), List.of());
+        static Edited ofHosts(List<ClusterMap.Host> hosts) {
+            return new Edited(List.of(), List.of(), hosts, List.of(), List.of());
         }
 
         static Edited ofRevoked(List<String> revoked) {

@@ -103,7 +103,8 @@ public final class ServerSupervisor implements Node {
     }
 
     private void beat() {
-        roster.beat(topology, settling.poll(topology), formed.poll(running));
+        roster.beat(topology, settling.poll(topology), formed.poll(running, topology));
+        tidied &= left().isEmpty();
         relays.expire();
         lines.beat(running);
     }
@@ -116,17 +117,21 @@ public final class ServerSupervisor implements Node {
         tidied &= left().isEmpty();
         members.update(next);
         lines.update(next);
-        for (ClusterMap.Group group : next.map().groups()) {
-            if (!removed && group.runsOn(server) && running.add(group.id())) {
-                members.start(group, next);
-            }
-        }
+        startMembers();
         if (next.revokes(new Identity(Identity.Role.SERVER, server))) {
             LOG.warn("{} has been removed from the cluster, and can be switched off", server);
             // The roster no longer hears it, so its data stays.
             removed = true;
             running.forEach(members::stop);
             running.clear();
+        }
+    }
+
+    private void startMembers() {
+        for (ClusterMap.Group group : topology.map().groups()) {
+            if (!removed && group.runsOn(server) && running.add(group.id())) {
+                members.start(group, topology);
+            }
         }
     }
 
@@ -137,8 +142,9 @@ public final class ServerSupervisor implements Node {
     /** The groups that run here although the map does not say so. */
     private List<Integer> left() {
         return running.stream()
-                .filter(id ->
-                        topology.map().groups().stream().noneMatch(group -> group.id() == id && group.runsOn(server)))
+                .filter(id -> formed.takenBack(id, topology)
+                        || topology.map().groups().stream()
+                                .noneMatch(group -> group.id() == id && group.runsOn(server)))
                 .toList();
     }
 
@@ -146,12 +152,17 @@ public final class ServerSupervisor implements Node {
     private void tidyIfConfirmed(Answer answer) {
         if (!tidied && answer.equals(new RosterAnswer.Version(topology.map().version()))) {
             tidied = true;
+            Set<Integer> existing = groupsOf(topology).stream()
+                    .filter(group -> !formed.takenBack(group, topology))
+                    .collect(Collectors.toSet());
             for (int group : left()) {
                 LOG.info("{} has left group {}", server, group);
                 running.remove(group);
                 members.stop(group);
+                formed.forget();
             }
-            members.deleteStrays(groupsOf(topology));
+            members.deleteStrays(existing);
+            startMembers();
         }
     }
 

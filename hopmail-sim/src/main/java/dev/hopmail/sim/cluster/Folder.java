@@ -98,7 +98,8 @@ public final class Folder implements MapStore {
         left.keySet().retainAll(groups);
     }
 
-    void keepOnly(Collection<Integer> groups) {
+    /** Deletes the other groups' disks, as on leaving them. */
+    public void keepOnly(Collection<Integer> groups) {
         disks.forEach((group, disk) -> {
             if (!groups.contains(group)) {
                 left.put(group, disk.end());
