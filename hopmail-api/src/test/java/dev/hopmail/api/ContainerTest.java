@@ -145,4 +145,35 @@ class ContainerTest {
                 .containsExactly("c", "bb");
         assertRefused(key, new Names(another, 1), "key.all has a comparator");
     }
+
+    static class Latest extends LinkedHashMap<String, Integer> {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        protected boolean removeEldestEntry(Map.Entry<String, Integer> eldest) {
+            return size() > 3;
+        }
+    }
+
+    static final class Fewer extends Latest {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        protected boolean removeEldestEntry(Map.Entry<String, Integer> eldest) {
+            return size() > 2;
+        }
+    }
+
+    record Shown(Map<String, Integer> recent, Map<String, Latest> bySite) {}
+
+    @Test
+    void aMapThatEvictsMayBeShownOrHeldButNotLoseItsOwnRule() {
+        Latest recent = new Latest();
+        recent.put("a", 1);
+        Shown shown = new Shown(Collections.unmodifiableMap(recent), Collections.singletonMap("north", recent));
+
+        assertThat(Payload.of(shown).as(Shown.class)).isEqualTo(shown);
+        assertThatThrownBy(() -> Payload.of(new Shown(Map.of(), Map.of("north", new Fewer()))))
+                .hasMessageContaining("eviction");
+    }
 }

@@ -316,4 +316,92 @@ class HelperMethodTest {
         assertThatThrownBy(() -> Payload.of(crew)).hasMessageContainingAll("Crew.members", "put that on the field");
         assertThatThrownBy(() -> stored("{'members':['ada']}", Crew.class)).hasMessageContaining("members");
     }
+
+    static final class Trip {
+        String breaker = "b-7";
+        private transient int tries;
+
+        public int getTries() {
+            return tries;
+        }
+    }
+
+    @Test
+    void aTransientFieldsOwnGetterIsLeftOutWhateverItHolds() {
+        Trip trip = new Trip();
+        Payload first = Payload.of(trip);
+        trip.tries++;
+
+        assertThat(Payload.of(trip)).isEqualTo(first).hasToString("Trip {\"breaker\":\"b-7\"}");
+    }
+
+    static final class Setpoint {
+        final int kilowatts;
+        private transient Integer watts;
+
+        Setpoint(int kilowatts, String unit) {
+            this.kilowatts = kilowatts;
+        }
+
+        public int getWatts() {
+            if (watts == null) {
+                watts = 1_000 * kilowatts;
+            }
+            return watts;
+        }
+    }
+
+    static final class Vault {
+        int doors = 2;
+        private final transient String secret = "s3cret";
+        private transient List<String> tokens;
+
+        public Optional<String> getSecret() {
+            return Optional.ofNullable(doors > 0 ? secret : null);
+        }
+
+        public List<String> getTokens() {
+            if (tokens == null) {
+                tokens = new ArrayList<>();
+            }
+            return tokens;
+        }
+    }
+
+    @Test
+    void aCacheIsWrittenWhereNoCopyCanBeReadAndWhatIsOnlyWrappedOrCreatedIsNot() {
+        assertThat(Payload.forOutside(List.of(new Setpoint(5, "kW"))))
+                .hasToString("List [{\"kilowatts\":5,\"watts\":5000}]");
+        assertThat(Payload.of(new Vault())).hasToString("Vault {\"doors\":2}");
+    }
+
+    static final class Counted {
+        static int reads;
+        int amps = 2;
+        private transient Integer watts;
+
+        Counted() {
+            reads++;
+        }
+
+        public int getWatts() {
+            if (watts == null) {
+                fill();
+            }
+            return watts;
+        }
+
+        private void fill() {
+            watts = amps * 230;
+        }
+    }
+
+    @Test
+    void aCacheCostsNoReadOfItsOwn() {
+        Counted counted = new Counted();
+        Counted.reads = 0;
+
+        assertThat(Payload.of(counted)).hasToString("Counted {\"amps\":2,\"watts\":460}");
+        assertThat(Counted.reads).isOne();
+    }
 }

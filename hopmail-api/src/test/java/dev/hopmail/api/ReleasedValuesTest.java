@@ -38,6 +38,7 @@ import tools.jackson.databind.json.JsonMapper;
 class ReleasedValuesTest {
     private static final Path RECORDED = Path.of("src/test/resources/values-0.3.0.txt");
     private static final JsonMapper PLAIN = new JsonMapper();
+    private static final List<Form> ANNOTATED_PARAMETERS = List.of(Form.CREATOR, Form.FACTORY, Form.DELEGATE);
     private static final String FAILED = "failed: ";
 
     /**
@@ -60,23 +61,25 @@ class ReleasedValuesTest {
 
         /** 0.3.0 wrote some transient fields' values. Those with a setter are now refused, and the others left out. */
         boolean isAsReleased(String json) {
-            if (shape.form == Form.BEAN && shape.fields.stream().anyMatch(this::isTransientAndWasStored)) {
-                return json.contains("it is transient, but can be set");
-            }
-            String without = released;
-            for (AnnotatedShape.Field field : shape.fields) {
-                if (field.habit() == AnnotatedShape.Habit.TRANSIENT_GETTER
-                        && !field.value().equals(field.kind().blank())) {
-                    without = without.replace("\"" + field.name() + "\":" + field.value() + ",", "");
+            String expected = released;
+            for (Field field : shape.fields) {
+                String pair = "(?i)\"(in\\.)?" + field.name() + "\":(\\[1]|[^,}]+)";
+                if (isSettableTransient(field)) {
+                    if (!field.value().equals(field.kind().blank())
+                            && Pattern.compile(pair).matcher(released).find()) {
+                        return json.contains("it is transient, but can be set");
+                    }
+                } else if (field.habit() == Habit.TRANSIENT_GETTER && !ANNOTATED_PARAMETERS.contains(shape.form)) {
+                    expected = expected.replaceAll("," + pair + "|" + pair + ",", "");
                 }
             }
-            return json.equals(released) || json.equals(without);
+            return json.equals(expected);
         }
 
-        private boolean isTransientAndWasStored(Field field) {
+        private boolean isSettableTransient(Field field) {
             return field.habit() == Habit.TRANSIENT
-                    && !field.value().equals(field.kind().blank())
-                    && released.matches("(?i).*" + field.name() + "\".*");
+                    ? shape.form == Form.BEAN
+                    : field.habit() == Habit.TRANSIENT_GETTER && shape.form == Form.BUILDER;
         }
 
         boolean hasPrimitive(String property) {

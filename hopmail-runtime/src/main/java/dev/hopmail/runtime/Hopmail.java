@@ -83,6 +83,7 @@ public final class Hopmail {
             Network network, List<String> seeds, Duration timeout, @Nullable Identity onBehalfOf, boolean embedded) {
         NodeLoop loop = network.loop("hopmail-client");
         ClientNode client = new ClientNode(loop, seeds, timeout, onBehalfOf, loop::close);
+        client.limitWaitingMail(Runtime.getRuntime().maxMemory() / 3);
         client.onMap(map -> network.distrust(map.version(), map.revokedServers()));
         if (embedded) {
             loop.onBug(client::close);

@@ -7,10 +7,16 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.constant.ClassDesc;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -38,21 +44,59 @@ final class ClassCode {
                 .findFirst();
     }
 
-    /** The names of the fields that a setter or constructor sets from its arguments, whatever they held before. */
-    static Set<String> fieldsSetBy(Executable setter) {
-        Class<?> result = setter instanceof Method method ? method.getReturnType() : void.class;
-        List<CodeElement> steps = find(
-                        setter.getDeclaringClass(),
-                        setter instanceof Method ? setter.getName() : "<init>",
-                        MethodType.methodType(result, setter.getParameterTypes())
-                                .descriptorString())
+    private static List<CodeElement> stepsOf(Executable code) {
+        Class<?> result = code instanceof Method method ? method.getReturnType() : void.class;
+        return stepsOf(
+                code.getDeclaringClass(),
+                code instanceof Method ? code.getName() : "<init>",
+                MethodType.methodType(result, code.getParameterTypes()).descriptorString());
+    }
+
+    private static List<CodeElement> stepsOf(Class<?> owner, String name, String descriptor) {
+        return find(owner, name, descriptor)
                 .flatMap(MethodModel::code)
                 .map(code -> code.elementList())
                 .orElse(List.of());
+    }
+
+    /** Whether a getter, or a method of its class that it calls, sets the field and looks at the rest of the object. */
+    static boolean fillsFromOthers(Method getter, Field field) {
+        Class<?> owner = getter.getDeclaringClass();
+        ClassDesc self = ClassDesc.ofDescriptor(owner.descriptorString());
+        Deque<CodeElement> steps = new ArrayDeque<>(stepsOf(getter));
+        Set<String> called = new HashSet<>();
+        boolean sets = false;
+        boolean looks = false;
+        while (!steps.isEmpty()) {
+            CodeElement step = steps.remove();
+            if (step instanceof FieldInstruction access) {
+                boolean own = access.name().equalsString(field.getName());
+                sets |= own && access.opcode() == Opcode.PUTFIELD;
+                looks |= !own && access.opcode() == Opcode.GETFIELD;
+            } else if (step instanceof InvokeInstruction call
+                    && call.owner().matches(self)
+                    && called.add(call.name().stringValue() + call.type().stringValue())) {
+                List<CodeElement> inner =
+                        stepsOf(owner, call.name().stringValue(), call.type().stringValue());
+                // It is inherited or abstract.
+                looks |= inner.isEmpty();
+                steps.addAll(inner);
+            } else if (step instanceof LoadInstruction load && load.slot() == 0) {
+                // The object is handed to other code.
+                looks |= steps.peek() instanceof InvokeDynamicInstruction
+                        || (steps.peek() instanceof InvokeInstruction next
+                                && !next.owner().matches(self));
+            }
+        }
+        return sets && looks;
+    }
+
+    /** The names of the fields that a setter or constructor sets from its arguments, whatever they held before. */
+    static Set<String> fieldsSetBy(Executable setter) {
         Set<String> set = new HashSet<>();
         Set<String> read = new HashSet<>();
         boolean fromArgument = false;
-        for (CodeElement step : steps) {
+        for (CodeElement step : stepsOf(setter)) {
             if (step instanceof LoadInstruction load) {
                 fromArgument = load.slot() > 0;
             } else if (step instanceof FieldInstruction field) {

@@ -26,6 +26,7 @@ import java.util.concurrent.DelayQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a collection or a map has besides its elements. JSON holds none of it. */
@@ -47,7 +48,7 @@ final class Containers {
 
     /** Whether the default class of its interface behaves as it does. */
     static boolean isPlain(Object container) {
-        return comparator(container) == null && !evicts(container) && !inAccessOrder(container);
+        return comparator(container) == null && evictors(container).isEmpty() && !inAccessOrder(container);
     }
 
     /** {@code same} compares what two comparators were made from. */
@@ -57,7 +58,7 @@ final class Containers {
 
     /** What makes one treat later changes as the other does not, or null. */
     static @Nullable String otherRule(Object written, Object read) {
-        if (evicts(written) && !evicts(read)) {
+        if (!evictors(read).containsAll(evictors(written))) {
             return "a rule for eviction";
         } else if (inAccessOrder(written) != inAccessOrder(read)) {
             return "an access order";
@@ -118,30 +119,40 @@ final class Containers {
                 && Arrays.equals(form.toByteArray(), otherForm.toByteArray());
     }
 
-    private static boolean evicts(Object container) {
-        return hasLinkedMap(container, map -> EVICTS.get(map.getClass()));
+    /** The classes whose rules evict from it. Nothing is added through a read-only view. */
+    private static List<Class<?>> evictors(Object container) {
+        return isJdkView(container, "Unmodifiable")
+                ? List.of()
+                : linkedMaps(container)
+                        .<Class<?>>map(Object::getClass)
+                        .filter(EVICTS::get)
+                        .toList();
     }
 
     private static boolean inAccessOrder(Object container) {
-        return hasLinkedMap(container, Containers::reordersOnGet);
+        return linkedMaps(container).anyMatch(Containers::reordersOnGet);
     }
 
-    /** Whether it is such a map, or one of the JDK's views of one. */
+    private static boolean isJdkView(Object container, String prefix) {
+        return container.getClass().getNestHost() == Collections.class
+                && container.getClass().getSimpleName().startsWith(prefix);
+    }
+
+    /** Itself, or what it wraps as one of the JDK's views. A singleton's part is its element. */
     @SuppressWarnings("NonApiType")
-    private static boolean hasLinkedMap(Object container, Predicate<LinkedHashMap<?, ?>> test) {
+    private static Stream<LinkedHashMap<?, ?>> linkedMaps(Object container) {
         if (container instanceof LinkedHashMap<?, ?> map) {
-            return test.test(map);
+            return Stream.of(map);
         }
         Collection<?> keys = container instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) container;
-        return container.getClass().getNestHost() == Collections.class
-                && keys instanceof Set
-                && keys.spliterator().hasCharacteristics(Spliterator.ORDERED)
-                && parts(
-                                container,
-                                part -> part.getClass().getNestHost() != Collections.class,
-                                OutputStream.nullOutputStream())
-                        .stream()
-                        .anyMatch(wrapped -> wrapped instanceof LinkedHashMap<?, ?> map && test.test(map));
+        if (!isJdkView(container, "")
+                || isJdkView(container, "Singleton")
+                || !(keys instanceof Set && keys.spliterator().hasCharacteristics(Spliterator.ORDERED))) {
+            return Stream.empty();
+        }
+        return parts(container, part -> !isJdkView(part, ""), OutputStream.nullOutputStream()).stream()
+                .filter(LinkedHashMap.class::isInstance)
+                .map(part -> (LinkedHashMap<?, ?>) part);
     }
 
     /** The map does not say, so a copy is tried. One that evicts must see no made-up key, and is tried once it has two. */

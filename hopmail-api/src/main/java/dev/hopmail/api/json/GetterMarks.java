@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -76,37 +77,30 @@ public final class GetterMarks {
         @Override
         public List<BeanPropertyWriter> changeProperties(
                 SerializationConfig config, BeanDescription.Supplier bean, List<BeanPropertyWriter> properties) {
-            Map<String, Boolean> ofTransientField = Helpers.computed(bean.get())
-                    .collect(Collectors.toMap(
-                            BeanPropertyDefinition::getName,
-                            getter -> TransientGetters.fieldOf(bean.getBeanClass(), getter)
-                                    .isPresent()));
-            properties.replaceAll(property -> ofTransientField.containsKey(property.getName())
+            Set<String> helpers = Helpers.computed(bean.get())
+                    .map(BeanPropertyDefinition::getName)
+                    .collect(Collectors.toSet());
+            properties.replaceAll(property -> helpers.contains(property.getName())
                             && !property.isUnwrapping()
-                    ? new MarkedProperty(property, property.getFullName(), ofTransientField.get(property.getName()))
+                            && !(property instanceof TransientGetters.SettableProperty)
+                    ? new MarkedProperty(property, property.getFullName())
                     : property);
             return properties;
         }
     }
 
     private static final class MarkedProperty extends BeanPropertyWriter {
-        private final boolean ofTransientField;
-
-        MarkedProperty(BeanPropertyWriter property, PropertyName name, boolean ofTransientField) {
+        MarkedProperty(BeanPropertyWriter property, PropertyName name) {
             super(property, name);
-            this.ofTransientField = ofTransientField;
         }
 
         @Override
         protected BeanPropertyWriter _new(PropertyName name) {
-            return new MarkedProperty(this, name, ofTransientField);
+            return new MarkedProperty(this, name);
         }
 
         @Override
         public void serializeAsProperty(Object bean, JsonGenerator out, SerializationContext context) throws Exception {
-            if (ofTransientField && !TransientGetters.mayWrite(this, bean, context)) {
-                return;
-            }
             // A buffer of tokens has no spacing.
             boolean text = out.streamWriteOutputTarget() instanceof OutputStream;
             super.serializeAsProperty(bean, text ? new MarkingFirstName(out) : out, context);

@@ -64,7 +64,7 @@ final class Mapping extends JacksonAnnotationIntrospector {
                 .addModule(new SimpleModule("objects")
                         .setSerializerModifier(new GetterMarks.Writing())
                         .setDeserializerModifier(new WholeObjects()))
-                .addModule(new SimpleModule("transients").setSerializerModifier(new TransientGetters.Writing()))
+                .addModule(new SimpleModule("transients").setSerializerModifier(new TransientGetters()))
                 .addHandler(new SpareValues.Handler())
                 // The next write would drop an unknown field.
                 .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)

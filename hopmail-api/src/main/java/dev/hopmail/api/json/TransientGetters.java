@@ -2,12 +2,16 @@ package dev.hopmail.api.json;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.BeanDescription;
-import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.PropertyName;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
@@ -17,98 +21,94 @@ import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.util.ClassUtil;
 
 /**
- * Judges the getters of transient fields. A value that the stored fields give again is a helper's, as a cache's is. Any
- * other is data that its class has left out, such as a password, so it must not be written.
+ * Judges the getters of transient fields, by their classes alone. One that fills its field from the others is a helper
+ * with a cache. Any other shows data that its class has left out, such as a password, so it must not be written.
  */
-final class TransientGetters {
-    private TransientGetters() {}
+final class TransientGetters extends ValueSerializerModifier {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public List<BeanPropertyWriter> changeProperties(
+            SerializationConfig config, BeanDescription.Supplier bean, List<BeanPropertyWriter> all) {
+        List<BeanPropertyWriter> writers = new ArrayList<>(all);
+        for (BeanPropertyDefinition property : bean.get().findProperties()) {
+            Field field = shownBy(bean.getBeanClass(), property).orElse(null);
+            if (field == null) {
+                continue;
+            }
+            if (!property.couldDeserialize() && !builderTakes(config, bean, field)) {
+                writers.removeIf(writer -> writer.getName().equals(property.getName()));
+            } else if (areAlike(field.getType(), property.getGetter().getRawType())) {
+                // Accessors of another type are the class's way to store the field.
+                writers.replaceAll(writer -> writer.getName().equals(property.getName())
+                        ? new SettableProperty(writer, writer.getFullName())
+                        : writer);
+            }
+        }
+        return writers;
+    }
 
     /** An annotation asks for the value whatever its field is. */
-    static Optional<Field> fieldOf(Class<?> type, BeanPropertyDefinition property) {
+    private static Optional<Field> shownBy(Class<?> type, BeanPropertyDefinition property) {
         return Helpers.fieldsOf(type)
                 .filter(field -> property.hasGetter()
                         && !property.isExplicitlyIncluded()
                         && Modifier.isTransient(field.getModifiers())
-                        && field.getName().equalsIgnoreCase(property.getInternalName()))
+                        && field.getName().equalsIgnoreCase(property.getInternalName())
+                        && !ClassCode.fillsFromOthers(property.getGetter().getAnnotated(), field))
                 .findFirst();
     }
 
-    /** Guards those that can be set, which are no helpers. */
-    static final class Writing extends ValueSerializerModifier {
-        private static final long serialVersionUID = 1;
-
-        @Override
-        public List<BeanPropertyWriter> changeProperties(
-                SerializationConfig config, BeanDescription.Supplier bean, List<BeanPropertyWriter> writers) {
-            for (BeanPropertyDefinition property : bean.get().findProperties()) {
-                fieldOf(bean.getBeanClass(), property)
-                        .filter(_ -> property.couldDeserialize())
-                        .ifPresent(field ->
-                                writers.replaceAll(writer -> writer.getName().equals(property.getName())
-                                        ? new SettableProperty(writer, writer.getFullName(), field)
-                                        : writer));
-            }
-            return writers;
-        }
+    private static boolean builderTakes(SerializationConfig config, BeanDescription.Supplier bean, Field field) {
+        Class<?> builder = config.getAnnotationIntrospector().findPOJOBuilder(config, bean.getClassInfo());
+        String name = field.getName().toLowerCase(Locale.ROOT);
+        return builder != null
+                && Helpers.lineage(builder)
+                        .flatMap(owner -> Arrays.stream(owner.getDeclaredMethods()))
+                        .anyMatch(method -> method.getParameterCount() == 1
+                                && method.getName().toLowerCase(Locale.ROOT).matches("(with|set)?" + name));
     }
 
-    static boolean mayWrite(BeanPropertyWriter getter, Object bean, SerializationContext context) {
-        // The trial writes them all, since a builder may take one.
-        return context.getAttribute(TransientGetters.class) != null || comesBack(getter, bean, "");
+    private static boolean areAlike(Class<?> one, Class<?> other) {
+        return one.isAssignableFrom(other) || other.isAssignableFrom(one);
     }
 
-    /**
-     * A setter would read the value back, so some programs count on keeping it, and others on hiding it. Unless it is
-     * blank or comes back by itself, either choice could be wrong in silence.
-     */
-    private static boolean mayWriteSettable(
-            BeanPropertyWriter getter, Field field, Object bean, SerializationContext context) throws Exception {
-        Object leftOutOfTrial = context.getAttribute(TransientGetters.class);
-        if (leftOutOfTrial != null) {
-            return !leftOutOfTrial.equals(field);
-        }
-        Object value = getter.get(bean);
-        Class<?> type = getter.getType().getRawClass();
-        // Accessors of another type are the class's way to store the field.
-        if (value == null
-                || !(type.isAssignableFrom(field.getType()) || field.getType().isAssignableFrom(type))
-                || (type.isPrimitive() && value.equals(ClassUtil.defaultValue(type)))
-                || comesBack(getter, bean, field)) {
-            return true;
-        }
-        throw new IllegalArgumentException("it is transient, but can be set. To keep it, put @JsonProperty on it."
-                + " To leave it out, put @JsonIgnore on its getter");
-    }
-
-    private static boolean comesBack(BeanPropertyWriter getter, Object bean, Object leftOut) {
-        ObjectWriter trial = Values.untypedWriter().withAttribute(TransientGetters.class, leftOut);
-        try {
-            Object copy = Values.read(trial.writeValueAsBytes(bean), bean.getClass());
-            return Arrays.equals(trial.writeValueAsBytes(getter.get(bean)), trial.writeValueAsBytes(getter.get(copy)));
-        } catch (Exception _) {
-            // It needs what was left out, or nothing shows that it does not.
-            return false;
-        }
-    }
-
-    /** A transient field that has a getter, and a setter or a constructor's parameter. */
-    private static final class SettableProperty extends BeanPropertyWriter {
-        private final Field field;
-
-        SettableProperty(BeanPropertyWriter property, PropertyName name, Field field) {
+    /** It would be read back, so some programs count on keeping it, and others on hiding it. */
+    static final class SettableProperty extends BeanPropertyWriter {
+        SettableProperty(BeanPropertyWriter property, PropertyName name) {
             super(property, name);
-            this.field = field;
         }
 
         @Override
         protected BeanPropertyWriter _new(PropertyName name) {
-            return new SettableProperty(this, name, field);
+            return new SettableProperty(this, name);
         }
 
         @Override
         public void serializeAsProperty(Object bean, JsonGenerator out, SerializationContext context) throws Exception {
-            if (mayWriteSettable(this, field, bean, context)) {
-                super.serializeAsProperty(bean, out, context);
+            requireBlank(get(bean));
+            super.serializeAsProperty(bean, out, context);
+        }
+
+        @Override
+        public void serializeAsElement(Object bean, JsonGenerator out, SerializationContext context) throws Exception {
+            requireBlank(get(bean));
+            super.serializeAsElement(bean, out, context);
+        }
+
+        private void requireBlank(@Nullable Object value) {
+            boolean blank = switch (value) {
+                case null -> true;
+                case Collection<?> elements -> elements.isEmpty();
+                case Map<?, ?> map -> map.isEmpty();
+                case String text -> text.isEmpty();
+                default ->
+                    getType().isPrimitive()
+                            && value.equals(ClassUtil.defaultValue(getType().getRawClass()));
+            };
+            if (!blank) {
+                throw new IllegalArgumentException("it is transient, but can be set. To keep it, put @JsonProperty on"
+                        + " it. To leave it out, put @JsonIgnore on its getter");
             }
         }
     }

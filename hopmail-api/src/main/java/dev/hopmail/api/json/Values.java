@@ -105,10 +105,6 @@ public final class Values {
         return use == Use.STATE ? GetterMarks.sealed(json) : json;
     }
 
-    static ObjectWriter untypedWriter() {
-        return current().mapper.writer();
-    }
-
     private static Object readBack(SpareValues reading, Codec codec, String name) {
         try {
             return reading.read(codec.reader());

@@ -60,6 +60,7 @@ public final class ClientNode implements Node, Client {
     private final Map<String, Map<String, LaneWriter>> senders = new HashMap<>();
     private final Object closeLock = new Object();
     private boolean closed;
+    private WaitingMail waitingMail = new WaitingMail(Long.MAX_VALUE);
 
     /**
      * Makes a client.
@@ -77,6 +78,11 @@ public final class ClientNode implements Node, Client {
     /** Sets who hears, on the client's thread, of each map that it is given. Before it starts, or on that thread. */
     public void onMap(Consumer<ClusterMap> listener) {
         calls.onMap(listener);
+    }
+
+    /** Sets how many bytes of messages it may hold. Before it is used. */
+    public void limitWaitingMail(long bytes) {
+        waitingMail = new WaitingMail(bytes);
     }
 
     @Override
@@ -103,6 +109,15 @@ public final class ClientNode implements Node, Client {
         CompletableFuture<T> result = handed.thenCompose(task -> checked(task));
         // The caller gets a copy, so that the work is done even if it cancels that.
         return handOver(() -> handed.complete(work)) ? result.copy() : CompletableFuture.failedFuture(wasClosed());
+    }
+
+    /** The same for work that holds a message. */
+    private <T extends @Nullable Object> CompletableFuture<T> submit(
+            Payload message, Supplier<CompletableFuture<T>> work) {
+        if (!waitingMail.admit(message)) {
+            return CompletableFuture.failedFuture(waitingMail.refusal());
+        }
+        return submit(work).whenComplete((_, _) -> waitingMail.release(message)).copy();
     }
 
     /** Says whether the task will run. One that does runs before the closing, which ends every call. */
@@ -212,9 +227,10 @@ public final class ClientNode implements Node, Client {
     public CompletableFuture<Void> create(
             String name, String type, @Nullable String host, @Nullable Object firstMessage) {
         Payload first = firstMessage == null ? null : ownPayload(firstMessage);
-        return done(submit(() -> {
+        Payload held = Objects.requireNonNullElse(first, Payload.EMPTY);
+        return done(submit(held, () -> {
             Limits.checkName("an agent's", name);
-            Limits.checkSize(Objects.requireNonNullElse(first, Payload.EMPTY));
+            Limits.checkSize(held);
             Request create = new AgentRequest.Create(
                     name,
                     type,
@@ -248,7 +264,7 @@ public final class ClientNode implements Node, Client {
     @Override
     public CompletableFuture<Receipt> post(Lane lane, long number, Payload payload, @Nullable String traceparent) {
         Payload own = ownPayload(payload);
-        return submit(() -> {
+        return submit(own, () -> {
                     AgentRequest.Post post = new AgentRequest.Post(
                             lane.sender(), lane.epoch(), number, Limits.checkSize(own), traceparent);
                     return calls.start(
@@ -434,6 +450,11 @@ public final class ClientNode implements Node, Client {
                 item.end(Receipt.Status.REFUSED, invalid(e));
                 return item;
             }
+            if (!waitingMail.admit(item.payload)) {
+                item.end(Receipt.Status.REFUSED, waitingMail.refusal());
+                return item;
+            }
+            item.onDone = () -> waitingMail.release(item.payload);
             if (!handOver(() -> writer(agent).add(item))) {
                 item.end(Receipt.Status.REFUSED, wasClosed());
             }

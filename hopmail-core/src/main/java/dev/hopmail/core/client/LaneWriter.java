@@ -27,6 +27,9 @@ final class LaneWriter {
         // Never read, since the caller may complete them too.
         final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
         private final @Nullable CompletableFuture<Optional<Payload>> reply;
+        /** Runs once, just before its caller hears the last of it. */
+        Runnable onDone = () -> {};
+
         private Receipt.@Nullable Status status;
         private boolean awaitsReply;
         private long number;
@@ -45,12 +48,22 @@ final class LaneWriter {
         private void give(Receipt given) {
             if (status == null) {
                 status = given.status();
+                if (!awaitsReply) {
+                    onDone.run();
+                }
                 receipt.complete(given);
             }
         }
 
-        private void replied(@Nullable Payload answer) {
+        private void stopAwaitingReply() {
+            if (awaitsReply && status != null) {
+                onDone.run();
+            }
             awaitsReply = false;
+        }
+
+        private void replied(@Nullable Payload answer) {
+            stopAwaitingReply();
             Objects.requireNonNull(reply).complete(Optional.ofNullable(answer));
         }
 
@@ -58,7 +71,7 @@ final class LaneWriter {
         void end(Receipt.Status end, HopmailException failure) {
             give(new Receipt(end, number, failure.problem(), String.valueOf(failure.getMessage())));
             if (awaitsReply) {
-                awaitsReply = false;
+                stopAwaitingReply();
                 Objects.requireNonNull(reply)
                         .completeExceptionally(status == Receipt.Status.REFUSED ? failure : unanswered(failure));
             }

@@ -1,9 +1,11 @@
 package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.client.AgentInfo;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,5 +44,19 @@ class RetryOfTimerTest {
 
         assertThat(rig.await(rig.client.retryTurn("a"))).isTrue();
         assertThat(rig.diary("a")).contains("timer silence");
+    }
+
+    @Test
+    void otherMailThatFailsOnceAndThenPassesIsNotTakenForIt() {
+        AtomicBoolean failed = new AtomicBoolean();
+        rig.on("other", (_, _) -> {
+            if (!failed.getAndSet(true)) {
+                throw new IllegalStateException("only once");
+            }
+        });
+        rig.send("a", "other");
+
+        assertThatThrownBy(() -> rig.await(rig.client.retryTurn("a"))).hasMessageContaining("paused again");
+        assertThat(rig.diary("a")).containsExactly("arm", "other");
     }
 }

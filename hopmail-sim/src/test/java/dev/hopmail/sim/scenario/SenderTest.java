@@ -197,4 +197,29 @@ class SenderTest {
         assertThat(rig.awaitDiary("a", 3)).containsExactlyInAnyOrder("1", "2", "3");
         assertThat(rig.awaitDiary("b", 1)).containsExactly("4");
     }
+
+    @Test
+    void mailThatWouldFillTheClientsHeapIsRefusedUntilThereIsRoom() {
+        rig.client.limitWaitingMail(2_500);
+        rig.create("b", "host-1");
+        String text = "x".repeat(1_000);
+        Lane lane = rig.await(rig.client.openLane("ops/other", "b"));
+
+        var posted = rig.client.post(lane, 1, Payload.of(text), null);
+        var asked = rig.sender.ask("b", text);
+
+        assertThat(rig.sender.send("b", text)).isCompletedWithValueMatching(this::isOverloaded);
+        assertThat(rig.client.post(lane, 2, Payload.of(text), null)).isCompletedWithValueMatching(this::isOverloaded);
+        assertThat(rig.client.create("c", Rig.TYPE, "host-1", text)).isCompletedExceptionally();
+        rig.await(posted);
+        rig.await(asked);
+        for (int i = 0; i < 3; i++) {
+            assertThat(rig.await(rig.sender.send("b", text + text)).status()).isEqualTo(Receipt.Status.SAVED);
+        }
+        assertThat(rig.diary("b")).hasSize(5);
+    }
+
+    private boolean isOverloaded(Receipt receipt) {
+        return receipt.status() == Receipt.Status.REFUSED && receipt.problem() == Problem.OVERLOADED;
+    }
 }

@@ -303,4 +303,20 @@ class WrongClockTest {
 
         assertThat(grid.statuses()).containsExactly(CONFIRMED);
     }
+
+    @Test
+    void whatADeadHostSaidOfTheTimeExpiresNothingWhenItIsBack() {
+        grid.cluster.machines().forEach(machine -> machine.skewClock(HOUR_MICROS));
+        grid.run(Turn::stay);
+        grid.runSeconds(15);
+        grid.kill("host-1");
+        grid.runSeconds(5);
+        grid.cluster.machines().forEach(machine -> machine.skewClock(0));
+        close("host-1", 60);
+        grid.runSeconds(15);
+        grid.restart("host-1");
+        grid.runSeconds(10);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
+    }
 }

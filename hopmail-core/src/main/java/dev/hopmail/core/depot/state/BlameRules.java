@@ -33,6 +33,10 @@ final class BlameRules {
                     && (input.kind() == Input.Kind.TIMER || agent.memory().timerCount() == 0);
             agent.health = agent.health.afterTurn(input, input.kind() == Input.Kind.ENTRY || idle);
         } else {
+            Input awaited = agent.health.awaited();
+            if (awaited != null && (awaited.equals(input) || !agent.has(awaited))) {
+                agent.health = agent.health.awaiting(null);
+            }
             Suspicion before = agent.health.suspicion();
             Suspicion left = before == null ? null : before.afterTurn(agent, input, rules.micros);
             agent.health = agent.health.suspecting(left).afterTurn(input, left == null);
@@ -40,7 +44,7 @@ final class BlameRules {
         // A timer that failed may since have been cancelled by another turn.
         Input failed = agent.health.failed();
         if (failed != null && !agent.has(failed)) {
-            agent.health = agent.health.resumed();
+            agent.health = agent.health.withoutFailure();
         }
     }
 }

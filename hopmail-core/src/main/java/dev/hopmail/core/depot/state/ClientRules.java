@@ -274,6 +274,9 @@ public final class ClientRules {
                     return agent.name + " is not paused, so there is nothing to retry";
                 }
                 agent.health = Skips.current(agent) == null ? agent.health.resumed() : agent.health.retried();
+                if (rules.format >= 4) {
+                    agent.health = agent.health.awaiting(agent.health.failed());
+                }
                 agent.retryOvertaken = false;
                 rules.reattach(agent);
             }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param starting the announced turn that is running now
  * @param strikes hosts that died during such a turn
  * @param suspicion what has to pass for that headway
+ * @param awaited the turn that an operator has retried, until it has passed or is gone
  */
 public record Health(
         String paused,
@@ -22,8 +23,9 @@ public record Health(
         int losses,
         @Nullable Input starting,
         int strikes,
-        @Since(4) @Nullable Suspicion suspicion) {
-    static final Health FINE = new Health("", 0, null, 0, null, 0, null);
+        @Since(4) @Nullable Suspicion suspicion,
+        @Since(4) @Nullable Input awaited) {
+    static final Health FINE = new Health("", 0, null, 0, null, 0, null, null);
 
     private static final String ORDER = "paused by ";
     private static final int MAX_ATTEMPTS = 3;
@@ -33,7 +35,11 @@ public record Health(
     public @SuppressWarnings("ReferenceEquality") // Nearly every agent has the constant, which then need not be read.
     boolean fine() {
         return this == FINE
-                || (paused.isEmpty() && failed == null && starting == null && (attempts | losses | strikes) == 0);
+                || (paused.isEmpty()
+                        && failed == null
+                        && awaited == null
+                        && starting == null
+                        && (attempts | losses | strikes) == 0);
     }
 
     public boolean isPaused() {
@@ -61,17 +67,24 @@ public record Health(
     }
 
     Health suspecting(@Nullable Suspicion inputs) {
-        return new Health(paused, attempts, failed, losses, starting, strikes, inputs);
+        return new Health(paused, attempts, failed, losses, starting, strikes, inputs, awaited);
     }
 
     /** {@code headway} means that whatever might have killed a host has now been handled. */
     Health afterTurn(Input input, boolean headway) {
         boolean cured = failed == null || input.equals(failed);
-        if (cured && headway) {
+        if (cured && headway && awaited == null) {
             return FINE;
         }
         return new Health(
-                paused, cured ? 0 : attempts, cured ? null : failed, losses, null, cured ? 0 : strikes, suspicion);
+                paused,
+                cured ? 0 : attempts,
+                cured ? null : failed,
+                losses,
+                null,
+                cured ? 0 : strikes,
+                suspicion,
+                awaited);
     }
 
     Health afterFailure(Input input, String error) {
@@ -79,41 +92,51 @@ public record Health(
         int count = attempts + 1;
         String why =
                 count < MAX_ATTEMPTS ? "" : "failed " + count + " times, last on " + input.describe() + ": " + error;
-        return new Health(why, count, input, losses, null, strikes, suspicion);
+        return new Health(why, count, input, losses, null, strikes, suspicion, awaited);
     }
 
     /** Another attempt would end another host. */
     Health afterEndingHost(Input input, String error) {
         String why = "ended its host while it handled " + input.describe() + ": " + error;
-        return new Health(why, attempts + 1, input, losses, null, strikes, suspicion);
+        return new Health(why, attempts + 1, input, losses, null, strikes, suspicion, awaited);
     }
 
     /** Null when the announced turn no longer runs. */
     Health afterStarting(@Nullable Input input) {
-        return new Health(paused, attempts, failed, losses, input, strikes, suspicion);
+        return new Health(paused, attempts, failed, losses, input, strikes, suspicion, awaited);
     }
 
     Health afterHostLoss() {
         if (starting == null) {
-            return new Health(paused, attempts, failed, losses + 1, null, strikes, suspicion);
+            return new Health(paused, attempts, failed, losses + 1, null, strikes, suspicion, awaited);
         }
         String why = strikes + 1 < MAX_STRIKES
                 ? paused
                 : "its host died " + (strikes + 1) + " times while it handled " + starting.describe();
-        return new Health(why, attempts, starting, losses + 1, null, strikes + 1, suspicion);
+        return new Health(why, attempts, starting, losses + 1, null, strikes + 1, suspicion, awaited);
     }
 
     Health pausedBy(String operator) {
-        return isPaused() ? this : new Health(ORDER + operator, attempts, failed, losses, null, strikes, suspicion);
+        return isPaused()
+                ? this
+                : new Health(ORDER + operator, attempts, failed, losses, null, strikes, suspicion, awaited);
     }
 
     /** A suspected killer stays suspected, so that resuming it risks as few hosts as possible. */
     Health resumed() {
-        return new Health("", 0, null, losses, null, 0, suspicion);
+        return withoutFailure().awaiting(null);
     }
 
-    /** As {@link #resumed}, but {@code failed} stays until its turn has passed, which is how a retry knows. */
+    Health withoutFailure() {
+        return new Health("", 0, null, losses, null, 0, suspicion, awaited);
+    }
+
+    /** As {@link #resumed}, but {@code failed} stays until its turn has passed. */
     Health retried() {
-        return new Health("", 0, failed, losses, null, 0, suspicion);
+        return new Health("", 0, failed, losses, null, 0, suspicion, null);
+    }
+
+    Health awaiting(@Nullable Input input) {
+        return new Health(paused, attempts, failed, losses, starting, strikes, suspicion, input);
     }
 }

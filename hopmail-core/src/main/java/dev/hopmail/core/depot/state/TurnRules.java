@@ -74,8 +74,7 @@ final class TurnRules {
         if (!queued) {
             agent.lanes().advance(key, turn.seq);
         }
-        RetriedTimer retried =
-                rules.format < 4 || agent.health.fine() ? null : RetriedTimer.before(agent, turn.input());
+        RetriedTimer retried = agent.health.fine() ? null : RetriedTimer.before(agent, turn.input());
         Payload reply = performAll(agent, turn);
         boolean fromOutside = consumed != null && consumed.fromOutside();
         if (fromOutside) {

@@ -76,7 +76,7 @@ public final class Uplinks {
 
     private final GroupContext<DepotRecord> context;
     private final Map<String, Uplink> byHost = new LinkedHashMap<>();
-    /** Kept from one link and process of a host to the next. */
+    /** Kept while a host is away. */
     private final Map<String, HostClock> clocks = new HashMap<>();
 
     private long ticks;
@@ -119,7 +119,10 @@ public final class Uplinks {
             uplink.clockOffsetMicros = beat.micros() - context.env().micros();
             uplink.turnOffsetMicros = uplink.clockOffsetMicros + beat.correctionMicros();
             boolean sameMachine = sharesMachine(name);
-            if (beat.check() != HostFrame.Beat.Check.PENDING) {
+            if (beat.check() == HostFrame.Beat.Check.PENDING) {
+                // A new process takes turns as soon as it has checked its clock, before its next beat says so.
+                clocks.remove(name);
+            } else {
                 clocks.put(name, HostClock.of(beat, context.env(), sameMachine));
             }
             if (beat.askedNanos() != 0) {

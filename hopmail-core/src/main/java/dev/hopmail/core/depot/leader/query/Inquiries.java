@@ -296,7 +296,7 @@ public final class Inquiries {
         if (agent.retryOvertaken) {
             return new AgentAnswer.Overtaken();
         }
-        return agent.health.failed() == null ? new ServerAnswer.Done() : null;
+        return agent.health.awaited() == null ? new ServerAnswer.Done() : null;
     }
 
     private @Nullable Answer moved(Resident agent, String host) {
