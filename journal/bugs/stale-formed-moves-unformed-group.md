@@ -2,7 +2,7 @@
 
 **Found by** a model, as tester of restore and upgrade.
 
-**How it showed.** A server's `cluster.toml` named a district that a restore took back, so the servers founded it anew during the hold. It was added again while a founder was down, and `servers replace` moved it. It never had a leader.
+**How it showed.** A spare kept running through a restore, and spread the map with a district that was taken back, so the servers founded that anew during the hold. It was added again while a founder was down, and `servers replace` moved it. It never had a leader.
 
 **Cause.** The roster remembered that a group of that number had a log. It is a twin of [the lost log's election](district-founded-from-lost-log.md).
 

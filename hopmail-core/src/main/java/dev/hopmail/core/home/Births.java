@@ -95,8 +95,15 @@ final class Births {
                     Problem.OVERLOADED, "too many new agents wait for the depot of " + host.name()));
             return;
         } else {
-            Newborn newborn =
-                    new Newborn(wish.name(), wish.type(), host.name(), wish.creator(), wish.first(), wish.letters());
+            Newborn newborn = new Newborn(
+                    wish.name(),
+                    wish.type(),
+                    host.name(),
+                    wish.creator(),
+                    wish.first(),
+                    wish.letters(),
+                    0,
+                    context.env().micros());
             context.propose(new HomeRecord.Create(newborn, host.depot(), token));
         }
         context.afterCommit(() -> create(wish, token, created, refused));

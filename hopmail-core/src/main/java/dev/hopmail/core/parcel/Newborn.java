@@ -16,7 +16,8 @@ public record Newborn(
         String creator,
         @Nullable Payload first,
         @Since(3) List<Entry.Letter> letters,
-        @Since(3) long floor)
+        @Since(3) long floor,
+        @Since(4) long createdMicros)
         implements Cargo {
     public Newborn(
             String name,
@@ -25,12 +26,12 @@ public record Newborn(
             String creator,
             @Nullable Payload first,
             List<Entry.Letter> letters) {
-        this(name, type, host, creator, first, letters, 0);
+        this(name, type, host, creator, first, letters, 0, 0);
     }
 
     /** Its lanes start with that floor, so that mail recalled before it existed can never be saved. */
     public Newborn withFloor(long raised) {
-        return new Newborn(name, type, host, creator, first, letters, raised);
+        return new Newborn(name, type, host, creator, first, letters, raised, createdMicros);
     }
 
     @Override

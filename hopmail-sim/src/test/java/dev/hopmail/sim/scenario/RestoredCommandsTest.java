@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Outcome;
+import dev.hopmail.api.Payload;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.restore.Restoration;
@@ -153,5 +154,23 @@ class RestoredCommandsTest {
 
         assertThat(grid.operated).hasSize(1);
         assertThat(grid.statuses()).containsExactly(Outcome.Status.UNKNOWN);
+    }
+
+    @Test
+    void theFirstMessageOfAnAgentThatWasStillAtItsHomeSendsNothingButANewOnesDoes() {
+        Network.Tap stuck = (_, _, frame, _) -> !(frame instanceof ParcelFrame.Piece);
+        grid.cluster.network().tap(stuck);
+        Payload first = Payload.of(grid.script(turn -> turn.effect(trip(GATEWAY))));
+        var _ = grid.client.create("early", "Crew", "host-1", first);
+        grid.runSeconds(1);
+        Backup backup = new Backup(grid.cluster);
+        grid.cluster.network().untap(stuck);
+        restoreOnceOperated(backup);
+        assertThat(grid.operated).hasSize(1);
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.UNKNOWN);
+
+        grid.await(grid.client.create("late", "Crew", "host-1", first));
+        grid.runSeconds(5);
+        assertThat(grid.operated).hasSize(2);
     }
 }

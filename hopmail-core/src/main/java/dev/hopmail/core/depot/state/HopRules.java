@@ -136,7 +136,9 @@ final class HopRules {
         Resident agent = cargo == null
                 ? null
                 : state.add(
-                        cargo instanceof Newborn newborn ? AgentImage.of(newborn, rules.micros) : (AgentImage) cargo);
+                        cargo instanceof Newborn newborn
+                                ? AgentImage.of(newborn, rules.restores.birthMicros(newborn))
+                                : (AgentImage) cargo);
         if (agent != null) {
             if (cargo instanceof Newborn) {
                 rules.placed(agent);

@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.parcel.LastRestore;
+import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Input;
 import java.util.List;
@@ -56,6 +57,14 @@ public final class RestoreRules {
     long nextEpoch(Resident agent) {
         DepotItem.Restore restore = rules.state.restore;
         return Math.max(agent.epochs + 1, restore == null ? 0 : restore.stamp());
+    }
+
+    /** Now, unless it waited at its home in the copy: its first message must not pass for new mail then. */
+    long birthMicros(Newborn newborn) {
+        DepotItem.Restore restore = rules.state.restore;
+        return restore != null && newborn.createdMicros() < restore.stamp()
+                ? Math.min(rules.micros, restore.stamp() - 1)
+                : rules.micros;
     }
 
     /** It may have been in a parcel when the copy was made. */
