@@ -145,6 +145,24 @@ class BlameTest {
     }
 
     @Test
+    void aKillerDeepInABacklogEndsNoMoreHostsThanOneAtItsHead() {
+        rig.allowBlocking();
+        createToStay("bad");
+        rig.on("deadly", (_, host) -> kill(host));
+        rig.await(rig.client.pause("bad"));
+        Stream.concat(Stream.generate(() -> "job").limit(250), Stream.of("deadly"))
+                .map(text -> rig.sender.send("bad", text))
+                .toList()
+                .forEach(rig::await);
+        var _ = rig.client.resume("bad");
+
+        rig.until(() -> killed.size() > 4 || (!killed.isEmpty() && paused("bad")));
+
+        assertThat(killed).hasSize(4);
+        assertThat(rig.diary("bad")).hasSize(250);
+    }
+
+    @Test
     void aHandlerThatCallsExitEndsOneHost() {
         rig.allowBlocking();
         List.of("good", "bad").forEach(agent -> rig.create(agent, "host-1"));

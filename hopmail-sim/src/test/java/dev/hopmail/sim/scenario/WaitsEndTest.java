@@ -1,16 +1,18 @@
 package dev.hopmail.sim.scenario;
 
-import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Turn;
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.sim.cluster.SimServer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -305,12 +307,41 @@ class WaitsEndTest {
         rig.until(() -> dispatched() == 2 * offices * orders);
     }
 
-    @KnownIssue
+    @Test
     void resultsPassOrdersThatEachBecomeSeveralSmallJobs() {
         dispatch(1, 5_000, 2, 1_500);
         rig.runSeconds(60);
 
-        rightBehaviour(() -> assertThat(dispatched()).isEqualTo(3 * 5_000));
+        assertThat(dispatched()).isEqualTo(3 * 5_000);
+    }
+
+    @Test
+    void resultsPassTheOrdersOfManyAgentsThatEachBecomeSeveralSmallJobs() {
+        dispatch(10, 500, 2, 1_500);
+
+        rig.until(() -> dispatched() == 3 * 5_000);
+    }
+
+    @Test
+    void aCascadeComesToRestThoughEachOfItsSendersIsTried() {
+        limitMemory(8 << 20);
+        List<String> crowd = Rig.numbered("f", 6);
+        crowd.forEach(name -> rig.create(name, "host-" + (1 + crowd.indexOf(name))));
+        rig.on("fan", (turn, _) -> {
+            forgetLastLine(turn);
+            for (int i = 0; i < 2; i++) {
+                turn.send(crowd.get((2 * turn.get(Rig.COUNT, 0) + i) % 6), padded("fan", 500));
+            }
+        });
+        rig.send("f0", "fan");
+        rig.runSeconds(100);
+        long loads = rig.count(Counter.AGENTS_LOADED);
+        AtomicInteger calls = new AtomicInteger();
+        rig.network.tap((_, _, frame, _) -> calls.addAndGet(frame instanceof RouteFrame.Room ? 1 : 0) >= 0);
+        rig.runSeconds(20);
+
+        assertThat(rig.count(Counter.AGENTS_LOADED)).isEqualTo(loads);
+        assertThat(calls).hasValueLessThan(60);
     }
 
     private int dispatched() {

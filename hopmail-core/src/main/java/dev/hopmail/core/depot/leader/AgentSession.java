@@ -4,6 +4,7 @@ import dev.hopmail.core.depot.leader.host.EarlyPosts;
 import dev.hopmail.core.depot.leader.host.EnvelopePool;
 import dev.hopmail.core.depot.leader.host.HeldTurns;
 import dev.hopmail.core.depot.leader.host.HostSession;
+import dev.hopmail.core.depot.leader.host.PassQuota;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.leader.host.Releases;
 import dev.hopmail.core.depot.leader.host.Stall;
@@ -64,6 +65,8 @@ public final class AgentSession implements Resident.LeaderData {
     public HeldTurns.@Nullable Hold hold;
     /** Such turns by their messages' senders, if only those senders' mail waits. */
     public Map<String, HeldTurns.Hold> passedOver = Map.of();
+    /** Null until a turn of it has looked like part of a cascade. */
+    public @Nullable PassQuota passQuota;
     /** The last attachment on which a turn was held, which fences the turns behind that. */
     public long heldAttachment;
 
@@ -77,6 +80,7 @@ public final class AgentSession implements Resident.LeaderData {
     public long calledAtTurn;
 
     public long calledAtNanos;
+    public long callsSinceTurn;
     /** A departure or a hop's failure has been proposed and not applied. */
     public boolean leaving;
     /** Whether its home has acknowledged an incarnation of this stay. */

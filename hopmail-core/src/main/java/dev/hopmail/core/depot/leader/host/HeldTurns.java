@@ -57,6 +57,7 @@ public final class HeldTurns {
      * @param addsLittle whether the growth is slight beside the message that it consumes
      * @param receiver a neighbour whose mailbox has no room for it
      * @param sender whose mail alone waits, while the agent handles the rest; or null
+     * @param awaitsQuota whether only its {@link PassQuota} keeps the agent from handling the rest
      */
     public record Hold(
             Resident agent,
@@ -68,6 +69,7 @@ public final class HeldTurns {
             @Nullable Resident receiver,
             Cause cause,
             @Nullable String sender,
+            boolean awaitsQuota,
             long bundle) {
         /** The agent still handles its mail. */
         public boolean timer() {
@@ -76,7 +78,7 @@ public final class HeldTurns {
 
         Hold grownBy(long more) {
             return new Hold(
-                    agent, attachment, growth + more, passedOn, forwards, addsLittle, receiver, cause, sender, bundle);
+                    agent, attachment, growth + more, passedOn, forwards, addsLittle, receiver, cause, sender, awaitsQuota, bundle);
         }
     }
 
@@ -135,14 +137,16 @@ public final class HeldTurns {
         Cause cause = causeOf(input);
         boolean yields = sent > 0 && cause != Cause.OTHER && crowded(agent);
         // The mail behind it may be all that could free the memory.
-        boolean passesOver = cause == Cause.MESSAGE && !yields && mayPassOver(agent, input.key(), actions, growth);
+        boolean passable = cause == Cause.MESSAGE && !yields && Deliveries.mayReorder(agent);
+        boolean awaitsQuota = passable && mayBeCascade(input.key(), actions, growth) && !hasQuota(agent);
+        boolean passesOver = passable && !awaitsQuota;
         String sender = passesOver ? input.key() : null;
         boolean forwards = mailGrowth <= 0;
         boolean addsLittle = growth <= consumed / LITTLE;
         // Mail that only changes its place takes no more memory in a neighbour's mailbox than it did here.
         Resident receiver = forwards || addsLittle ? null : fullNeighbour(actions);
         Hold hold = new Hold(
-                agent, turn.attachment(), growth, passedOn, forwards, addsLittle, receiver, cause, sender, bundle());
+                agent, turn.attachment(), growth, passedOn, forwards, addsLittle, receiver, cause, sender, awaitsQuota, bundle());
         if (!yields && ((receiver == null && fits(hold, 0)) || addLittle(hold) || lend(hold))) {
             if (turn.actions() > FEW_ACTIONS || outgrows(agent, growth + UNCOMMITTED_BYTES)) {
                 uncommittedGrowth += growth;
@@ -165,12 +169,15 @@ public final class HeldTurns {
         return false;
     }
 
-    private boolean mayPassOver(Resident agent, String sender, List<Action> actions, long growth) {
-        // In a cascade of small turns, each load would let another burst of them through.
-        boolean cascade = memory.isShort()
+    private boolean mayBeCascade(String sender, List<Action> actions, long growth) {
+        return memory.isShort()
+                && !sender.startsWith("@")
                 && growth <= memory.allowance()
                 && actions.stream().filter(Action.Send.class::isInstance).count() > 1;
-        return Deliveries.mayReorder(agent) && (sender.startsWith("@") || !cascade);
+    }
+
+    private boolean hasQuota(Resident agent) {
+        return PassQuota.allowsAnother(AgentSession.of(agent), context.env().nanos());
     }
 
     private void keep(Hold hold) {
@@ -359,6 +366,7 @@ public final class HeldTurns {
         return hold.bundle() != bundle()
                 || hold.growth() <= 0
                 || returnsMayPass(hold)
+                || (hold.awaitsQuota() && hasQuota(hold.agent()))
                 || (hold.sender() != null && !hold.agent().mailbox().hasAnyFrom(Name.of(hold.sender())))
                 || (receiverHasRoom && fits(hold, margin))
                 || mayAddLittle(hold)

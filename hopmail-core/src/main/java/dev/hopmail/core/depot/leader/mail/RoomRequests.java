@@ -24,6 +24,7 @@ public final class RoomRequests {
     private static final int MOST_MESSAGES = 128;
 
     private static final long IDLE_CALL_NANOS = 500_000_000;
+    private static final long RAREST_CALL_NANOS = 15_000_000_000L;
 
     private record Asker(int group, String sender) {}
 
@@ -69,9 +70,7 @@ public final class RoomRequests {
                         / parts);
         for (Asker asker : List.copyOf(waiting.keySet())) {
             if (hasRoom(agent, asker.sender()) && (!isShort || memory.wouldConsume(agent, asker.sender()))) {
-                AgentSession stay = AgentSession.of(agent);
-                stay.calledAtTurn = agent.turns;
-                stay.calledAtNanos = context.env().nanos();
+                noteCall(agent);
                 waiting.remove(asker);
                 router.tell(
                         asker.group(),
@@ -83,11 +82,22 @@ public final class RoomRequests {
         }
     }
 
-    /** A depot's senders share a request, so a call may fetch only mail that is refused again. That must not spin. */
+    private void noteCall(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        stay.callsSinceTurn = agent.turns == stay.calledAtTurn ? stay.callsSinceTurn + 1 : 1;
+        stay.calledAtTurn = agent.turns;
+        stay.calledAtNanos = context.env().nanos();
+    }
+
+    /**
+     * A depot's senders share a request, so a call may fetch only mail that is refused again. That must not spin, and grows
+     * rare in a cascade that has come to rest.
+     */
     private boolean mayCallPastHeldMail(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
+        long wait = Math.clamp(stay.callsSinceTurn * IDLE_CALL_NANOS / 8, IDLE_CALL_NANOS, RAREST_CALL_NANOS);
         return (agent.ring != null || !stay.passedOver.isEmpty())
-                && (agent.turns != stay.calledAtTurn || context.env().nanos() - stay.calledAtNanos > IDLE_CALL_NANOS);
+                && (agent.turns != stay.calledAtTurn || context.env().nanos() - stay.calledAtNanos > wait);
     }
 
     /** Calls wait for a quarter of the mailbox, so that each is worth its trip and none is overtaken by other mail. */
