@@ -17,7 +17,18 @@ that calls `System.exit` leaves evidence, and is paused at the first. `KnownBlam
 
 ## A suspect's backlog is slow
 
-Turns do not wait for each other's commits, so any of the 256 entries that a host was sent may have ended it. After two deaths
-each of those is announced in the log before it runs. That costs an innocent agent 256 commits, once
-(`faults/suspect-backlog-crawls`). Announcing only the first few would let a killer deeper in the mailbox end another host, and
-would only move the same cost to the third death.
+After two deaths, each of the 256 entries that a host was sent is announced in the log before it runs. That costs an innocent agent 256 commits
+(`faults/suspect-backlog-crawls`). It is the price of blaming the right input.
+
+Turns do not wait for each other's commits, so any of those entries may have ended the host, and the depot sees the same whether one did or none. A death points at one input only if the depot
+heard of that input before it ran, and of none behind it. So whichever entry runs unannounced can end a host without being blamed.
+
+| Considered | Why not |
+|---|---|
+| Announce only the first few | Those pass and clear the agent, and the killer behind them ends two more hosts. With 8 in place of 256, `BlameTest.aKillerDeepInABacklogEndsNoMoreHostsThanOneAtItsHead` fails |
+| Announce them in batches | Finding the killer within its batch takes at least one more host |
+| Announce from the third death on | Every killer ends one more host, and the same cost comes one death later |
+
+Nothing stays stuck. Each entry that passes counts, whatever mail arrives meanwhile, and a further death adds none
+(`BlameTest.furtherLossesDoNotKeepAnAgentWithABacklogSuspectedForLonger`). A timer that was due clears by firing. If mail cancels it or keeps putting it off, it lapses ten minutes
+after the last death, and until then every turn is announced.

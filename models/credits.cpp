@@ -5,6 +5,9 @@
 // Each queue has one letter under way at most, and each waitlist one request.
 // With `orders`, agent 0 starts with that many at the head of its mailbox, each of which sends one letter round the ring.
 // Backstops fire only after a loss, so `ok` also says that none is needed without.
+// Its relief of a ring is one step. `mesh` selects the second model below, which has the rules for rings in full.
+#include <numeric>
+
 #include "explore.h"
 
 struct Credits {
@@ -264,8 +267,219 @@ struct Credits {
   }
 };
 
+// Agents that all write to each other, with the rules of Rings, Stall, Deliveries, RoomRequests and Resident.fullFor.
+//
+// Outsiders send orders whenever fewer than `letters` are about. A handler picks a receiver, or none, and keeps to that
+// choice when it is run again. Probes come back along any cycle of blocked agents. Each member hears of that by itself,
+// late or never, and its ring may end at any moment. Mail moves in one step, since the model above covers how.
+struct Mesh {
+  static constexpr int MAX = 4, OUTSIDER = MAX, LONGEST = 8, NOBODY = 7;
+  int agents = option("agents", 3), letters = option("letters", 6);
+  int mailboxCap = option("mailbox", 1), softCap = option("soft", 1), hardCap = option("hard", 1);
+  int answers = option("answers", 1);        // the most that a handler sends
+  int agentCap = option("agent-cap", 255);   // a member that holds this much gets no more room
+  bool toItself = option("to-itself");
+  bool late = option("late");                // a member may hear of its ring after any number of other steps
+
+  // Each of these removes or misreads one rule.
+  bool noProbe = option("no-probe"), successorOnly = option("room-for-successor-only"), onlyDoubles = option("caps-only-double"),
+       neverLapses = option("ring-never-lapses"), sameMailbox = option("ring-keeps-mailbox-cap"),
+       noFirstLetter = option("no-room-for-a-first-letter"), callsWait = option("calls-ignore-the-ring");
+
+  struct Ring { u8 from, to, caps; };  // none if caps is 0
+  struct Choice { u8 receiver, count; };
+  struct Agent {
+    u8 size, mailbox[LONGEST];  // by sender, oldest first
+    u8 queue[MAX];
+    u8 running;                 // 1 + the sender whose oldest message its host has
+    Choice choice[MAX + 1];     // for each sender's oldest message; none yet if count is 0
+    Ring ring, news;
+  };
+  struct State { Agent agent[MAX]; u8 bad; };
+
+  State init() {
+    require(agents >= 1 && agents <= MAX && 2 * mailboxCap + agents <= LONGEST, "the mesh is too large");
+    return {};
+  }
+
+  // Agents differ only in their names, which decide no more than whose probe finds a cycle.
+  u64 hash(const State& s) {
+    u8 name[NOBODY + 1] = {0, 1, 2, 3, 4, 5, 6, 7};
+    u64 least = -1;
+    do {
+      State t{};
+      FOR(i, agents) {
+        const Agent& a = s.agent[i];
+        Agent& x = t.agent[name[i]];
+        x.size = a.size, x.running = a.running ? 1 + name[a.running - 1] : 0;
+        FOR(k, a.size) x.mailbox[k] = name[a.mailbox[k]];
+        FOR(k, agents) x.queue[name[k]] = a.queue[k];
+        FOR(k, MAX + 1) if (a.choice[k].count) x.choice[name[k]] = {name[a.choice[k].receiver], a.choice[k].count};
+        if (a.ring.caps) x.ring = {name[a.ring.from], name[a.ring.to], a.ring.caps};
+        if (a.news.caps) x.news = {name[a.news.from], name[a.news.to], 1};
+      }
+      least = std::min(least, fingerprint(t));
+    } while (std::next_permutation(name, name + agents));
+    return least;
+  }
+
+  u64 shape(const State& s) {
+    u64 sum = 0;
+    for (auto& a : s.agent) sum += mix(1 + held(a) + 32 * a.size + 512 * a.ring.caps + 16384 * blocked(a));
+    return sum;
+  }
+
+  int held(const Agent& a) { return std::accumulate(a.queue, a.queue + MAX, int(a.size)); }
+  int total(const State& s) { return std::accumulate(s.agent, s.agent + MAX, 0, [&](int n, auto& a) { return n + held(a); }); }
+  int caps(const Agent& a) { return std::max<int>(1, a.ring.caps); }
+  int cap(const Agent& a, int to) { return hardCap * (successorOnly && a.ring.to != to ? 1 : caps(a)); }
+  bool hasFrom(const Agent& a, int sender) { return std::count(a.mailbox, a.mailbox + a.size, sender); }
+  bool follows(const Agent& a, int sender) { return a.ring.caps && a.ring.from == sender; }
+  bool waitsFor(const Agent& a, int other) { return other < MAX && a.queue[other] >= softCap; }
+
+  bool fullFor(const Agent& a, int sender) {
+    if (follows(a, sender) && !sameMailbox) return a.size >= 2 * mailboxCap && (noFirstLetter || hasFrom(a, sender));
+    bool backlogged = *std::max_element(a.queue, a.queue + MAX) >= softCap;
+    return a.size >= mailboxCap || (2 * a.size >= mailboxCap && backlogged && !waitsFor(a, sender));
+  }
+
+  // Mail that was refused comes only when it is called for, and only a backlogged queue asks in its own name.
+  bool isCalled(const State& s, int from, int to) {
+    const Agent& a = s.agent[to];
+    int asker = waitsFor(s.agent[from], to) ? from : OUTSIDER;
+    bool needed = waitsFor(a, asker) || (follows(a, asker) && !callsWait);
+    return (4 * a.size < 3 * mailboxCap || needed) && !fullFor(a, asker);
+  }
+
+  void save(State& s, int from, int to) {
+    if (from != OUTSIDER) s.agent[from].queue[to]--;
+    s.agent[to].mailbox[s.agent[to].size++] = from;
+  }
+
+  bool takes(const Agent& a, int sender) { return !a.ring.caps || follows(a, sender) || waitsFor(a, sender); }
+
+  void feed(State& s) {
+    for (Agent& a : s.agent) FOR(k, a.size) if (!a.running && takes(a, a.mailbox[k])) a.running = 1 + a.mailbox[k];
+  }
+
+  bool blocked(const Agent& a) {
+    if (!a.running) return false;
+    Choice c = a.choice[a.running - 1];
+    return c.count && waitsFor(a, c.receiver) && a.queue[c.receiver] + c.count > cap(a, c.receiver);
+  }
+
+  void finish(Agent& a, Choice c) {
+    u8* taken = std::find(a.mailbox, a.mailbox + a.size, a.running - 1);
+    *std::copy(taken + 1, a.mailbox + a.size--, taken) = 0;
+    a.choice[a.running - 1] = {}, a.running = 0;
+    if (c.receiver != NOBODY) a.queue[c.receiver] += c.count;
+  }
+
+  // The depot cannot see which queue a handler waits for, so it suspects each that is backlogged.
+  bool awaits(const Agent& a, int to) { return blocked(a) && waitsFor(a, to); }
+
+  // Only the probe of a cycle's first agent goes all the way.
+  void probe(const State& s, std::vector<int> path, std::vector<std::vector<int>>& found) {
+    for (int to = path[0]; to < agents; to++) {
+      if (!awaits(s.agent[path.back()], to)) continue;
+      if (to == path[0]) found.push_back(path);
+      if (std::count(path.begin(), path.end(), to)) continue;
+      path.push_back(to), probe(s, path, found), path.pop_back();
+    }
+  }
+
+  std::vector<std::vector<int>> cycles(const State& s) {
+    std::vector<std::vector<int>> found;
+    FOR(i, noProbe ? 0 : agents) probe(s, {i}, found);
+    return found;
+  }
+
+  Ring placeIn(const std::vector<int>& cycle, int k) {
+    return {u8(cycle[(k + cycle.size() - 1) % cycle.size()]), u8(cycle[(k + 1) % cycle.size()]), 1};
+  }
+
+  // A new ring, or none, loads the agent again.
+  void setRing(Agent& a, Ring ring) {
+    if (memcmp(&a.ring, &ring, sizeof ring)) a.ring = ring, a.running = 0;
+  }
+
+  void relieve(Agent& a, Ring place) {
+    if (!awaits(a, place.to)) return;
+    int filled = *std::max_element(a.queue, a.queue + MAX) / hardCap;
+    place.caps = onlyDoubles || held(a) >= agentCap ? std::max(caps(a), 2) : 1 + std::max(caps(a), filled);
+    setRing(a, place);
+  }
+
+  template <class Emit> void next(const State& s, Emit send) {
+    State t;
+    auto emit = [&](const char* label, auto... values) { feed(t), send(t, label, values...); };
+    int spare = letters - total(s);
+    FOR(i, agents) {
+      const Agent& a = s.agent[i];
+      Agent& x = t.agent[i];
+      if (spare > 0 && !fullFor(a, OUTSIDER)) t = s, save(t, OUTSIDER, i), emit("agent %d gets an order", i);
+      FOR(to, agents) if (a.queue[to] && !fullFor(s.agent[to], i)) t = s, save(t, i, to), emit("agent %d's letter to %d is saved", i, to);
+      if (a.running && !a.choice[a.running - 1].count) {
+        t = s, finish(x, {NOBODY, 0}), emit("agent %d uses up a message", i);
+        FOR(to, agents) FOR(more, std::clamp(spare + 1, 1, answers)) {
+          if (to == i && !toItself) continue;
+          Choice c{u8(to), u8(1 + more)};
+          t = s, x.choice[a.running - 1] = c;
+          if (blocked(x)) emit("agent %d waits to send %d to %d", i, c.count, to);
+          else finish(x, c), emit("agent %d sends %d to %d", i, c.count, to);
+        }
+      } else if (a.running && !blocked(a)) {
+        t = s, finish(x, a.choice[a.running - 1]), emit("agent %d's handler goes on", i);
+      }
+      if (a.ring.caps) t = s, setRing(x, {}), emit("agent %d's ring ends", i);
+      if (a.news.caps) t = s, x.news = {}, relieve(x, a.news), emit("agent %d hears of its ring", i);
+    }
+    for (auto& cycle : cycles(s)) {
+      for (int told = 1; told < 1 << cycle.size(); told++) {
+        t = s;
+        FOR(k, cycle.size()) {
+          if (!(told >> k & 1)) continue;
+          if (late) t.agent[cycle[k]].news = placeIn(cycle, k);
+          else relieve(t.agent[cycle[k]], placeIn(cycle, k));
+        }
+        emit("agent %d's probe comes back through %d agents, and those of mask %d are told", cycle[0], int(cycle.size()), told);
+      }
+    }
+  }
+
+  bool quiet(const Agent& a) { return a.ring.caps && !waitsFor(a, a.ring.to) && !hasFrom(a, a.ring.from); }
+
+  // Whether some handler goes on, whichever probes come back. Waits end shortest first: a quiet ring, a probe, a lapse.
+  bool goesOn(State s, int waits) {
+    feed(s);
+    FOR(from, agents) FOR(to, agents) while (s.agent[from].queue[to] && isCalled(s, from, to)) save(s, from, to), feed(s);
+    for (Agent& a : s.agent) if (a.running && !blocked(a)) return true;
+    if (!total(s) || !waits) return !total(s);
+    for (Agent& a : s.agent) if (quiet(a)) return setRing(a, {}), goesOn(s, waits - 1);
+    auto found = cycles(s);
+    for (auto& cycle : found) {
+      State t = s;
+      FOR(k, cycle.size()) relieve(t.agent[cycle[k]], placeIn(cycle, k));
+      if (!goesOn(t, waits - 1)) return false;
+    }
+    if (found.empty() && !neverLapses) for (Agent& a : s.agent) setRing(a, {});
+    return !found.empty() || goesOn(s, waits - 1);
+  }
+
+  const char* check(const State& s) {
+    for (auto& a : s.agent) if (a.size > 2 * mailboxCap + agents - 1) return "over-cap";
+    return goesOn(s, 3 * agents + 3) ? nullptr : "stuck";
+  }
+};
+
 int main(int argc, char** argv) {
   readArguments(argc, argv);
+  if (option("mesh")) {
+    Mesh model;
+    int walks = option("walks"), seed = option("seed", 1);
+    require(args.empty(), "unknown argument");
+    return walks ? report(model, wander(model, walks, seed)) : explore(model);
+  }
   Credits model;
   return explore(model);
 }

@@ -7,7 +7,7 @@
 **Cause.** A [ring](ring-of-three-jams.md) gave a member room toward one successor only, so it blocked again as soon as a token went elsewhere. At half of the budget rings got no more room, although no mail multiplied.
 
 **Fix.** A member has the further room in each of its queues, also takes the mail of agents that its own mail waits for, and is sent that while memory is short. The limit at half of the budget
-holds only for a member whose turns in a ring have sent more than they consumed. `models/credits.cpp` still has the narrower rule: this one was not modelled.
+holds only for a member whose turns in a ring have sent more than they consumed. The rule was [modelled afterwards](../rings-model.md).
 
 **Test.** `RingsTest.aRingDrainsThoughSomeOfItsMailLeavesForAnotherFullQueue` covers the room. Only the script covers the rest: three meshes that were small enough for the simulator's tests finished without the fix too.
 

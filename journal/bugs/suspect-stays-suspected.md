@@ -6,7 +6,7 @@
 
 **Cause.** Each loss noted 256 entries again, though a suspect runs only the one that it has announced.
 
-**Fix.** A further loss adds none. The first 256 still cost a commit more each, which is a [known issue](../../docs/known-issues.md).
+**Fix.** A further loss adds none. The first 256 still cost a commit more each, which is [the price of blaming the right input](../whom-to-blame.md#a-suspects-backlog-is-slow).
 
 **Test.** `BlameTest.furtherLossesDoNotKeepAnAgentWithABacklogSuspectedForLonger`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only two agents' mail could be passed over, and 64 senders' in all. The next took the dispatcher off its host, with the results behind it. So did any agent's order whose job was smaller than the allowance.
 
-**Fix.** Any number of senders may be passed over. A small turn counts as part of a cascade only if it sends several messages. [That case stays open](../dispatchers-and-cascades.md).
+**Fix.** Any number of senders may be passed over. A small turn counts as part of a cascade only if it sends several messages. [A later fix](dispatcher-of-small-jobs-deadlocks.md) ends that wait too.
 
 **Test.** `WaitsEndTest.resultsPassTheOrdersOfManyAgents`, with 3 senders, with 100, and with jobs of 3,000 bytes.
 
