@@ -78,7 +78,17 @@ public final class HeldTurns {
 
         Hold grownBy(long more) {
             return new Hold(
-                    agent, attachment, growth + more, passedOn, forwards, addsLittle, receiver, cause, sender, awaitsQuota, bundle);
+                    agent,
+                    attachment,
+                    growth + more,
+                    passedOn,
+                    forwards,
+                    addsLittle,
+                    receiver,
+                    cause,
+                    sender,
+                    awaitsQuota,
+                    bundle);
         }
     }
 
@@ -146,7 +156,17 @@ public final class HeldTurns {
         // Mail that only changes its place takes no more memory in a neighbour's mailbox than it did here.
         Resident receiver = forwards || addsLittle ? null : fullNeighbour(actions);
         Hold hold = new Hold(
-                agent, turn.attachment(), growth, passedOn, forwards, addsLittle, receiver, cause, sender, awaitsQuota, bundle());
+                agent,
+                turn.attachment(),
+                growth,
+                passedOn,
+                forwards,
+                addsLittle,
+                receiver,
+                cause,
+                sender,
+                awaitsQuota,
+                bundle());
         if (!yields && ((receiver == null && fits(hold, 0)) || addLittle(hold) || lend(hold))) {
             if (turn.actions() > FEW_ACTIONS || outgrows(agent, growth + UNCOMMITTED_BYTES)) {
                 uncommittedGrowth += growth;
