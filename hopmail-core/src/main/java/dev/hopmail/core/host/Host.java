@@ -83,9 +83,10 @@ public final class Host implements Node {
         this.window = new TurnWindow(env, large::turnBytes);
         this.fleet = new FleetView(env, seeds);
         this.depotLinks = new DepotLinks(env, seeds, code, this::lost, this::codeReady);
-        this.workshop = new Workshop(env, depotLinks.clock(), name, code, connectors, fleet);
+        this.lodging = new Lodging(env, handlers, this::send, this::loaded, this::heapOfTurns);
+        TurnRoom room = new TurnRoom(env, handlers, lodging::usedBytes, this::finishedTurnBytes);
+        this.workshop = new Workshop(env, depotLinks.clock(), name, code, connectors, fleet, room);
         this.scheduler = new Scheduler(workshop, handlers, guests, new Front(), window, tuning);
-        this.lodging = new Lodging(env, handlers, this::send, this::loaded);
         this.mandates = new Mandates(env);
         this.performer = new Performer(workshop, endedBoots, mandates, this::send);
         this.description = new Description(env, fleet, this::inSession);
@@ -306,6 +307,14 @@ public final class Host implements Node {
         Invariant.check(guests.put(guest.attachment, guest) == null, "an attachment is loaded at most once");
         scheduler.wake(guest);
         deferred.forEach(this::obey);
+    }
+
+    private long heapOfTurns() {
+        return workshop.room().heapTaken();
+    }
+
+    private long finishedTurnBytes() {
+        return window.heavyBytes(uplink == null ? 0 : uplink.backlogBytes());
     }
 
     private void codeReady() {

@@ -11,14 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The lists of hosts that one turn has asked for. Each stays the same to the end of the turn. */
 final class HostQuestions {
-    /** Abandons a handler. An error, so that a handler's own {@code catch (Exception e)} lets it pass. */
-    private static final class Unanswered extends Error {
-        private static final long serialVersionUID = 1;
-
-        Unanswered() {
-            super("this turn will run again once its host has fetched a list of hosts", null, false, false);
-        }
-    }
+    private static final String AWAITED = "its host has fetched a list of hosts";
 
     private final FleetView fleet;
     private final Map<HostFilter, @Nullable List<String>> asked = new LinkedHashMap<>();
@@ -36,7 +29,7 @@ final class HostQuestions {
         List<String> hosts = asked.get(filter);
         if (hosts == null) {
             unanswered = true;
-            throw new Unanswered();
+            throw new Abandonment(AWAITED);
         }
         return hosts;
     }
@@ -44,7 +37,7 @@ final class HostQuestions {
     /** A handler that caught the error has gone on without its answer, and must not count either. */
     void checkAnswered() {
         if (unanswered) {
-            throw new Unanswered();
+            throw new Abandonment(AWAITED);
         }
     }
 

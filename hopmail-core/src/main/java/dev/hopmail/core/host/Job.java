@@ -41,6 +41,9 @@ final class Job implements Handlers.Task {
         /** The job is over, and its next step needs those lists. If not {@code intact}, that step spoiled the copy. */
         void awaitsHosts(Job job, Collection<HostFilter> filters, boolean intact);
 
+        /** The job is over, since its next turn had no room to grow to that size. {@code intact} is as above. */
+        void lacksRoom(Job job, long bytes, boolean intact);
+
         void failed(Job job, Input input, String error);
     }
 
@@ -51,6 +54,13 @@ final class Job implements Handlers.Task {
     final Map<String, DepotFrame.Backlog> backlogs;
     /** Its place among the {@link RunningJobs}. */
     int slot = RunningJobs.NONE;
+    /** How large its {@link TurnRoom} lets its turns be. Guarded by that while the job runs. */
+    long claim;
+    /** Whether it was given room before it started. */
+    boolean expected;
+
+    /** Whether its turns keep the means to be undone, even if no outbox could be full. */
+    final boolean undoable;
 
     private final Workshop workshop;
     private final Listener listener;
@@ -71,6 +81,7 @@ final class Job implements Handlers.Task {
         this.guest = guest;
         this.steps = steps;
         this.backlogs = guest.backlogs;
+        this.undoable = workshop.room().dearToReload(guest);
         this.workshop = workshop;
         this.listener = listener;
     }
@@ -140,7 +151,7 @@ final class Job implements Handlers.Task {
     @Override
     public void run() {
         Step step = steps.first();
-        LiveTurn turn = new LiveTurn(guest, step, workshop, Objects.requireNonNull(draft));
+        LiveTurn turn = new LiveTurn(this, step, workshop, Objects.requireNonNull(draft));
         try {
             turn.run(instance());
         } catch (Throwable thrown) {
@@ -150,7 +161,7 @@ final class Job implements Handlers.Task {
             workshop.code().leave();
         }
         unsent = turn;
-        weight += HostFrame.Turned.OVERHEAD + turn.actions.weight();
+        weight += HostFrame.Turned.OVERHEAD + Math.max(turn.actions.weight(), turn.roomBytes());
         steps.remove();
         Action.SetTimer timer = steps.isEmpty() ? null : steps.first().timer;
         if (timer != null && !timer.equals(guest.memory.timer(timer.name()))) {
@@ -160,11 +171,14 @@ final class Job implements Handlers.Task {
 
     private Runnable mishap(LiveTurn turn, Step step, Throwable thrown) {
         Collection<HostFilter> filters = turn.awaitedHosts();
-        if (!filters.isEmpty()) {
+        long refused = turn.refusedBytes();
+        if (!filters.isEmpty() || refused > 0) {
             boolean intact = turn.untouched() || turn.rollBack();
-            return () -> listener.awaitsHosts(this, filters, intact);
+            return refused > 0
+                    ? () -> listener.lacksRoom(this, refused, intact)
+                    : () -> listener.awaitsHosts(this, filters, intact);
         }
-        if (thrown instanceof OutboxFullException && turn.rollBack()) {
+        if (thrown instanceof OutboxFullException && turn.backlogged() && turn.rollBack()) {
             return () -> listener.finished(this, true);
         }
         // An exception's methods are the agent's code too, so they may throw or hang.
@@ -183,6 +197,7 @@ final class Job implements Handlers.Task {
         } else {
             mishap.run();
         }
+        workshop.room().release(this);
     }
 
     /** An idle agent's instance would keep a replaced bundle in memory. Its next turn makes a new one. */

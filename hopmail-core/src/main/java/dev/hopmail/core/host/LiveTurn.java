@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LiveTurn implements Turn {
 
+    private final Job job;
     private final Guest guest;
     private final Workshop workshop;
     private final Memory memory;
@@ -49,7 +50,7 @@ final class LiveTurn implements Turn {
     private final Step step;
     // Borrowed until the turn is sent.
     final Actions.Draft actions;
-    // Kept only while an outbox could turn out to be full, so that waiting for room needs no reload.
+    // Kept only while an outbox could turn out to be full, or for a large agent, so that waiting needs no reload.
     private final @Nullable Undo undo;
     private @Nullable Map<String, Integer> sent;
     private Entry.@Nullable Letter letter;
@@ -58,6 +59,8 @@ final class LiveTurn implements Turn {
     private boolean changed;
     private long number;
     private int bytes;
+    private long roomBytes;
+    private long refusedBytes;
     private int effects;
     private boolean sawHost;
     private boolean retire;
@@ -66,15 +69,16 @@ final class LiveTurn implements Turn {
     // buffer.
     private @Nullable Thread thread = Thread.currentThread();
 
-    LiveTurn(Guest guest, Step step, Workshop workshop, Actions.Draft actions) {
-        this.guest = guest;
+    LiveTurn(Job job, Step step, Workshop workshop, Actions.Draft actions) {
+        this.job = job;
+        this.guest = job.guest;
         this.step = step;
         this.actions = actions;
         this.workshop = workshop;
         this.memory = guest.memory;
         this.micros = workshop.clock().micros();
         this.backlogs = guest.backlogs;
-        this.undo = backlogs.isEmpty() ? null : new Undo(memory);
+        this.undo = backlogged() || job.undoable ? new Undo(memory) : null;
     }
 
     void run(Agent agent) {
@@ -93,13 +97,13 @@ final class LiveTurn implements Turn {
                 agent.onTimer(this, new Timer(timer.name(), instant(timer.dueMicros()), Copies.of(timer.payload())));
             } else {
                 agent.onArrival(this, Objects.requireNonNull(guest.arrival));
-                checkAnswered();
+                checkNotAbandoned();
                 guest.arrival = null;
             }
         } finally {
             thread = null;
         }
-        checkAnswered();
+        checkNotAbandoned();
         if (retire) {
             actions.add(new Action.Retire());
             guest.retiring = true;
@@ -130,12 +134,12 @@ final class LiveTurn implements Turn {
             case Entry.Returned notice -> agent.onUndeliverable(this, Copies.of(notice.undeliverable()));
             case Entry.ReadEnded notice -> {
                 agent.onReading(this, Copies.of(notice.reading()));
-                checkAnswered();
+                checkNotAbandoned();
                 guest.unfinishedEffects = Math.max(0, guest.unfinishedEffects - 1);
             }
             case Entry.EffectEnded notice -> {
                 agent.onOutcome(this, notice.outcome());
-                checkAnswered();
+                checkNotAbandoned();
                 if (notice.outcome().status() != Outcome.Status.UNKNOWN && guest.unfinishedEffects > 0) {
                     guest.unfinishedEffects--;
                 }
@@ -143,11 +147,29 @@ final class LiveTurn implements Turn {
         }
     }
 
-    /** Before the guest is changed, since a turn that goes without its hosts runs again. */
-    private void checkAnswered() {
+    /** Before the guest is changed, since a turn that goes without its hosts or its room runs again. */
+    private void checkNotAbandoned() {
+        if (refusedBytes > 0) {
+            throw new Abandonment("its host has room for it");
+        }
         if (questions != null) {
             questions.checkAnswered();
         }
+    }
+
+    /** The size that it has claimed room for, if any. */
+    long roomBytes() {
+        return roomBytes;
+    }
+
+    /** The size that it had no room for, or 0. */
+    long refusedBytes() {
+        return refusedBytes;
+    }
+
+    /** Whether an outbox could turn out to be full. */
+    boolean backlogged() {
+        return !backlogs.isEmpty();
     }
 
     /** The lists of hosts without which it was abandoned, if any. */
@@ -185,7 +207,19 @@ final class LiveTurn implements Turn {
         checkLive();
         long total = bytes + measure;
         TurnLimits.checkTotal(total);
+        if (total > roomBytes && Math.max(total, actions.weight() + measure) > TurnRoom.FREE_BYTES) {
+            claimRoom(Math.ceilDiv(total, TurnRoom.STEP_BYTES) * TurnRoom.STEP_BYTES);
+        }
         bytes = (int) total;
+    }
+
+    private void claimRoom(long wanted) {
+        if (refusedBytes == 0 && workshop.room().grow(job, wanted)) {
+            roomBytes = wanted;
+        } else {
+            refusedBytes = Math.max(refusedBytes, wanted);
+            checkNotAbandoned();
+        }
     }
 
     private void record(Action action) {
@@ -193,9 +227,9 @@ final class LiveTurn implements Turn {
         actions.add(action);
     }
 
-    private void changeValue(String key) {
+    private void changeValue(String key, int length) {
         if (undo != null) {
-            undo.beforeValue(key);
+            undo.beforeValue(key, length);
         }
         changed = true;
     }
@@ -252,7 +286,7 @@ final class LiveTurn implements Turn {
         TurnLimits.checkState(memory, Memory.size(name, encoded) - Memory.size(name, memory.value(name)));
         admit(TurnLimits.measureWrite(name, encoded));
         actions.put(name, encoded);
-        changeValue(name);
+        changeValue(name, encoded.length);
         memory.put(name, encoded, 0, encoded.length);
     }
 
@@ -261,7 +295,7 @@ final class LiveTurn implements Turn {
         if (memory.value(key.name()) != null) {
             Action removal = new Action.Remove(key.name());
             record(removal);
-            changeValue(key.name());
+            changeValue(key.name(), Undo.REMOVED);
             memory.apply(removal);
         }
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -38,26 +39,41 @@ final class Lodging {
     private final Handlers handlers;
     private final Consumer<HostFrame> depot;
     private final BiConsumer<Guest, List<DepotFrame>> onLoaded;
+    private final LongSupplier heapOfTurns;
     private final Long2ObjectHashMap<Incoming> incoming = new Long2ObjectHashMap<>();
-    private long usedBytes;
+    // Only the host's thread writes it.
+    private volatile long usedBytes;
 
     /** {@code onLoaded} gets each guest, with the frames that came for it while it was decoded. */
     Lodging(
             Executor hostThread,
             Handlers handlers,
             Consumer<HostFrame> depot,
-            BiConsumer<Guest, List<DepotFrame>> onLoaded) {
+            BiConsumer<Guest, List<DepotFrame>> onLoaded,
+ LongSupplier heapOfTurns) {
         this.hostThread = hostThread;
         this.handlers = handlers;
         this.depot = depot;
         this.onLoaded = onLoaded;
+        this.heapOfTurns = heapOfTurns;
+    }
+
+    /** From any thread. */
+    long usedBytes() {
+        return usedBytes;
+    }
+
+    private void use(long bytes) {
+        if (bytes != 0) {
+            usedBytes = usedBytes() + bytes;
+        }
     }
 
     void take(DepotFrame.Load load) {
         long attachment = load.attachment();
         Slice piece = load.piece();
         if (piece.length() == load.wholeBytes()) {
-            if (fits(peakBytes(piece))) {
+            if (mayLoad(peakBytes(piece))) {
                 lodge(decode(attachment, piece), List.of());
             } else {
                 depot.accept(new HostFrame.NoRoom(attachment));
@@ -93,7 +109,7 @@ final class Lodging {
         handlers.execute(() -> {
             Guest guest = decode(attachment, whole);
             hostThread.execute(() -> {
-                usedBytes -= reserved;
+                use(-reserved);
                 if (incoming.remove(attachment, copy)) {
                     lodge(guest, copy.deferred);
                 }
@@ -112,14 +128,19 @@ final class Lodging {
 
     /** Replaces what is reserved for that copy, or refuses the copy. */
     private boolean reserve(long attachment, Incoming copy, long bytes) {
-        usedBytes -= copy.reserved;
-        boolean fits = fits(bytes);
+        use(-copy.reserved);
+        boolean fits = mayLoad(bytes);
         copy.reserved = fits ? bytes : 0;
-        usedBytes += copy.reserved;
+        use(copy.reserved);
         if (!fits) {
             depot.accept(new HostFrame.NoRoom(attachment));
         }
         return fits;
+    }
+
+    /** Turns leave a sixteenth, so a small agent whose turn was abandoned can be loaded again at once. */
+    private boolean mayLoad(long bytes) {
+        return fits(bytes) && usedBytes + bytes + heapOfTurns.getAsLong() <= handlers.heapBytes() / 32 * 31;
     }
 
     /** An eighth is left for mail, handlers and the collector. */
@@ -141,12 +162,12 @@ final class Lodging {
 
     private void measure(Guest guest) {
         long bytes = GUEST_BYTES + guest.memory.bytes() + (long) ITEM_BYTES * guest.memory.items();
-        usedBytes += bytes - guest.heapBytes;
+        use(bytes - guest.heapBytes);
         guest.heapBytes = bytes;
     }
 
     void left(Guest guest) {
-        usedBytes -= guest.heapBytes;
+        use(-guest.heapBytes);
         guest.heapBytes = 0;
     }
 
@@ -158,12 +179,12 @@ final class Lodging {
 
     void evict(long attachment) {
         Incoming copy = incoming.remove(attachment);
-        usedBytes -= copy == null ? 0 : copy.reserved;
+        use(copy == null ? 0 : -copy.reserved);
     }
 
     /** A new session sends everything again. */
     void evictAll() {
-        incoming.values().forEach(copy -> usedBytes -= copy.reserved);
+        incoming.values().forEach(copy -> use(-copy.reserved));
         incoming.clear();
     }
 }

@@ -54,7 +54,8 @@ final class Scheduler implements Job.Listener {
     private final SequencedSet<Guest> awaitingRoom = new LinkedHashSet<>();
     private final ReadAhead readAhead = new ReadAhead();
     private final RunningJobs jobs = new RunningJobs();
-    private final Suspects suspects = new Suspects(this::announce);
+    private final TurnRoom turnRoom;
+    private final Suspects suspects;
     private final Reruns reruns;
     // What this burst has brought. Most of it runs at once, and never enters an inbox.
     private Steps mail = new Steps();
@@ -74,6 +75,8 @@ final class Scheduler implements Job.Listener {
         this.window = window;
         this.workshop = workshop;
         this.handlers = handlers;
+        this.turnRoom = workshop.room();
+        this.suspects = new Suspects(this::announce, turnRoom::release);
         this.guests = guests;
         this.host = host;
         this.handlerNanos = tuning.handlerMillis() * 1_000_000L;
@@ -115,6 +118,9 @@ final class Scheduler implements Job.Listener {
         micros = workshop.clock().micros();
         for (Guest guest = alarms.ring(micros); guest != null; guest = alarms.ring(micros)) {
             timerDue(guest);
+        }
+        while (window.open() && turnRoom.next() instanceof Job admitted) {
+            launch(admitted);
         }
         if (!due.isEmpty() && window.open()) {
             admitTimers();
@@ -269,7 +275,13 @@ final class Scheduler implements Job.Listener {
     private void start(Guest guest, Steps steps) {
         guest.busy = true;
         Job job = new Job(guest, steps, workshop, this);
-        if (guest.careful()) {
+        if (turnRoom.admit(job)) {
+            launch(job);
+        }
+    }
+
+    private void launch(Job job) {
+        if (job.guest.careful()) {
             suspects.add(job);
         } else {
             jobs.add(job);
@@ -299,9 +311,11 @@ final class Scheduler implements Job.Listener {
     void dropped(Guest guest) {
         awaitingCode.remove(guest);
         awaitingRoom.remove(guest);
+        turnRoom.dropped(guest);
         Job job = suspects.announced(guest.attachment);
         if (job != null && !jobs.contains(job)) {
             suspects.end(job);
+            turnRoom.release(job);
         }
     }
 
@@ -316,6 +330,7 @@ final class Scheduler implements Job.Listener {
             }
         }
         reruns.ended(guest, turn.input());
+        turnRoom.turned(guest, turn.input());
         if (!guest.dropped) {
             host.send(turn);
         }
@@ -355,15 +370,30 @@ final class Scheduler implements Job.Listener {
         }
         abandon(job.guest);
         end(job);
-        workshop.fleet().fetch(filters, () -> {
-            if (intact) {
-                finished(job, false);
-            } else if (!job.guest.dropped) {
-                // Keeping the means to undo every turn would cost those that never ask.
-                host.send(new HostFrame.Reload(job.guest.attachment));
-                host.drop(job.guest);
-            }
-        });
+        workshop.fleet().fetch(filters, () -> runAgain(job, intact));
+    }
+
+    @Override
+    public void lacksRoom(Job job, long bytes, boolean intact) {
+        Guest guest = job.guest;
+        abandon(guest);
+        end(job);
+        if (turnRoom.refused(guest, job.steps.first().input(), bytes)) {
+            runAgain(job, intact);
+        } else if (!guest.dropped) {
+            host.send(new HostFrame.NoRoom(guest.attachment));
+            host.drop(guest);
+        }
+    }
+
+    private void runAgain(Job job, boolean intact) {
+        if (intact) {
+            finished(job, false);
+        } else if (!job.guest.dropped) {
+            // Keeping the means to undo every turn would cost those that are never abandoned.
+            host.send(new HostFrame.Reload(job.guest.attachment));
+            host.drop(job.guest);
+        }
     }
 
     private void abandon(Guest guest) {
@@ -432,5 +462,6 @@ final class Scheduler implements Job.Listener {
             }
         }
         reruns.renew();
+        turnRoom.forgetOldRefusals();
     }
 }

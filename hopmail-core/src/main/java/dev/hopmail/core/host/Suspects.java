@@ -13,13 +13,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class Suspects {
     private final Consumer<Job> announce;
+    private final Consumer<Job> discard;
     private final ArrayDeque<Job> waiting = new ArrayDeque<>();
     // By attachment, until they end.
     private final Map<Long, Job> announced = new LinkedHashMap<>();
     // Whether what is announced is a job that runs alone.
     private boolean alone;
 
-    Suspects(Consumer<Job> announce) {
+    /** {@code discard} gets each job whose guest was dropped before it could be announced. */
+    Suspects(Consumer<Job> announce, Consumer<Job> discard) {
+        this.discard = discard;
         this.announce = announce;
     }
 
@@ -48,7 +51,9 @@ final class Suspects {
                 alone = job.guest.caution == Caution.ALONE;
                 announced.put(job.guest.attachment, job);
                 announce.accept(job);
-            }
+            } else {
+ discard.accept(job);
+}
             waiting.remove();
         }
     }

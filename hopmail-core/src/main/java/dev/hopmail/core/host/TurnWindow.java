@@ -142,6 +142,11 @@ final class TurnWindow {
         return heavy.weight;
     }
 
+    /** Of heavy turns that may still be on this host. One that is mostly keys weighs little, and shows only in the backlog. */
+    long heavyBytes(long backlogBytes) {
+        return unsent.getAsLong() + Math.max(heavy.weight, backlogBytes - Math.max(turnWindow, FIRST_WINDOW));
+    }
+
     // Light turns pass heavy ones on the link, so the depot's count may run ahead of their place in this one.
     private long lightWeight() {
         return Math.max(0, sent - applied - heavy.weight);

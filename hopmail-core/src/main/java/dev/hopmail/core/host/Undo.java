@@ -9,8 +9,10 @@ import java.util.Objects;
 
 /** What would put an agent's memory back as it was when a turn began. */
 final class Undo {
+    static final int REMOVED = -1;
+
     private final Memory memory;
-    private final List<Action> inverses = new ArrayList<>();
+    private final List<Runnable> inverses = new ArrayList<>();
 
     Undo(Memory memory) {
         this.memory = memory;
@@ -18,22 +20,28 @@ final class Undo {
 
     // Each is called just before the change.
 
-    void beforeValue(String key) {
+    void beforeValue(String key, int newLength) {
         byte[] old = memory.value(key);
-        inverses.add(old == null ? new Action.Remove(key) : new Action.Put(key, old.clone()));
+        // Only a value of the same length is written over. Copying others would let a small turn double a large state.
+        byte[] kept = old != null && old.length == newLength ? old.clone() : old;
+        inverses.add(() -> memory.put(key, kept));
     }
 
     void beforePatch(String key, int offset, int length) {
         byte[] old = Objects.requireNonNull(memory.value(key));
-        inverses.add(new Action.Patch(key, offset, Arrays.copyOfRange(old, offset, offset + length)));
+        add(new Action.Patch(key, offset, Arrays.copyOfRange(old, offset, offset + length)));
     }
 
     void beforeTimer(String name) {
         Action.SetTimer old = memory.timer(name);
-        inverses.add(old == null ? new Action.CancelTimer(name) : old);
+        add(old == null ? new Action.CancelTimer(name) : old);
     }
 
+    private void add(Action inverse) {
+ inverses.add(() -> memory.apply(inverse));
+}
+
     void rollBack() {
-        inverses.reversed().forEach(memory::apply);
+        inverses.reversed().forEach(Runnable::run);
     }
 }

@@ -16,9 +16,10 @@ record Workshop(
         Code code,
         Map<String, Connector> connectors,
         FleetView fleet,
+        TurnRoom room,
         ActionDrafts drafts,
         long salt) {
-    Workshop(Env env, DepotClock clock, String host, Code code, Map<String, Connector> connectors, FleetView fleet) {
+    Workshop(Env env, DepotClock clock, String host, Code code, Map<String, Connector> connectors, FleetView fleet, TurnRoom room) {
         this(
                 env,
                 clock,
@@ -26,6 +27,7 @@ record Workshop(
                 code,
                 connectors,
                 fleet,
+                room,
                 new ActionDrafts(),
                 env.random().nextLong());
     }

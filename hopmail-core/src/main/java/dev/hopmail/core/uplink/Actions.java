@@ -98,6 +98,8 @@ public abstract sealed class Actions {
      * no record, and have the layouts that {@link ActionReader} gives.
      */
     public static final class Draft extends Actions {
+        private static final int COUNT_BYTES = 10;
+
         private final Out bytes;
         // Of whole actions. A handler that carries on after a stack overflow must not send half of one.
         private int size;
@@ -189,7 +191,10 @@ public abstract sealed class Actions {
 
         @Override
         public Encoded encoded() {
-            return borrow(new In(encode()), new ActionReader());
+            // One copy, since it may be large.
+            Out copy = new Out(COUNT_BYTES + size);
+            write(copy);
+            return borrow(new In(copy.array(), 0, copy.size()), new ActionReader());
         }
 
         @Override

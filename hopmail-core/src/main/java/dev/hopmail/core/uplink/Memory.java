@@ -169,7 +169,8 @@ public final class Memory implements MemorySizes {
     }
 
     /** A null value removes the key. */
-    private void put(String key, byte @Nullable [] value) {
+    /** Sets a value to that very array, or removes it. */
+    public void put(String key, byte @Nullable [] value) {
         byte[] old = value(key);
         bytes += size(key, value) - size(key, old);
         // Agents of a type mostly use the same keys, and one shared copy of each stays in the processor's cache.

@@ -30,8 +30,9 @@ class LodgingTest {
             return 16 << 20;
         }
     };
+    private long heapOfTurns;
     private final Lodging lodging =
-            new Lodging(Runnable::run, handlers, sent::add, (guest, frames) -> loaded.put(guest.attachment, frames));
+            new Lodging(Runnable::run, handlers, sent::add, (guest, frames) -> loaded.put(guest.attachment, frames), () -> heapOfTurns);
 
     private void load(long attachment, int keys) {
         Map<String, Slice> values = new HashMap<>();
@@ -68,6 +69,15 @@ class LodgingTest {
         apart.removeFirst().run();
 
         assertThat(loaded).containsOnlyKeys(2L);
+    }
+
+    @Test
+    void aCopyDoesNotTakeTheRoomOfTurnsUnderWay() {
+        heapOfTurns = 6 << 20;
+
+        load(1, 20_000);
+
+        assertThat(sent).containsOnlyOnce(new HostFrame.NoRoom(1));
     }
 
     @Test
