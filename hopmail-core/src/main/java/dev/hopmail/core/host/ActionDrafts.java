@@ -18,7 +18,7 @@ final class ActionDrafts {
 
     /** On the host's thread. */
     Actions.Draft takeHere() {
-        if (ownLent || own.capacityBytes() > MOST_OWN_BYTES) {
+        if (ownLent) {
             own = new Actions.Draft(FIRST_BYTES);
         }
         ownLent = true;
@@ -29,6 +29,13 @@ final class ActionDrafts {
     void giveBackHere() {
         own.clear();
         ownLent = false;
+    }
+
+    /** On the host's thread, as a job ends. Nothing would count what a large turn had left here. */
+    void shed() {
+        if (own.capacityBytes() > MOST_OWN_BYTES) {
+            own = new Actions.Draft(FIRST_BYTES);
+        }
     }
 
     /** From any thread: the latest to be given back, which is the likeliest to be in the processor's cache. */

@@ -64,6 +64,9 @@ final class Guest {
     /** It has a job, or waits before repeating one. */
     boolean busy;
 
+    /** A thread has its job, even if that has been failed for hanging. */
+    boolean running;
+
     boolean queued;
     /** As {@link Lodging} last measured it. */
     long heapBytes;

@@ -326,7 +326,9 @@ public final class Host implements Node {
         guest.dropped = true;
         guest.inbox = null;
         guests.remove(guest.attachment);
-        lodging.left(guest);
+        if (!guest.running) {
+            lodging.left(guest);
+        }
         scheduler.dropped(guest);
     }
 
@@ -400,6 +402,11 @@ public final class Host implements Node {
         public void drop(Guest guest) {
             Host.this.drop(guest);
         }
+
+        @Override
+        public void free(Guest guest) {
+ lodging.left(guest);
+}
 
         @Override
         public void rested(Guest guest) {

@@ -45,6 +45,9 @@ final class Job implements Handlers.Task {
         void lacksRoom(Job job, long bytes, boolean intact);
 
         void failed(Job job, Input input, String error);
+
+        /** Follows the job's end, once no thread has the job any more. */
+        void left(Job job);
     }
 
     final Guest guest;
@@ -197,7 +200,10 @@ final class Job implements Handlers.Task {
         } else {
             mishap.run();
         }
-        workshop.room().release(this);
+        draft = null;
+        unsent = null;
+        workshop.drafts().shed();
+        listener.left(this);
     }
 
     /** An idle agent's instance would keep a replaced bundle in memory. Its next turn makes a new one. */

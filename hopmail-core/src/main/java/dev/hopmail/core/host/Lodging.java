@@ -166,7 +166,9 @@ final class Lodging {
         guest.heapBytes = bytes;
     }
 
+    /** Empties it, since queues may refer to it for a while yet. */
     void left(Guest guest) {
+        guest.memory.clear();
         use(-guest.heapBytes);
         guest.heapBytes = 0;
     }

@@ -34,6 +34,9 @@ final class Scheduler implements Job.Listener {
 
         void drop(Guest guest);
 
+        /** For one that was dropped while it ran, and whose memory has counted until now. */
+        void free(Guest guest);
+
         /** A job of that guest has ended, and may have changed its size. If it no longer fits, it is dropped. */
         void rested(Guest guest);
     }
@@ -284,7 +287,7 @@ final class Scheduler implements Job.Listener {
         if (job.guest.careful()) {
             suspects.add(job);
         } else {
-            jobs.add(job);
+            begin(job);
             job.start(handlers);
         }
     }
@@ -297,7 +300,7 @@ final class Scheduler implements Job.Listener {
         Job job = suspects.announced(go.attachment());
         if (job != null && !jobs.contains(job)) {
             job.guest.caution = go.caution();
-            jobs.add(job);
+            begin(job);
             job.startApart(handlers);
         }
     }
@@ -370,6 +373,9 @@ final class Scheduler implements Job.Listener {
         }
         abandon(job.guest);
         end(job);
+        if (!job.guest.dropped) {
+            host.rested(job.guest);
+        }
         workshop.fleet().fetch(filters, () -> runAgain(job, intact));
     }
 
@@ -421,6 +427,20 @@ final class Scheduler implements Job.Listener {
             host.drop(job.guest);
         }
         end(job);
+    }
+
+    private void begin(Job job) {
+        jobs.add(job);
+        job.guest.running = true;
+    }
+
+    @Override
+    public void left(Job job) {
+        job.guest.running = false;
+        if (job.guest.dropped) {
+            host.free(job.guest);
+        }
+        turnRoom.release(job);
     }
 
     private void end(Job job) {

@@ -105,6 +105,12 @@ public sealed interface HostFrame extends Frame {
             return OVERHEAD + actions.weight();
         }
 
+        /** A link would find that out by itself, at the price of another copy. */
+        @Override
+        public Priority priority() {
+            return isLarge() ? Priority.BULK : Priority.ORDINARY;
+        }
+
         /** The failure that stands in for it if it breaks a limit. */
         public Failed refused(IllegalArgumentException breach) {
             return new Failed(attachment, input, "its depot refused the turn: " + breach.getMessage(), false);

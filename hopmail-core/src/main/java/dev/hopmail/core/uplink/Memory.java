@@ -228,6 +228,16 @@ public final class Memory implements MemorySizes {
         }
     }
 
+    public void clear() {
+        cancelAll();
+        firstKey = null;
+        firstValue = null;
+        secondKey = null;
+        secondValue = null;
+        otherValues = Map.of();
+        bytes = 0;
+    }
+
     public void cancelAll() {
         List.copyOf(timers.keySet()).forEach(this::cancel);
     }

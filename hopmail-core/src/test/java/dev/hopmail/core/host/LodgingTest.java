@@ -73,7 +73,7 @@ class LodgingTest {
 
     @Test
     void aCopyDoesNotTakeTheRoomOfTurnsUnderWay() {
-        heapOfTurns = 6 << 20;
+        heapOfTurns = 12 << 20;
 
         load(1, 20_000);
 

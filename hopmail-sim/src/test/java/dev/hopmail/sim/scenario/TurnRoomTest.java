@@ -146,6 +146,26 @@ class TurnRoomTest {
     }
 
     @Test
+    void anAgentThatHasLeftCountsWhileItsHandlerStillRuns() {
+        rig.on("grow", (turn, _) -> turn.set(StateKey.bytes("page " + turn.get(Rig.COUNT, 0)), new byte[2 << 20]));
+        rig.on("sleep", (_, host) -> Fiber.sleep(host.machine().name().equals("host-1") ? 10 * World.SECOND : 1));
+        rig.on("arrival", (turn, _) -> turn.stay());
+        rig.on("write", (turn, _) -> write(turn, MOST_PAGES - 8));
+        create(2);
+        for (int i = 0; i < 4; i++) {
+            rig.await(rig.sender.ask("agent-0", "grow"));
+        }
+        rig.send("agent-0", "sleep");
+        rig.move("agent-0", "host-2");
+
+        rig.send("agent-1", "write");
+        rig.runSeconds(5);
+
+        assertThat(rig.diary("agent-1")).isEmpty();
+        assertThat(rig.awaitDiary("agent-1", 1)).containsExactly("write");
+    }
+
+    @Test
     void aTurnThatNeedsAllTheRoomGetsItAmongSteadyHeavyTurns() {
         rig.on("arrival", (turn, _) -> turn.stay());
         rig.on("begin", (turn, _) -> turn.setTimer("tick", turn.now(), ""));
