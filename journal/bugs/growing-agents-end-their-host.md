@@ -8,7 +8,7 @@
 
 **Fix.** A host drops an agent whose job has grown it past that room, and says `NoRoom` behind its turns, so they still commit. From there it is
 [an agent that was refused](crowded-host-takes-down-the-next.md). The one that crosses the line goes, which is most likely the one that grows fastest.
-[Many large turns at once](../large-turns-on-a-small-host.md) can still end a small host.
+[Many large turns at once](large-turns-end-small-host.md) came later.
 
 **Test.** `HostRoomTest.agentsThatOutgrowTheirHostMoveToOthers` and `anAgentThatStaysAndOutgrowsItsHostWaitsWithAnAlert`.
 

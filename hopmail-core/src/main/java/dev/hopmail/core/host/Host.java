@@ -405,8 +405,8 @@ public final class Host implements Node {
 
         @Override
         public void free(Guest guest) {
- lodging.left(guest);
-}
+            lodging.left(guest);
+        }
 
         @Override
         public void rested(Guest guest) {

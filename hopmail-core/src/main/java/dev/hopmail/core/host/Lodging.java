@@ -50,7 +50,7 @@ final class Lodging {
             Handlers handlers,
             Consumer<HostFrame> depot,
             BiConsumer<Guest, List<DepotFrame>> onLoaded,
- LongSupplier heapOfTurns) {
+            LongSupplier heapOfTurns) {
         this.hostThread = hostThread;
         this.handlers = handlers;
         this.depot = depot;

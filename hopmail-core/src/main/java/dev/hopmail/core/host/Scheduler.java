@@ -122,9 +122,7 @@ final class Scheduler implements Job.Listener {
         for (Guest guest = alarms.ring(micros); guest != null; guest = alarms.ring(micros)) {
             timerDue(guest);
         }
-        while (window.open() && turnRoom.next() instanceof Job admitted) {
-            launch(admitted);
-        }
+        serveLine();
         if (!due.isEmpty() && window.open()) {
             admitTimers();
         }
@@ -133,6 +131,16 @@ final class Scheduler implements Job.Listener {
         }
         serveQueues(codePending);
         alarms.scheduleWake(micros, !due.isEmpty());
+    }
+
+    private void serveLine() {
+        while (window.open()) {
+            Job job = turnRoom.next();
+            if (job == null) {
+                return;
+            }
+            launch(job);
+        }
     }
 
     private void admitTimers() {

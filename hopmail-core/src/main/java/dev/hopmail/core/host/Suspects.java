@@ -52,8 +52,8 @@ final class Suspects {
                 announced.put(job.guest.attachment, job);
                 announce.accept(job);
             } else {
- discard.accept(job);
-}
+                discard.accept(job);
+            }
             waiting.remove();
         }
     }

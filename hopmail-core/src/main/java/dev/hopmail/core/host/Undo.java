@@ -38,8 +38,8 @@ final class Undo {
     }
 
     private void add(Action inverse) {
- inverses.add(() -> memory.apply(inverse));
-}
+        inverses.add(() -> memory.apply(inverse));
+    }
 
     void rollBack() {
         inverses.reversed().forEach(Runnable::run);

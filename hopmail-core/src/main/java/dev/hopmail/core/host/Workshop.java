@@ -19,7 +19,14 @@ record Workshop(
         TurnRoom room,
         ActionDrafts drafts,
         long salt) {
-    Workshop(Env env, DepotClock clock, String host, Code code, Map<String, Connector> connectors, FleetView fleet, TurnRoom room) {
+    Workshop(
+            Env env,
+            DepotClock clock,
+            String host,
+            Code code,
+            Map<String, Connector> connectors,
+            FleetView fleet,
+            TurnRoom room) {
         this(
                 env,
                 clock,

@@ -168,7 +168,6 @@ public final class Memory implements MemorySizes {
         return key.equals(firstKey) ? firstValue : key.equals(secondKey) ? secondValue : otherValues.get(key);
     }
 
-    /** A null value removes the key. */
     /** Sets a value to that very array, or removes it. */
     public void put(String key, byte @Nullable [] value) {
         byte[] old = value(key);

@@ -31,8 +31,12 @@ class LodgingTest {
         }
     };
     private long heapOfTurns;
-    private final Lodging lodging =
-            new Lodging(Runnable::run, handlers, sent::add, (guest, frames) -> loaded.put(guest.attachment, frames), () -> heapOfTurns);
+    private final Lodging lodging = new Lodging(
+            Runnable::run,
+            handlers,
+            sent::add,
+            (guest, frames) -> loaded.put(guest.attachment, frames),
+            () -> heapOfTurns);
 
     private void load(long attachment, int keys) {
         Map<String, Slice> values = new HashMap<>();
