@@ -16,6 +16,7 @@ const CLUSTER_ALERTS = [
   "server-down",
   "overloaded",
   "mail-held",
+  "out-of-reach",
   "senders-held",
   "memory",
 ];

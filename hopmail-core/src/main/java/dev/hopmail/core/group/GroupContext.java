@@ -1,5 +1,7 @@
 package dev.hopmail.core.group;
 
+import java.util.List;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.flow.Grant;
@@ -71,6 +73,9 @@ public interface GroupContext<R> {
 
     /** As {@link #reachable}, but with no guessing. Whenever this becomes true, the service hears of a new leader. */
     boolean connected(int group);
+
+    /** The groups whose leaders and this one have not been hearing each other for some seconds. */
+    List<ClusterMap.Group> outOfReach();
 
     /** Whether little waits on the link to that group, be it reachable or not. */
     boolean hasRoom(int group);

@@ -20,6 +20,8 @@ final class Leaders {
     private static final long EARLY_NANOS = 600_000_000;
     private static final long STALE_NANOS = 2_500_000_000L;
     private static final long SEARCH_NANOS = 150_000_000;
+    // Longer than an election. It counts ticks, so that a pause of this process is not blamed on the others.
+    private static final int APART_TICKS = 400;
 
     private static final int FORWARDING_BACKLOG_BYTES = 4 << 20;
     static final int ALL = Integer.MAX_VALUE;
@@ -29,6 +31,8 @@ final class Leaders {
         Peers.Peer peer;
         long term;
         boolean confirmed;
+        boolean hearsUs;
+        long ticksApart;
         long heardAt;
         long announceAt;
         boolean linkLost;
@@ -79,6 +83,7 @@ final class Leaders {
         ledSince = context.env().nanos();
         for (Leader leader : leaders.values()) {
             leader.confirmed = false;
+            leader.ticksApart = 0;
             leader.linkLost = false;
             leader.searches = 0;
             leader.announceAt = ledSince;
@@ -101,7 +106,7 @@ final class Leaders {
                 leader.kept.keep(frame, context.env().nanos());
             }
             if (leader.confirmed && leader.announceAt - tickedAt < EARLY_NANOS && context.leading()) {
-                peers.send(leader.peer, announcement(), Frame.PATIENCE_NANOS);
+                peers.send(leader.peer, announcement(group), Frame.PATIENCE_NANOS);
                 leader.announceAt = tickedAt + ANNOUNCE_NANOS;
             }
         }
@@ -124,6 +129,15 @@ final class Leaders {
     boolean connected(int group) {
         Leader leader = leaders.get(group);
         return leader != null && leader.confirmed;
+    }
+
+    List<ClusterMap.Group> outOfReach() {
+        return context.topology().map().groups().stream()
+                .filter(group -> {
+                    Leader leader = leaders.get(group.id());
+                    return leader != null && leader.ticksApart > APART_TICKS;
+                })
+                .toList();
     }
 
     boolean hasRoom(int group) {
@@ -153,6 +167,7 @@ final class Leaders {
         leader.peer = from;
         leader.term = leading.term();
         leader.confirmed = true;
+        leader.hearsUs = leading.hearsYou();
         leader.linkLost = false;
         leader.searches = 0;
         leader.heardAt = context.env().nanos();
@@ -160,7 +175,7 @@ final class Leaders {
         leader.grant = leading.grant();
         leader.gatherNanos = leading.gatherNanos();
         if (news && context.leading()) {
-            peers.send(from, announcement());
+            peers.send(from, announcement(from.group));
         }
         return news;
     }
@@ -187,14 +202,16 @@ final class Leaders {
         ownHostsDown = hostsDown;
         for (Leader leader : leaders.values()) {
             leader.confirmed &= now - leader.heardAt < STALE_NANOS;
+            leader.ticksApart = leader.confirmed && leader.hearsUs ? 0 : leader.ticksApart + 1;
             leader.kept.expire(now);
             if (now - leader.announceAt < 0 && !(changed && leader.confirmed)) {
                 continue;
             }
+            GroupFrame.Leading announcement = announcement(leader.peer.group);
             if (leader.confirmed) {
-                peers.send(leader.peer, announcement());
+                peers.send(leader.peer, announcement);
             } else {
-                ask(leader.peer.group, leader.searches++ > 0 ? ALL : leader.linkLost ? 2 : 1, announcement());
+                ask(leader.peer.group, leader.searches++ > 0 ? ALL : leader.linkLost ? 2 : 1, announcement);
             }
             leader.announceAt = now
                     + (leader.confirmed ? ANNOUNCE_NANOS : Math.min(SEARCH_NANOS * leader.searches, ANNOUNCE_NANOS));
@@ -210,7 +227,7 @@ final class Leaders {
                 .forEach(server -> peers.send(peers.peer(server, group), frame));
     }
 
-    GroupFrame.Leading announcement() {
-        return new GroupFrame.Leading(context.term(), ownHostsDown, ownGrant, context.gatherNanos());
+    GroupFrame.Leading announcement(int to) {
+        return new GroupFrame.Leading(context.term(), ownHostsDown, ownGrant, context.gatherNanos(), connected(to));
     }
 }

@@ -234,7 +234,7 @@ public final class Member<R> implements Node, GroupContext<R> {
             case GroupFrame.MemoryUse use -> headroom.heard(peer.server, use);
             case GroupFrame.Scouting _ -> {
                 if (leading) {
-                    link.send(leaders.announcement());
+                    link.send(leaders.announcement(peer.group));
                 }
             }
             case GroupFrame.Leading announcement -> {
@@ -469,6 +469,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     @Override
     public boolean connected(int target) {
         return target == group || leaders.connected(target);
+    }
+
+    @Override
+    public List<ClusterMap.Group> outOfReach() {
+        return leaders.outOfReach();
     }
 
     @Override

@@ -288,6 +288,11 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
     }
 
     @Override
+    public List<ClusterMap.Group> outOfReach() {
+        return List.of();
+    }
+
+    @Override
     public boolean hasRoom(int target) {
         return true;
     }

@@ -40,6 +40,7 @@ import dev.hopmail.core.depot.leader.query.AgentScan;
 import dev.hopmail.core.depot.leader.query.AlertEvents;
 import dev.hopmail.core.depot.leader.query.Census;
 import dev.hopmail.core.depot.leader.query.Inquiries;
+import dev.hopmail.core.depot.leader.query.ReachAlerts;
 import dev.hopmail.core.depot.leader.query.RevokedLanes;
 import dev.hopmail.core.depot.leader.query.StateCopies;
 import dev.hopmail.core.depot.state.DepotEvents;
@@ -526,6 +527,7 @@ public final class DepotLeader implements DepotEvents {
         uplinks.addAlerts(heldBack);
         witnesses.addAlerts(heldBack);
         outboxes.addAlerts(heldBack);
+        ReachAlerts.add(context, heldBack);
         return Census.status(context, state, hosts, distributions, rescue.returnsDue(), ofAgents, heldBack);
     }
 
