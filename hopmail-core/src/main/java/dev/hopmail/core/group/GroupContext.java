@@ -1,8 +1,7 @@
 package dev.hopmail.core.group;
 
-import java.util.List;
-import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.log.Landmark;
@@ -10,6 +9,7 @@ import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
+import java.util.List;
 
 /** What a {@link Service} gets from the member that runs it. */
 public interface GroupContext<R> {

@@ -15,7 +15,8 @@ public sealed interface GroupFrame extends Frame {
      * @param hearsYou whether it has lately heard from the leader of the group that this goes to
      */
     @Tag(40)
-    record Leading(long term, List<String> hostsDown, Grant grant, long gatherNanos, boolean hearsYou) implements GroupFrame, Control {}
+    record Leading(long term, List<String> hostsDown, Grant grant, long gatherNanos, boolean hearsYou)
+            implements GroupFrame, Control {}
 
     /** From a follower to the other members. {@code well} is false while its lines make it unfit to lead, and {@code majorityNanos} is its round trip to a majority. */
     @Tag(41)

@@ -30,7 +30,7 @@ final class Ending {
     private final Mailer mailer;
     private final Devices devices;
     private final Set<String> created = ConcurrentHashMap.newKeySet();
-    private final Map<String, Long> turns = new ConcurrentHashMap<>();
+    private final Map<String, AgentInfo> lastSeen = new ConcurrentHashMap<>();
 
     Ending(Client client, Script script, Watcher watcher, Mailer mailer, Devices devices) {
         this.client = client;
@@ -71,8 +71,13 @@ final class Ending {
         }
     }
 
-    /** Returns what each agent still waits for. All are at rest once two rounds find the same turns, and no work. */
+    /** Returns what each agent still waited for after {@link #PATIENCE}. */
     Map<String, String> settle(BooleanSupplier sendersDone) {
+        return Rest.outlast(() -> awaitRest(sendersDone));
+    }
+
+    /** All are at rest once two rounds find the same turns, and no work. */
+    private Rest awaitRest(BooleanSupplier sendersDone) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         Map<String, String> endings = new ConcurrentHashMap<>();
         for (int quietRounds = 0; quietRounds < 2 && (endings.isEmpty() || System.nanoTime() - deadline < 0); ) {
@@ -83,13 +88,14 @@ final class Ending {
                         .forEach(agent -> crew.once(() -> endings.put(agent, waitsFor(agent))));
             }
             endings.put("the senders", done ? "" : "some sends have no receipt");
-            quietRounds = atRest(endings) ? quietRounds + 1 : 0;
+            quietRounds = Rest.reached(endings) ? quietRounds + 1 : 0;
         }
-        return new TreeMap<>(endings);
+        return new Rest(
+                endings, lastSeen.values().stream().mapToLong(Ending::backlog).sum());
     }
 
-    private static boolean atRest(Map<String, String> endings) {
-        return endings.values().stream().allMatch(String::isEmpty);
+    private static long backlog(AgentInfo info) {
+        return (long) info.mailbox() + info.outbox() + info.unfinishedEffects();
     }
 
     private String waitsFor(String agent) {
@@ -108,10 +114,11 @@ final class Ending {
         if (script.sinks.contains(agent) && info.phase() == AgentInfo.Phase.PAUSED) {
             JavaDoor.await(client.resume(agent));
         }
-        Long before = turns.put(agent, info.turns());
+        AgentInfo before = lastSeen.put(agent, info);
         boolean idle = info.phase() == AgentInfo.Phase.RUNNING
-                && info.mailbox() + info.outbox() + info.unfinishedEffects() == 0
-                && Long.valueOf(info.turns()).equals(before);
+                && backlog(info) == 0
+                && before != null
+                && before.turns() == info.turns();
         return idle && info.timers() == 0 ? "" : info.toString();
     }
 
