@@ -1,7 +1,7 @@
 package dev.hopmail.api;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -53,7 +53,6 @@ public interface Connector {
      * @param clock the time by which the deadline is judged, which is right even if this machine's clock is not
      * @param calledOff whether this host may have lost the agent, so that the attempt must not be sent either
      */
-    @JsonIgnoreProperties({"clock", "calledOff"})
     record Command(
             String id,
             String agent,
@@ -63,8 +62,8 @@ public interface Connector {
             String host,
             @Nullable Instant deadline,
             @Nullable String traceparent,
-            InstantSource clock,
-            BooleanSupplier calledOff) {
+            @JsonIgnore InstantSource clock,
+            @JsonIgnore BooleanSupplier calledOff) {
         private static final BooleanSupplier NEVER = Boolean.FALSE::booleanValue;
 
         /** With this machine's clock, for testing a connector or reading a command that was passed on. */

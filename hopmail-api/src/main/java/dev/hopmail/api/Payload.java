@@ -54,9 +54,12 @@ public record Payload(String kind, byte[] bytes) {
     /** As {@link #forOutside}, with no spacing, which a device's parser may not expect. */
     static Payload forDevice(Object value) {
         Payload payload = forOutside(value);
-        return value instanceof Payload || value instanceof byte[]
-                ? payload
-                : new Payload(payload.kind, GetterMarks.removed(payload.bytes));
+        if (value instanceof Payload || value instanceof byte[]) {
+            return payload.kind.isEmpty()
+                    ? payload
+                    : new Payload(payload.kind, GetterMarks.removedIfJson(payload.bytes));
+        }
+        return new Payload(payload.kind, GetterMarks.removed(payload.bytes));
     }
 
     /** Whether its kind is that class, or one that a sealed type permits. */

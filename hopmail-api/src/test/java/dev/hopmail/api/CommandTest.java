@@ -2,6 +2,7 @@ package dev.hopmail.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -16,5 +17,40 @@ class CommandTest {
         assertThat(json).doesNotContain("clock", "calledOff");
         assertThat(read).isEqualTo(command);
         assertThat(read.late()).isFalse();
+    }
+
+    @Test
+    void orAsAPayloadWithAHostsOwnClock() {
+        var command = new Connector.Command(
+                "crew#1",
+                "crew",
+                2,
+                "breaker",
+                Payload.of("open"),
+                "host-1",
+                null,
+                null,
+                () -> Instant.EPOCH,
+                () -> false);
+
+        assertThat(Payload.of(command).as(Connector.Command.class).id()).isEqualTo("crew#1");
+        assertThat(Payload.forOutside(command).toString()).doesNotContain("clock", "calledOff");
+    }
+
+    static final class Setpoint {
+        int kilowatts = 5;
+
+        public int getWatts() {
+            return kilowatts * 1_000;
+        }
+    }
+
+    @Test
+    void aPayloadReachesADeviceWithoutMarksUnlessItIsNotJson() {
+        Payload frame = new Payload("Frame", new byte[] {1, '"', '\t', ':'});
+
+        assertThat(Effect.of("rtu", "pump", Payload.of(new Setpoint())).command())
+                .isEqualTo(Effect.of("rtu", "pump", new Setpoint()).command());
+        assertThat(Effect.of("rtu", "pump", frame).command()).isEqualTo(frame);
     }
 }

@@ -2,6 +2,7 @@ package dev.hopmail.api.json;
 
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +43,13 @@ public final class GetterMarks {
             }
         }
         return plain.toByteArray();
+    }
+
+    /** The same for bytes that a user may have made, whose other tabs stay. */
+    public static byte[] removedIfJson(byte[] bytes) {
+        String text = new String(bytes, StandardCharsets.ISO_8859_1);
+        boolean json = (text.startsWith("{") && text.endsWith("}")) || (text.startsWith("[") && text.endsWith("]"));
+        return json ? text.replace("\"" + MARK + ":", "\":").getBytes(StandardCharsets.ISO_8859_1) : bytes;
     }
 
     /** JSON without an object has no names to vouch for, and stays as it is. */

@@ -13,15 +13,17 @@ final class AgentOrder {
     private final String agent;
     private final AgentRequest.Verb verb;
     private final String argument;
+    private final Caller caller;
     private final long token;
     private final long startedAt;
 
-    AgentOrder(Env env, Calls calls, String agent, AgentRequest.Verb verb, String argument) {
+    AgentOrder(Env env, Calls calls, String agent, AgentRequest.Verb verb, String argument, Caller caller) {
         this.env = env;
         this.calls = calls;
         this.agent = agent;
         this.verb = verb;
         this.argument = argument;
+        this.caller = caller;
         this.token = env.random().nextLong();
         this.startedAt = env.nanos();
     }
@@ -37,7 +39,11 @@ final class AgentOrder {
         call.spentNanos = env.nanos() - startedAt;
         var _ = calls.start(call).whenComplete((answer, thrown) -> {
             if (answer instanceof AgentAnswer.Count(long orders)) {
-                give(orders, result);
+                if (caller.stillWaits()) {
+                    give(orders, result);
+                } else {
+                    result.completeExceptionally(Caller.gone());
+                }
             } else if (thrown == null) {
                 result.complete(answer);
             } else {

@@ -154,7 +154,9 @@ public final class ClientNode implements Node, Client {
     }
 
     private CompletableFuture<Answer> order(String agent, AgentRequest.Verb verb, String argument) {
-        return submit(() -> new AgentOrder(env, calls, Limits.checkName("an agent's", agent), verb, argument).give());
+        Caller caller = Caller.current();
+        return submit(
+                () -> new AgentOrder(env, calls, Limits.checkName("an agent's", agent), verb, argument, caller).give());
     }
 
     private static CompletableFuture<Void> done(CompletableFuture<? extends Answer> answer) {
@@ -175,7 +177,8 @@ public final class ClientNode implements Node, Client {
     /** Calls a group's leader. */
     public CompletableFuture<Answer> call(int group, Request request) {
         if (request instanceof RosterRequest.Change change) {
-            return submit(() -> rosterOrders.give(change));
+            Caller caller = Caller.current();
+            return submit(() -> rosterOrders.give(change, caller));
         }
         return submit(() -> calls.start(calls.to(new Attempt.Leader(group), request)));
     }

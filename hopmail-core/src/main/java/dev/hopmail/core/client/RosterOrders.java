@@ -22,22 +22,26 @@ final class RosterOrders {
         this.calls = calls;
     }
 
-    CompletableFuture<Answer> give(RosterRequest.Change change) {
-        long token = env.random().nextLong();
-        long startedAt = env.nanos();
-        CompletableFuture<Answer> answer =
-                lastEnded.thenCompose(_ -> call(new RosterRequest.CountOrders(), change, token, startedAt));
+    private record Pending(RosterRequest.Change change, Caller caller, long token, long startedAt) {}
+
+    CompletableFuture<Answer> give(RosterRequest.Change change, Caller caller) {
+        Pending order = new Pending(change, caller, env.random().nextLong(), env.nanos());
+        CompletableFuture<Answer> answer = lastEnded.thenCompose(_ -> call(new RosterRequest.CountOrders(), order));
         lastEnded = answer.handle((_, _) -> null);
         return answer;
     }
 
     /** Each count has a call of its own, so a late answer cannot renew an order that was obeyed. */
-    private CompletableFuture<Answer> call(Request request, RosterRequest.Change change, long token, long startedAt) {
+    private CompletableFuture<Answer> call(Request request, Pending order) {
         Attempt call = calls.to(new Attempt.Leader(ClusterMap.ROSTER), request);
-        call.spentNanos = env.nanos() - startedAt;
-        return calls.start(call)
-                .thenCompose(answer -> answer instanceof RosterAnswer.Count(long count)
-                        ? call(new RosterRequest.Order(change, token, count), change, token, startedAt)
-                        : CompletableFuture.completedFuture(answer));
+        call.spentNanos = env.nanos() - order.startedAt;
+        return calls.start(call).thenCompose(answer -> {
+            if (!(answer instanceof RosterAnswer.Count(long count))) {
+                return CompletableFuture.completedFuture(answer);
+            }
+            return order.caller.stillWaits()
+                    ? call(new RosterRequest.Order(order.change, order.token, count), order)
+                    : CompletableFuture.failedFuture(Caller.gone());
+        });
     }
 }

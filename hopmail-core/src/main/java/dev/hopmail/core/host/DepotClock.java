@@ -18,6 +18,8 @@ final class DepotClock {
     private static final long RENEWAL_NANOS = 10_000_000_000L;
     // By then the two machines' clocks may have drifted apart.
     private static final long STALE_NANOS = 600_000_000_000L;
+    // A member that has missed two askings, which most others answered, may be off.
+    private static final long WITNESS_NANOS = 2 * RENEWAL_NANOS + 2_000_000_000;
     // A host that reaches only its leader must still work.
     private static final long PATIENCE_NANOS = 2_000_000_000;
     private static final long UNBOUNDED = Long.MAX_VALUE / 4;
@@ -126,8 +128,10 @@ final class DepotClock {
         long[] most =
                 leads.values().stream().mapToLong(Lead::mostMicros).sorted().toArray();
         agreed = new Lead(least[least.length - majority], most[majority - 1], 0);
+        long[] learnt = leads.values().stream().mapToLong(Lead::nanos).sorted().toArray();
+        long witnessSince = learnt[learnt.length - majority] - WITNESS_NANOS;
         furthestMicros = leads.entrySet().stream()
-                .filter(lead -> !onThisMachine.contains(lead.getKey()))
+                .filter(lead -> !onThisMachine.contains(lead.getKey()) && lead.getValue().nanos - witnessSince >= 0)
                 .mapToLong(lead -> lead.getValue().mostMicros)
                 .reduce(-UNBOUNDED, Math::max);
         settled = true;

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -225,9 +226,10 @@ final class Performer {
     }
 
     private Ending failure(Connector.Command command, Throwable thrown) {
-        Throwable cause = Objects.requireNonNullElse(thrown.getCause(), thrown);
+        Throwable cause =
+                thrown instanceof CompletionException ? Objects.requireNonNullElse(thrown.getCause(), thrown) : thrown;
         if (!(cause instanceof AttemptException failure)) {
-            return new Ending(Result.FAILED, cause.toString());
+            return new Ending(Result.FAILED, StackTraces.headline(cause));
         }
         String reason = String.valueOf(failure.getMessage());
         if (failure.reach() == Reach.NOT_SENT && pastDeadline(command)) {

@@ -1,5 +1,7 @@
 package dev.hopmail.core.host;
 
+import java.util.Objects;
+
 /** A failure's stack trace for operators, short enough to be logged with the agent. */
 final class StackTraces {
     private static final int CAUSES = 5;
@@ -7,6 +9,20 @@ final class StackTraces {
     private static final int LINE_CHARS = 300;
 
     private StackTraces() {}
+
+    /** Its class and message. Users' code may throw even here. */
+    static String headline(Throwable thrown) {
+        try {
+            return Objects.requireNonNull(thrown.toString());
+        } catch (Throwable second) {
+            return unprintable(thrown, second);
+        }
+    }
+
+    static String unprintable(Throwable thrown, Throwable second) {
+        return thrown.getClass().getName() + ", which threw "
+                + second.getClass().getName() + " when asked for its message";
+    }
 
     /** What follows the failure's own message. Each cause is cut by itself, since the last is often the telling one. */
     static String of(Throwable thrown) {

@@ -2,6 +2,7 @@ package dev.hopmail.core.mail;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.api.json.GetterMarks;
 import dev.hopmail.api.json.Kinds;
 import dev.hopmail.core.store.Footprint;
 import java.nio.ByteBuffer;
@@ -77,8 +78,7 @@ public final class OutsideLane {
         if (slot.digest() == digest(payload)) {
             return true;
         }
-        String json = new String(payload.bytes(), StandardCharsets.ISO_8859_1).replace("\"\t:", "\":");
-        Payload spelt = new Payload(Kinds.withoutArguments(payload.kind()), json.getBytes(StandardCharsets.ISO_8859_1));
+        Payload spelt = new Payload(Kinds.withoutArguments(payload.kind()), GetterMarks.removedIfJson(payload.bytes()));
         return !payload.kind().isEmpty() && slot.digest() == digest(spelt);
     }
 

@@ -18,9 +18,7 @@ final class FailureRoutes {
     static final List<Route> ALL = List.of(
             Route.get("/v1/agents/{agent}/diagnosis", FailureRoutes::diagnose),
             Route.get("/v1/agents/{agent}/failures/{id}", FailureRoutes::read),
-            Route.post(
-                    "/v1/agents/{agent}/retry",
-                    call -> call.finish(call.client().retry(call.agent()))),
+            Route.post("/v1/agents/{agent}/retry", FailureRoutes::retry),
             Route.post(
                     "/v1/agents/{agent}/skip", call -> call.finish(call.client().skip(call.agent(), id(call)))),
             Route.post(
@@ -89,6 +87,14 @@ final class FailureRoutes {
         call.answer(FailureView.of(call.await(
                 call.client().failure(call.agent(), call.context().pathParam("id")),
                 failure -> Payloads.bytes(failure.content()))));
+    }
+
+    private static void retry(Call call) {
+        if (call.client().retryTurn(call.agent()).join()) {
+            call.context().status(204);
+        } else {
+            call.answer(new Retries.Retried(call.agent(), Retries.Outcome.RESUMED, Retries.OVERTAKEN));
+        }
     }
 
     private static void retryMany(Call call) {

@@ -266,4 +266,20 @@ class CommandDoubtTest {
         assertThat(grid.statuses()).containsExactly(CONFIRMED);
         assertThat(alerts()).isEmpty();
     }
+
+    @Test
+    void aFailureThatCannotDescribeItselfEndsOnlyItsAttempt() {
+        grid.failure = new IllegalStateException() {
+            @Override
+            public String getMessage() {
+                throw new NullPointerException("a bug");
+            }
+        };
+        grid.run(turn -> turn.effect(Effect.of(UNIT, "breaker", "close")));
+        grid.runSeconds(2);
+
+        assertThat(grid.outcomes)
+                .singleElement()
+                .matches(outcome -> outcome.detail().contains("when asked for its message"));
+    }
 }

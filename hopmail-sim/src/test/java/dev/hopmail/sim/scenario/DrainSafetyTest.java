@@ -208,6 +208,23 @@ class DrainSafetyTest {
         assertThat(grid.statuses()).containsExactly(CONFIRMED);
     }
 
+    @Test
+    void retriesThatBecomeUrgentInTurnDoNotHoldAnAgent() {
+        grid.shared = true;
+        grid.nextAttempt = this::timeOut;
+        for (int i = 0; i < 100; i++) {
+            String device = "meter-" + i;
+            int seconds = 40 + 2 * i;
+            grid.run(turn -> turn.effect(
+                    Effect.of(GATEWAY, device, "reset").before(turn.now().plusSeconds(seconds))));
+            grid.runSeconds(0.25);
+        }
+        grid.run(turn -> turn.hop("host-5"));
+        grid.runSeconds(20);
+
+        assertThat(grid.host()).isEqualTo("host-5");
+    }
+
     private CompletableFuture<Connector.Result> timeOut(Connector.Command command) {
         grid.nextAttempt = this::timeOut;
         CompletableFuture<Connector.Result> answer = new CompletableFuture<>();

@@ -1,6 +1,7 @@
 package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Problem;
@@ -9,7 +10,10 @@ import dev.hopmail.core.call.AgentRequest.Verb;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.client.Caller;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.roster.RosterRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -127,5 +131,21 @@ class LateOrderTest {
         orders.forEach(rig::await);
 
         assertThat(audited()).filteredOn("pause"::equals).hasSize(100);
+    }
+
+    @Test
+    void anOrderWhoseCallerHasHungUpIsNotGiven() {
+        rig.await(rig.client.pause("a"));
+        rig.send("a", "later");
+        AtomicBoolean waits = new AtomicBoolean(true);
+
+        var orders = ScopedValue.where(Caller.CURRENT, () -> waits::get)
+                .call(() -> List.of(
+                        rig.client.purge("a"), rig.client.call(ClusterMap.ROSTER, new RosterRequest.Activate(0))));
+        waits.set(false);
+
+        orders.forEach(order -> assertThatThrownBy(() -> rig.await(order)).hasMessageContaining("hung up"));
+        rig.await(rig.client.resume("a"));
+        assertThat(rig.awaitDiary("a", 1)).containsExactly("later");
     }
 }

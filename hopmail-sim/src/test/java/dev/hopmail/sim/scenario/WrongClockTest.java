@@ -319,4 +319,23 @@ class WrongClockTest {
 
         assertThat(grid.statuses()).containsExactly(CONFIRMED);
     }
+
+    @Test
+    void aServerThatIsSwitchedOffNoLongerBacksAFastHost() {
+        SimMachine fast = grid.cluster.servers().stream()
+                .map(SimServer::machine)
+                .filter(machine -> !machine.equals(leader()))
+                .findFirst()
+                .orElseThrow();
+        fast.skewClock(HOUR_MICROS);
+        grid.runSeconds(15);
+        fast.kill();
+        grid.runSeconds(30);
+        grid.cluster.host("host-1").machine().skewClock(HOUR_MICROS);
+        grid.runSeconds(2);
+        close("host-1", 5);
+        grid.runSeconds(1);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
+    }
 }

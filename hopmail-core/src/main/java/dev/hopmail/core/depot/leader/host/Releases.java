@@ -140,7 +140,10 @@ public final class Releases {
             } else if (Binding.awaitsOtherHost(agent, effect)) {
                 away = true;
                 awaitHost(agent, progress, effect, obstacles);
-            } else if (lull && !effect.released() && retryHoldsDeparture(agent, effect) && !isUrgent(agent, effect)) {
+            } else if (lull
+                    && !effect.released()
+                    && retryHoldsDeparture(agent, effect)
+                    && !isUrgent(agent, progress, effect)) {
                 wakeIn(agent, progress, POLL_NANOS);
             } else if (inSession(agent) && !stay.leaving) {
                 advance(agent, progress, effect);
@@ -163,10 +166,13 @@ public final class Releases {
         return progress.lull != null && progress.lull.holds(underWay, now);
     }
 
-    /** A lull could outlast its deadline, which also bounds how long its own retries hold its agent. */
-    private boolean isUrgent(Resident agent, Effects.Pending effect) {
+    /** A lull could outlast its deadline. */
+    private boolean isUrgent(Resident agent, Progress progress, Effects.Pending effect) {
         long deadline = effect.act().deadlineMicros();
-        return deadline != 0 && deadline - micros(agent, effect) < LONGEST_WAIT_MICROS;
+        return deadline != 0
+                && deadline - micros(agent, effect) < LONGEST_WAIT_MICROS
+                && Objects.requireNonNull(progress.lull)
+                        .sparesUrgent(context.env().nanos());
     }
 
     /** Whether its agent is to leave, and waits for this failing effect only while an attempt is under way. */

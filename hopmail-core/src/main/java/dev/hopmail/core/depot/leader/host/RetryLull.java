@@ -7,7 +7,11 @@ package dev.hopmail.core.depot.leader.host;
 final class RetryLull {
     private static final long NANOS = 1_000_000_000;
 
+    // Commands can become urgent one after another, so their retries too must stop.
+    private static final long URGENT_NANOS = 10_000_000_000L;
+
     private boolean retrying;
+    private long startNanos;
     private long endNanos;
 
     RetryLull(long now) {
@@ -18,8 +22,15 @@ final class RetryLull {
     boolean holds(boolean underWay, long now) {
         if (retrying) {
             endNanos = now + NANOS;
+        } else if (endNanos - now <= 0) {
+            startNanos = now;
         }
         retrying = underWay;
         return underWay || endNanos - now > 0;
+    }
+
+    /** Whether a retry that is near its deadline may still pass. */
+    boolean sparesUrgent(long now) {
+        return now - startNanos < URGENT_NANOS;
     }
 }

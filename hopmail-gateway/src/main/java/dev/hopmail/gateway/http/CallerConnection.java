@@ -1,0 +1,48 @@
+package dev.hopmail.gateway.http;
+
+import dev.hopmail.core.client.Caller;
+import io.javalin.http.Context;
+import java.io.IOException;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.util.BufferUtil;
+
+/** Sees whether a request's caller has hung up. Jetty itself does not read a connection while its request is served. */
+public final class CallerConnection implements Caller, AutoCloseable {
+    private final Context context;
+    private final EndPoint endPoint;
+    private boolean gone;
+    private boolean tookFromNextRequest;
+
+    public CallerConnection(Context context) {
+        this.context = context;
+        this.endPoint = ServletContextRequest.getServletContextRequest(context.req())
+                .getConnectionMetaData()
+                .getConnection()
+                .getEndPoint();
+    }
+
+    /** The request's body must have been read. */
+    @Override
+    public synchronized boolean stillWaits() {
+        try {
+            int read;
+            while (!gone && (read = endPoint.fill(BufferUtil.allocate(4096))) != 0) {
+                gone = read < 0 || tookFromNextRequest;
+                tookFromNextRequest |= read > 0;
+            }
+        } catch (IOException _) {
+            gone = true;
+        }
+        return !gone;
+    }
+
+    /** Before the answer is sent. A caller repeats a pipelined request that a closed connection leaves unanswered. */
+    @Override
+    public synchronized void close() {
+        gone = true;
+        if (tookFromNextRequest) {
+            context.header("Connection", "close");
+        }
+    }
+}

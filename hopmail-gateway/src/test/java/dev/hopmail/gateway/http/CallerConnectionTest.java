@@ -1,0 +1,64 @@
+package dev.hopmail.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.javalin.Javalin;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class CallerConnectionTest {
+    private static final byte[] ORDER = "POST /order HTTP/1.1\r\nHost: x\r\nContent-Length: 0\r\n\r\n".getBytes(UTF_8);
+
+    private final CompletableFuture<Boolean> waitedAtFirst = new CompletableFuture<>();
+    private final CompletableFuture<Void> goOn = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> waitedAtLast = new CompletableFuture<>();
+    private final Javalin site = Site.start(
+            InetSocketAddress.createUnresolved("127.0.0.1", 0),
+            null,
+            config -> config.routes.post("/order", context -> {
+                try (CallerConnection connection = new CallerConnection(context)) {
+                    waitedAtFirst.complete(connection.stillWaits());
+                    goOn.join();
+                    waitedAtLast.complete(connection.stillWaits());
+                }
+            }));
+
+    @AfterEach
+    void stop() {
+        site.stop();
+    }
+
+    private Socket order() throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), site.port());
+        socket.getOutputStream().write(ORDER);
+        assertThat(waitedAtFirst.join()).isTrue();
+        return socket;
+    }
+
+    @Test
+    void aCallerThatClosesItsConnectionNoLongerWaits() throws IOException {
+        order().close();
+        goOn.complete(null);
+
+        assertThat(waitedAtLast.join()).isFalse();
+    }
+
+    @Test
+    void oneThatHasSentItsNextRequestStillDoesAndIsToldToSendThatAgain() throws IOException {
+        try (Socket socket = order()) {
+            socket.getOutputStream().write(ORDER);
+            goOn.complete(null);
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .contains("Connection: close")
+                    .containsOnlyOnce("HTTP/1.1");
+            assertThat(waitedAtLast.join()).isTrue();
+        }
+    }
+}
