@@ -37,3 +37,18 @@ loss: a group that waited for every host's word would stop whenever one is off. 
 only its depot's last 400 ms or only a home or the roster went back, or if it returns once a snapshot has covered its entry.
 A leader that is resumed with its memory keeps its term and its boot, so it also escapes if its log has grown as far again
 before the host is back. `WitnessTest` has the two cases without a witness, as expected failures.
+
+## Uneven copies by 0.3.0
+
+Agent A in one depot can write to B in another. Take two runs.
+
+1. A handles a message and sends a letter to C, in its own depot. All servers are stopped and copied.
+2. B's depot is copied. A handles the message and also sends a letter to B, which saves it. Then the other groups are copied.
+
+B's depot has the same state in both, since nothing reached it before its copy. A's outbox drops a letter once it is saved, and keeps only its last number, with no
+receiver. A snapshot then covers the entries that named B. So A's depot need not differ either. The first backup must be
+restored, and the second has lost a letter. Times do not help: in both, A's last entry is later than B's, by as much as you like.
+
+Only the release that makes the copies could have left proof, as this one [does](bugs/uneven-copies-lose-mail.md). Reading old lanes and entries would catch some
+recent letters, and promise nothing. Refusing every backup of 0.3.0 would teach operators `--accept-loss`, which drops checks that do work. So such copies
+have to be made as the manual says, with all servers stopped. `UnevenCopiesTest` has the expected failure. It drops the frames that 0.3.0 lacks, and does not run that release.

@@ -10,4 +10,4 @@
 
 **Test.** `EarlierReleasesBackupTest`.
 
-**Cost.** One file beside the data folder. Whoever goes back to 0.3.0 and later upgrades again is held, and needs `hopmail restored --exact`.
+**Cost.** One file beside the data folder. At first it also [held a second upgrade](second-upgrade-is-held.md).

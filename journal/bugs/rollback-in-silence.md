@@ -6,7 +6,7 @@
 
 **Cause.** No server can tell, and hosts were not asked.
 
-**Fix.** A host remembers a committed entry of its depot, with its leader's boot, and shows it at each welcome. A leader that lacks it, and that a quorum then confirms, raises `went-back`. The host keeps the verdict until it restarts or a restore is finished. The mail is still lost, and the group still serves: a host may be stolen, so its word stops nothing.
+**Fix.** A host remembers a committed entry of its depot, with its leader's boot, and shows it at each welcome. A leader that lacks it, and that a quorum then confirms, raises `went-back`. The host keeps the verdict until it restarts or a restore is finished. The mail is still lost, and the group still serves: a host may be stolen, so its word stops nothing. [The host itself may stand aside](went-back-depot-loses-its-hosts.md).
 
 **Test.** `WitnessTest`. `NoFalseAlarm` fails any seed in which a depot believes that it went back.
 

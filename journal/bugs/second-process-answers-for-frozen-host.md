@@ -19,9 +19,8 @@ Twins, from reading:
 - A second process cannot cause `REFUSED` or `EXPIRED`. Asked about an attempt that it never had, it says that it is lost, which is `UNKNOWN`.
 - A drain stops waiting for such a command, as it does when its host is declared down, and may call the host safe. The outcome is unknown by then, so switching off cuts nothing short. That was left, and the manual now says it.
 
-**What no software can prevent.** A block-for-block image that is taken while the process lives, and booted elsewhere, has the same bytes as the same
-disk after a power cut. A process cannot tell the two apart, and after a power cut it must vouch. A network file system that takes a lock from a
-silent machine likewise looks like the holder's death.
+**Left open at first.** A machine that is booted from an image of the disk looks like the same one after a power cut, and so does one that a network
+file system gives a silent machine's lock. That [was fixed later](booted-image-answers-for-frozen-host.md).
 
 **Test.** `CommandDoubtTest.aSecondProcessDoesNotAnswerForAFrozenHost` and the two after it, and `HostLockTest`.
 

@@ -113,7 +113,7 @@ public interface Client extends AutoCloseable {
      */
     CompletableFuture<Void> resolve(String agent, String effectId, boolean acted);
 
-    /** Says that it did not act, and that the machine of each host that may still send it is switched off. */
+    /** Says that it did not act, and that the machine of each host that may still send it is off or has been rebooted. */
     CompletableFuture<Void> resolveWithHostOff(String agent, String effectId);
 
     /**

@@ -140,7 +140,8 @@ public final class Orders {
 
         @Option(
                 names = "--host-is-off",
-                description = "With --not-acted: the machine of each host that may still send it is switched off.")
+                description =
+                        "With --not-acted: the machine of each host that may still send it is off or has been rebooted.")
         private boolean hostIsOff;
 
         @Override

@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param sent its parcels, by the depot that they were for
  * @param landed the parcels that it has taken, by the group that sent them
  * @param heard by group, the last entry on which its own log may rest
+ * @param retirements by home, an entry by which it had recorded all the retirements that this depot has forgotten
  * @param map the roster's, once it has one
  */
 public record Holdings(
         Map<Integer, Sent> sent,
         Map<Integer, Landed> landed,
         Map<Integer, LogPosition> heard,
+        Map<Integer, LogPosition> retirements,
         @Nullable ClusterMap map) {
     /** Numbers from 1 to {@code issued} have been used, and all but those {@code kept} are known to have landed. */
     public record Sent(long issued, List<Long> kept) {

@@ -103,7 +103,7 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public Holdings holdings() {
         DepotState state = machine.rules.state;
-        return new Holdings(state.outbound.sent(), state.inbound.taken(), state.heard, null);
+        return new Holdings(state.outbound.sent(), state.inbound.taken(), state.heard, state.retirements, null);
     }
 
     @Override

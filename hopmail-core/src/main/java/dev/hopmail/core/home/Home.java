@@ -141,7 +141,7 @@ public final class Home implements Service<HomeRecord> {
 
     @Override
     public Holdings holdings() {
-        return new Holdings(outbound.sent(), Map.of(), heard, null);
+        return new Holdings(outbound.sent(), Map.of(), heard, Map.of(), null);
     }
 
     @Override

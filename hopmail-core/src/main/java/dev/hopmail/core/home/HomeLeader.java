@@ -10,6 +10,7 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.node.Frame;
@@ -265,7 +266,8 @@ final class HomeLeader {
     private void acknowledge(int reporter, HomeItem.Name name) {
         long incarnation =
                 name.retired() ? RouteFrame.Recorded.RETIRED : name.location().incarnation();
-        context.send(reporter, new RouteFrame.Recorded(name.agent(), incarnation));
+        LogPosition retiredBy = name.retired() ? context.landmark().position() : null;
+        context.send(reporter, new RouteFrame.Recorded(name.agent(), incarnation, retiredBy));
     }
 
     void leaderChanged(int group) {

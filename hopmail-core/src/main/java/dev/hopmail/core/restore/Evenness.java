@@ -3,6 +3,7 @@ package dev.hopmail.core.restore;
 import dev.hopmail.core.call.Holdings;
 import dev.hopmail.core.call.ServerAnswer.Standing;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.LogPosition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /** Finds proof that groups' states are of different moments. Two groups that both serve are never compared. */
@@ -23,9 +25,9 @@ final class Evenness {
         this.standings = standings;
     }
 
-    /** What would lose or double agents, or delete a group's data. */
+    /** What would lose, double or revive agents, or delete a group's data. */
     List<String> conflicts() {
-        List<String> found = new ArrayList<>();
+        List<String> found = lacking(Holdings::retirements);
         boolean rosterHeld = of(ClusterMap.ROSTER).held();
         standings.forEach((group, standing) -> {
             Set<Integer> partners = new TreeSet<>(standing.holdings().sent().keySet());
@@ -59,13 +61,19 @@ final class Evenness {
 
     /** What could lose or repeat mail: logs that rest on entries which a held group's copy lacks. */
     List<String> gaps() {
+        return lacking(Holdings::heard);
+    }
+
+    private List<String> lacking(Function<Holdings, Map<Integer, LogPosition>> positions) {
         List<String> found = new ArrayList<>();
-        standings.forEach((group, standing) -> standing.holdings().heard().forEach((source, position) -> {
-            Standing other = standings.get(source);
-            if (other != null && other.held() && position.after(other.heldAfter())) {
-                found.add(later(group, source));
-            }
-        }));
+        standings.forEach((group, standing) -> positions
+                .apply(standing.holdings())
+                .forEach((source, position) -> {
+                    Standing other = standings.get(source);
+                    if (other != null && other.held() && position.after(other.heldAfter())) {
+                        found.add(later(group, source));
+                    }
+                }));
         return found;
     }
 

@@ -94,7 +94,7 @@ public final class Roster implements Service<RosterRecord> {
 
     @Override
     public Holdings holdings() {
-        return new Holdings(Map.of(), Map.of(), Map.of(), state.founded() ? state.map() : null);
+        return new Holdings(Map.of(), Map.of(), Map.of(), Map.of(), state.founded() ? state.map() : null);
     }
 
     @Override

@@ -9,6 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -98,24 +101,40 @@ final class DataFolder implements AutoCloseable {
         }
     }
 
-    void adopt() throws IOException {
-        if (Files.notExists(identityFile())) {
-            writeOwner(identityFile());
-        }
+    /** {@code terms} has each group's, unless its log is a copy and so may not be the latest. */
+    void adopt(Map<Integer, Long> terms) throws IOException {
+        boolean first = Files.notExists(identityFile());
+        // Before the identity, or a kill could leave the terms of an earlier upgrade.
         FileStorage.attempt("note beside the data folder that it is in use", () -> {
-            if (!adoptedHere()) {
-                writeOwner(adoptionFile());
+            if ((first && !terms.isEmpty()) || adoption().isEmpty()) {
+                List<String> lines = new ArrayList<>(List.of(owner));
+                terms.forEach((group, term) -> lines.add(group + " " + term));
+                write(adoptionFile(), String.join("\n", lines));
             }
         });
+        if (first) {
+            write(identityFile(), owner);
+        }
     }
 
-    /** Whether an earlier release's copy has taken the place of a folder that this release has run on. */
-    boolean predatesItsAdoption() throws IOException {
-        return Files.notExists(identityFile()) && adoptedHere();
+    /**
+     * Whether an earlier release's copy, whose groups have those terms, has taken the place of a folder that this release
+     * has run on. A term above the upgrade's shows that the earlier release has run on it since.
+     */
+    boolean predatesItsAdoption(Map<Integer, Long> terms) throws IOException {
+        List<String> adoption = Files.notExists(identityFile()) ? adoption() : List.of();
+        return !adoption.isEmpty()
+                && adoption.stream()
+                        .skip(1)
+                        .map(line -> line.split(" ", 2))
+                        .noneMatch(was -> terms.getOrDefault(Integer.valueOf(was[0]), 0L) > Long.parseLong(was[1]));
     }
 
-    private boolean adoptedHere() throws IOException {
-        return Files.isReadable(adoptionFile()) && read(adoptionFile()).equals(owner);
+    /** The lines of this server's note, or none. */
+    private List<String> adoption() throws IOException {
+        List<String> lines =
+                Files.isReadable(adoptionFile()) ? read(adoptionFile()).lines().toList() : List.of();
+        return lines.indexOf(owner) == 0 ? lines : List.of();
     }
 
     /** Beside the folder, so that a restore does not take it back. */
@@ -123,8 +142,8 @@ final class DataFolder implements AutoCloseable {
         return root.resolveSibling("." + root.getFileName() + ".adopted");
     }
 
-    private void writeOwner(Path file) throws IOException {
-        PrivateFiles.replace(file, (owner + "\n").getBytes(StandardCharsets.UTF_8));
+    private static void write(Path file, String text) throws IOException {
+        PrivateFiles.replace(file, (text + "\n").getBytes(StandardCharsets.UTF_8));
     }
 
     private static String read(Path file) throws IOException {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -43,6 +44,9 @@ public final class FileStorage implements Closeable {
 
     private final ExecutorService housekeeper = threads("wal-housekeeper", 1);
     private final Map<Integer, MemberStorage> members = new ConcurrentHashMap<>();
+    /** The term that each group had at this start, but for copies. */
+    private final Map<Integer, Long> ownTerms = new TreeMap<>();
+
     private final DataFolder folder;
     private final Segments segments;
     private final String damage;
@@ -65,7 +69,9 @@ public final class FileStorage implements Closeable {
             LOG.info("Read {} log files in {} ms", recovery.used().size(), millis);
         }
         damage = recovery.damage();
-        copyMarks = new CopyMarks(folder, recovery.holdings().keySet());
+        recovery.holdings().forEach((group, holding) -> ownTerms.put(group, holding.ballot.term()));
+        copyMarks = new CopyMarks(folder, ownTerms);
+        ownTerms.keySet().removeIf(copyMarks::has);
         segments = new Segments(folder.wal(), disk, tuning.segmentBytes(), recovery);
         reader = new WalReader(disk, segments);
         writer = new WalWriter(disk, segments, housekeeper, tuning.segmentBytes(), recovery);
@@ -94,7 +100,7 @@ public final class FileStorage implements Closeable {
 
     /** Notes its owner, if the folder names none yet, so that any other is refused. */
     public void adopt() throws IOException {
-        folder.adopt();
+        folder.adopt(ownTerms);
     }
 
     /** Work that is asked for after closing is dropped, as by a crash. */

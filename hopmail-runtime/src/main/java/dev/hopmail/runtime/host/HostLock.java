@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +30,13 @@ public final class HostLock implements AutoCloseable {
     private static final int TRIES = 30;
     private static final Duration PAUSE = Duration.ofMillis(100);
     private static final int BOOTS_KEPT = 1_000;
+    private static final Path KERNEL_BOOT = Path.of("/proc/sys/kernel/random/boot_id");
     private static final Logger LOG = LoggerFactory.getLogger(HostLock.class);
 
-    /** {@code identity} tells the locked file from a copy or a replacement, whose lock says nothing of this one's. */
+    /**
+     * {@code identity} tells the locked file from a copy or a replacement, whose lock says nothing of this one's. It
+     * includes the kernel's boot, since a reboot looks just like another machine that is booted from an image of the disk.
+     */
     private record Held(FileChannel file, String identity, Path boots) {}
 
     interface Locking {
@@ -48,16 +53,16 @@ public final class HostLock implements AutoCloseable {
 
     /** Throws if another process has it. A host needs no disk, so one that cannot write or lock there runs without. */
     public static HostLock take(Path folder) throws IOException, InterruptedException {
-        return take(folder, file -> file.tryLock() != null);
+        return take(folder, kernelBoot(), file -> file.tryLock() != null);
     }
 
-    static HostLock take(Path folder, Locking locking) throws IOException, InterruptedException {
+    static HostLock take(Path folder, String kernelBoot, Locking locking) throws IOException, InterruptedException {
         FileChannel file = null;
         HostLock lock = null;
         try {
             Path path = PrivateFiles.folder(folder).resolve("lock");
             file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-            String identity = identityOf(path);
+            String identity = kernelBoot + " " + identityOf(path);
             for (int i = 0; i < TRIES; i++) {
                 if (locking.tryLock(file)) {
                     Held held = new Held(file, identity, folder.resolve("boots"));
@@ -80,10 +85,19 @@ public final class HostLock implements AutoCloseable {
         throw new IOException("another process runs this host from " + folder + "; end that one first");
     }
 
-    /** Without the device's number, which may change at a reboot. */
+    /** Where the kernel does not say, every start counts as a reboot. */
+    private static String kernelBoot() {
+        try {
+            return Files.readString(KERNEL_BOOT).strip();
+        } catch (IOException e) {
+            LOG.warn("cannot read {}, so this process cannot vouch that an earlier one has ended", KERNEL_BOOT);
+            return UUID.randomUUID().toString();
+        }
+    }
+
     private static String identityOf(Path file) throws IOException {
-        Map<String, Object> attributes = Files.readAttributes(file, "unix:ino,creationTime");
-        return attributes.get("ino") + " " + attributes.get("creationTime");
+        Map<String, Object> attributes = Files.readAttributes(file, "unix:dev,ino,creationTime");
+        return attributes.get("dev") + " " + attributes.get("ino") + " " + attributes.get("creationTime");
     }
 
     private static List<Long> readBoots(Held held) {

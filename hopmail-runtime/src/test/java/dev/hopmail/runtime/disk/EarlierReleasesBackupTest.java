@@ -58,6 +58,34 @@ class EarlierReleasesBackupTest {
     }
 
     @Test
+    void norIsAnUpgradeAfterTheEarlierReleaseHasRunAgain() throws IOException {
+        startsAsACopy();
+        runTheEarlierReleaseAgain();
+        assertThat(startsAsACopy()).isFalse();
+
+        removeWhatThisReleaseAdds();
+        assertThat(startsAsACopy()).isTrue();
+
+        runTheEarlierReleaseAgain();
+        assertThat(startsAsACopy()).isFalse();
+    }
+
+    @Test
+    void aLaterBackupIsStillACopyAfterAnEarlierOneWasRestoredOnANewMachine() throws IOException {
+        Files.createFile(folder().resolve("copied"));
+        startsAsACopy();
+        runTheEarlierReleaseAgain();
+        assertThat(startsAsACopy()).isTrue();
+    }
+
+    private void runTheEarlierReleaseAgain() throws IOException {
+        try (FileStorage files = open()) {
+            new TestLog(files, 1).nextTerm().append(1).sync();
+        }
+        removeWhatThisReleaseAdds();
+    }
+
+    @Test
     void onANewMachineTheOperatorsMarkSaysSoOnce() throws IOException {
         Files.createFile(folder().resolve("copied"));
         assertThat(startsAsACopy()).isTrue();

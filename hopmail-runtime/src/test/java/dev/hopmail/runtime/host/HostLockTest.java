@@ -37,6 +37,17 @@ class HostLockTest {
         assertThat(run(copy, 3)).containsExactly(2L);
     }
 
+    /** An image has the same inodes and times of birth, and its lock is free, while the first machine may be frozen. */
+    @Test
+    void aMachineThatIsBootedFromAnImageOfTheDiskKnowsNone(@TempDir Path folder) throws Exception {
+        try (HostLock frozen = HostLock.take(folder, "first machine", _ -> true)) {
+            frozen.note(1);
+            try (HostLock image = HostLock.take(folder, "second machine", _ -> true)) {
+                assertThat(image.ended()).isEmpty();
+            }
+        }
+    }
+
     @Test
     void deletingTheLockOfALivingProcessDoesNotEndIt(@TempDir Path folder) throws Exception {
         try (HostLock frozen = HostLock.take(folder)) {
@@ -50,7 +61,7 @@ class HostLockTest {
     @Test
     void withoutLocksAHostRunsAndKnowsNone(@TempDir Path folder) throws Exception {
         run(folder, 1);
-        try (HostLock lock = HostLock.take(folder, _ -> {
+        try (HostLock lock = HostLock.take(folder, "any", _ -> {
             throw new IOException("No locks available");
         })) {
             lock.note(2);

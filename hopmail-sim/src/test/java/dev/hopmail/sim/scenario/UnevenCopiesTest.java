@@ -113,6 +113,17 @@ class UnevenCopiesTest {
         assertThatThrownBy(() -> Backup.step(rig.cluster, Claim.BACKUP)).hasMessageContaining("is later than home");
     }
 
+    /** Groups of 0.3.0 told each other no positions. */
+    @KnownIssue
+    void copiesByAnEarlierReleaseLoseNoMailBetweenDepots() {
+        rig.drop(frame -> frame instanceof GroupFrame.Reached);
+        if (restoreWithOneDepotBehind("host-3")) {
+            rig.runSeconds(60);
+            List<String> diary = rig.diary("reader");
+            ExpectedFailure.rightBehaviour(() -> assertThat(diary).containsExactly("letter"));
+        }
+    }
+
     @Test
     void whatADepotHasHeardIsInItsSnapshots() {
         rig.create("writer", "host-1");

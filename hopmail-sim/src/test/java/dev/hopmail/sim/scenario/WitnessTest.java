@@ -118,6 +118,20 @@ class WitnessTest {
         assertThat(rig.alerts()).contains("went-back host-1");
     }
 
+    @Test
+    void aHostThatHasSeenLaterTermsWaitsUntilItIsRestartedAndTheAlertSaysSo() {
+        putImagesBack(4);
+        rig.runSeconds(10);
+        rig.await(rig.newClient().sender("ops/new").send("a", "waits"));
+        rig.runSeconds(10);
+        assertThat(rig.diary("a")).containsExactly("copied");
+        assertThat(rig.depots().stream().flatMap(each -> each.alerts().stream()))
+                .anyMatch(alert -> alert.detail().contains("may run no agent until you act"));
+
+        restartHosts();
+        assertThat(rig.awaitDiary("a", 2)).containsExactly("copied", "waits");
+    }
+
     @KnownIssue
     void imagesOfEveryDiskAreNoticedWhenNoHostKeptRunning() {
         putImagesBack(0);

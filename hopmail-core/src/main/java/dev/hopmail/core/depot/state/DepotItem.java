@@ -68,6 +68,9 @@ public sealed interface DepotItem {
     @Tag(31)
     record Heard(Map<Integer, LogPosition> positions) implements DepotItem {}
 
+    @Tag(32)
+    record Retirements(Map<Integer, LogPosition> positions) implements DepotItem {}
+
     /** The depot's last restore. Work from before {@code stamp} may have been done already, in the future that was lost. */
     @Tag(10)
     record Restore(long stamp, long quietUntilMicros) implements DepotItem {}

@@ -77,6 +77,7 @@ public final class DepotMachine {
             case DepotRecord.Expire expire -> hops.expire(expire);
             case DepotRecord.Bury bury -> hops.bury(bury);
             case DepotRecord.Heard heard -> LogPosition.raise(rules.state.heard, heard.positions());
+            case DepotRecord.Retirements known -> LogPosition.raise(rules.state.retirements, known.positions());
             case DepotRecord.Restored restored -> rules.restores.restored(restored);
             case DepotRecord.Release release -> effects.release(release);
             case DepotRecord.EndEffect end -> effects.end(end);

@@ -147,6 +147,10 @@ public sealed interface DepotRecord {
     @Tag(31)
     record Heard(Map<Integer, LogPosition> positions) implements DepotRecord {}
 
+    /** Precedes a {@link Bury}. A copy of that home from before that entry has the agent as alive, and no depot could correct it. */
+    @Tag(32)
+    record Retirements(Map<Integer, LogPosition> positions) implements DepotRecord {}
+
     /** The operator's step after a restore. Its components are those of {@code ServerRequest.Resume}. */
     @Tag(30)
     record Restored(long stamp, long quietMicros) implements DepotRecord {}

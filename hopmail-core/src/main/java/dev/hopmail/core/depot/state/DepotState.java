@@ -37,6 +37,8 @@ public final class DepotState {
 
     /** As in {@code Holdings}. */
     public final Map<Integer, LogPosition> heard = new TreeMap<>();
+    /** Likewise. */
+    public final Map<Integer, LogPosition> retirements = new TreeMap<>();
 
     public final Totals totals = new Totals();
 
@@ -215,6 +217,7 @@ public final class DepotState {
                 new DepotItem.Header(attachments, outbound.issued(), inbound.landed(), List.of(), List.copyOf(audit)));
         inbound.partials().forEach(partial -> fixed.add(new DepotItem.Landing(partial)));
         fixed.add(new DepotItem.Heard(new TreeMap<>(heard)));
+        fixed.add(new DepotItem.Retirements(new TreeMap<>(retirements)));
         if (restore != null) {
             fixed.add(restore);
         }
@@ -280,6 +283,7 @@ public final class DepotState {
             }
             case DepotItem.Landing(Inbound.Partial partial) -> inbound.restore(partial);
             case DepotItem.Heard kept -> heard.putAll(kept.positions());
+            case DepotItem.Retirements kept -> retirements.putAll(kept.positions());
             case DepotItem.Restore last -> restore = last;
             case DepotItem.Pointer pointer -> pointers.put(pointer.agent(), pointer);
             case DepotItem.Shipping shipping -> outbound.restore(refrozen(shipping.parcel()));

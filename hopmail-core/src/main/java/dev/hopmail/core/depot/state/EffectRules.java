@@ -178,8 +178,8 @@ final class EffectRules {
         } else if (verb == AgentRequest.Verb.RESOLVE_NOT_ACTED
                 && !holders.open().isEmpty()) {
             return id + " may yet act, since " + holders.doubt() + ". Once the process that was given it has ended its"
-                    + " attempt, or been restarted on its own data folder, look at the device again. Or switch its"
-                    + " machine off, look, and add --host-is-off";
+                    + " attempt, or been restarted on its own data folder, look at the device again. Or make sure that"
+                    + " its machine is off or has been rebooted, look, and add --host-is-off";
         }
         finish(agent, effect, acted ? Status.CONFIRMED : Status.REFUSED, "resolved by " + operator);
         return null;

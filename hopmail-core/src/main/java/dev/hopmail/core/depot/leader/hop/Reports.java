@@ -128,7 +128,9 @@ public final class Reports {
             context.proposeLazily(new DepotRecord.Expire(name, pointer.next().incarnation()));
         }
         Resident agent = state.agent(name);
-        if (agent != null && recorded.incarnation() == RouteFrame.Recorded.RETIRED) {
+        if (agent != null && recorded.retiredBy() != null) {
+            context.proposeLazily(
+                    new DepotRecord.Retirements(Map.of(context.topology().homeOf(name), recorded.retiredBy())));
             context.proposeLazily(new DepotRecord.Bury(name));
         } else if (agent != null && recorded.incarnation() >= AgentSession.of(agent).firstIncarnation) {
             AgentSession.of(agent).homeKnows = true;

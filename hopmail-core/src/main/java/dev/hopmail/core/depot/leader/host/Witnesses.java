@@ -70,11 +70,12 @@ public final class Witnesses {
     public void addAlerts(List<DepotStatus.Alert> alerts) {
         accounts.forEach((host, account) -> {
             if (account.verdict == Verdict.LOST && context.topology().host(host) != null) {
-                alerts.add(new DepotStatus.Alert(
-                        "went-back",
-                        host,
-                        "its depot has lost commits that this host saw, so mail may be lost and commands repeated;"
-                                + " see \"Going back unawares\" in docs/operations.md"));
+                alerts.add(
+                        new DepotStatus.Alert(
+                                "went-back",
+                                host,
+                                "its depot has lost commits that this host saw, so mail may be lost and commands repeated."
+                                        + " The host may run no agent until you act: see \"Going back unawares\" in docs/operations.md"));
             }
         });
     }

@@ -1,0 +1,31 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.Turn;
+import dev.hopmail.core.restore.Restoration.Claim;
+import dev.hopmail.sim.cluster.Folder;
+import dev.hopmail.sim.cluster.SimServer;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Only the homes' own servers go back to a copy, while the depots' leaders keep running. */
+class RestoredHomeTest {
+    private final Substations grid = new Substations(1, 2, Map.of("host-6", "server-6"));
+    private final int home = grid.cluster.founding().homes().getFirst();
+    private final List<SimServer> servers = grid.cluster.servers().stream()
+            .filter(server -> server.members().containsKey(home))
+            .toList();
+    private final Backup backup = new Backup(grid.cluster, servers, Folder::copyFiles);
+
+    /** No depot remembers it, so its mail would neither land nor come back. */
+    @Test
+    void aCopyFromBeforeABurialIsRefused() {
+        grid.run(Turn::retire);
+        grid.runSeconds(60);
+
+        backup.putBack();
+        assertThatThrownBy(() -> Backup.step(grid.cluster, Claim.PARTIAL)).hasMessageContaining("is later than home");
+    }
+}
