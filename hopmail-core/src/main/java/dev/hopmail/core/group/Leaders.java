@@ -2,6 +2,7 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.flow.Grant;
+import dev.hopmail.core.log.Terms;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import java.util.List;
@@ -31,6 +32,7 @@ final class Leaders {
         Peers.Peer peer;
         long term;
         boolean confirmed;
+        boolean justRestored;
         boolean hearsUs;
         long ticksApart;
         long heardAt;
@@ -145,6 +147,11 @@ final class Leaders {
         return leader != null && peers.backlogBytes(leader.peer) < FORWARDING_BACKLOG_BYTES;
     }
 
+    boolean justRestored(int group) {
+        Leader leader = leaders.get(group);
+        return leader != null && leader.justRestored;
+    }
+
     Grant grantFrom(int group) {
         Leader leader = leaders.get(group);
         return leader == null ? ownGrant : leader.grant;
@@ -165,6 +172,7 @@ final class Leaders {
         // Even a right guess may have been an early one.
         leader.kept.passOn(frame -> transmit(from, frame, 0));
         leader.peer = from;
+        leader.justRestored = leader.term > 0 && Terms.restoredBetween(leader.term, leading.term());
         leader.term = leading.term();
         leader.confirmed = true;
         leader.hearsUs = leading.hearsYou();

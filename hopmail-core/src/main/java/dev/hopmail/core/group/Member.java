@@ -482,6 +482,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     @Override
+    public boolean justRestored(int target) {
+        return leaders.justRestored(target);
+    }
+
+    @Override
     public Grant grantFrom(int target) {
         return leaders.grantFrom(target);
     }

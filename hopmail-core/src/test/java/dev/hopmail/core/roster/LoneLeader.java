@@ -298,6 +298,11 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
     }
 
     @Override
+    public boolean justRestored(int target) {
+        return false;
+    }
+
+    @Override
     public Grant grantFrom(int target) {
         return Grant.among(1);
     }

@@ -1,11 +1,14 @@
 package dev.hopmail.sim.scenario;
 
+import static dev.hopmail.sim.scenario.Substations.CREW;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Turn;
 import dev.hopmail.core.restore.Restoration.Claim;
 import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimServer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -18,6 +21,18 @@ class RestoredHomeTest {
             .filter(server -> server.members().containsKey(home))
             .toList();
     private final Backup backup = new Backup(grid.cluster, servers, Folder::copyFiles);
+
+    @Test
+    void theyHearAgainWhereAnAgentHasMoved() {
+        grid.await(grid.client.move(CREW, "host-3"));
+        grid.runSeconds(150);
+
+        backup.putBack();
+        Backup.step(grid.cluster, Claim.PARTIAL);
+
+        var client = grid.cluster.connect(grid.cluster.addClientMachine(), Duration.ofSeconds(30));
+        assertThat(grid.await(client.inspect(CREW)).location().host()).isEqualTo("host-3");
+    }
 
     /** No depot remembers it, so its mail would neither land nor come back. */
     @Test

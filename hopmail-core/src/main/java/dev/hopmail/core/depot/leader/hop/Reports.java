@@ -145,6 +145,14 @@ public final class Reports {
     }
 
     public void leaderChanged(int home) {
+        if (context.justRestored(home)) {
+            // It may have lost reports that it had acknowledged.
+            for (Resident agent : state.agents()) {
+                if (context.topology().homeOf(agent.name) == home) {
+                    inherit(agent);
+                }
+            }
+        }
         sent.forEach((agent, report) -> {
             if (context.topology().homeOf(agent) == home) {
                 context.send(home, new RouteFrame.Report(agent, report.location()));
