@@ -249,8 +249,7 @@ final class Job implements Handlers.Task {
             LOG.warn("Agent {} failed on {}", guest.name, step.input().describe(), thrown);
             return message.substring(0, Math.min(message.length(), ERROR_CHARS)) + StackTraces.of(thrown);
         } catch (Throwable second) {
-            String error = thrown.getClass().getName() + ", which threw "
-                    + second.getClass().getName() + " when asked for its message";
+            String error = StackTraces.unprintable(thrown, second);
             LOG.warn("Agent {} failed on {}: {}", guest.name, step.input().describe(), error);
             return error;
         }
