@@ -6,7 +6,7 @@ With one of three members down, a reboot of a second's machine stops the group u
 
 ## The two runs
 
-Take members A, B and C.
+Take members A, B and C. A's disk stays intact, though B and C cannot know whether it will ever come back.
 
 1. C is cut off. A and B commit an entry, and it is acknowledged. A dies. B boots from a disk that has gone back to before
    that entry, and C can reach it again.
