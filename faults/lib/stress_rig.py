@@ -37,7 +37,7 @@ def each(action, items, threads=8):
 
 
 class Rig:
-    def __init__(self, trial, hosts=2, district_size=250, server_heap="512m", host_heap=None, host_flags=()):
+    def __init__(self, trial, hosts=2, district_size=250, server_heap="512m", host_heap=None, host_flags=(), servers=3):
         """With district_size=250 all hosts share one depot."""
         self.trial = trial
         self.flags = {"server": [], "host": list(host_flags)}
@@ -48,7 +48,7 @@ class Rig:
         self.net = f"127.83.{os.getpid() % 250}."
         with socket.create_server((self.net + "1", 0)) as probe:
             self.port = probe.getsockname()[1]
-        cores = [f'[[machine]]\nname = "server-{i}"\naddress = "{self.net}{i + 1}"\nregion = "north"\n' for i in range(3)]
+        cores = [f'[[machine]]\nname = "server-{i}"\naddress = "{self.net}{i + 1}"\nregion = "north"\n' for i in range(servers)]
         subs = [f'[[machine]]\nname = "{host}"\nregion = "north"\nhosts = 1\n' for host in self.hosts]
         (trial.folder / "machines.toml").write_text(
             f"port = {self.port}\ndistrict_size = {district_size}\n" + "".join(cores + subs))
@@ -67,7 +67,7 @@ class Rig:
 
         trial.close = close
         (trial.folder / "logs").mkdir()
-        self.start(*SERVERS, *self.hosts)
+        self.start(*(f"server-{i}" for i in range(servers)), *self.hosts)
         threading.Thread(target=self.watch, daemon=True).start()
         self.door(0)
         if not until(self.healthy, 120, 0.5):

@@ -7,6 +7,7 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Turn;
 import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.sim.cluster.SimServer;
 import java.nio.charset.StandardCharsets;
@@ -404,6 +405,55 @@ class WaitsEndTest {
         rig.runSeconds(60);
 
         assertThat(rig.awaitDiary("tally", 240)).hasSize(240);
+    }
+
+    @Test
+    void aMeshThatFillsMemoryFinishesThoughEachTurnNotesOverA64thOfItsMessage() {
+        limitMemory(16 << 20);
+        List<String> mesh = Rig.numbered("node-", 4);
+        List<String> stages = List.of("order", "first", "second", "last");
+        for (int stage = 1; stage < stages.size(); stage++) {
+            Payload token = padded(stages.get(stage), 20_000);
+            rig.on(stages.get(stage - 1), (turn, _) -> {
+                int count = turn.get(Rig.COUNT, 0);
+                turn.set(StateKey.bytes("note " + count), new byte[300]);
+                turn.send(mesh.get((mesh.indexOf(turn.self()) + 1 + count % 3) % 4), token);
+            });
+        }
+        rig.on("last", (turn, _) -> turn.send("tally", "done"));
+        rig.create("tally", "host-6");
+        for (String node : mesh) {
+            rig.create(node, "host-" + (1 + mesh.indexOf(node) % 2));
+            rig.await(rig.sender.ask(node, "hello"));
+            rig.await(rig.client.pause(node));
+            Rig.numbered("", 250).forEach(_ -> rig.send(node, "order"));
+        }
+        mesh.stream().map(rig.client::resume).toList().forEach(rig::await);
+
+        assertThat(rig.awaitDiary("tally", 1_000)).hasSize(1_000);
+    }
+
+    @Test
+    void largeMailThatIsHeldInItsTurnIsNotDrawnIntoTheLastOfTheBudget() {
+        rig.create("archive", "host-1");
+        rig.await(rig.sender.ask("archive", "hello"));
+        rig.await(rig.client.pause("archive"));
+        rig.on("report", (turn, _) -> turn.set(StateKey.bytes("copies"), new byte[4_000_000]));
+        rig.on("read", (turn, _) -> turn.send("archive", padded("report", 400_000)));
+        rig.create("hoarder", "host-5");
+        rig.on("grow", (turn, _) -> turn.set(StateKey.bytes("ballast"), new byte[9_000_000]));
+        List<String> meters = Rig.numbered("meter-", 15);
+        meters.forEach(meter -> rig.create(meter, "host-3"));
+        Runnable deliver = rig.drop(frame -> Rig.carries(frame, Body.Mail.class));
+        rig.await(rig.sender.ask("hoarder", "grow"));
+        meters.forEach(meter -> rig.await(rig.sender.ask(meter, "read")));
+        limitMemory(16 << 20);
+        deliver.run();
+        rig.await(rig.client.resume("archive"));
+        rig.runSeconds(30);
+
+        assertThat(rig.alerts()).contains("memory-held archive");
+        assertThat(rig.inspect("archive").mailbox()).isBetween(1, 3);
     }
 
     @Test

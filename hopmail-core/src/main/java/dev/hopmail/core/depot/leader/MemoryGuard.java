@@ -16,6 +16,8 @@ public final class MemoryGuard {
     private static final long LEAST_ALLOWANCE = 4 << 10;
 
     private final Headroom headroom;
+    /** The footprint of the messages whose turns wait. */
+    private long heldMail;
 
     MemoryGuard(GroupContext<?> context) {
 
@@ -53,6 +55,11 @@ public final class MemoryGuard {
         return footprint <= headroom.budget() / 128 && mailMayMove();
     }
 
+    /** Whether a turn may add that much while it hands a message on. Half of the reserve stays for the allowances. */
+    public boolean lendsToRelay(long footprint) {
+        return headroom.left() - footprint >= headroom.budget() / 8;
+    }
+
     /** A burst in several depots at once can pass the budget, and only moving its mail on can end that. */
     private boolean mailMayMove() {
         return headroom.left() > -headroom.budget() / 8;
@@ -70,7 +77,20 @@ public final class MemoryGuard {
 
     /** The same for one sender's message, which may pass mail that waits for memory. */
     public boolean wouldConsume(Resident agent, String sender) {
-        return wouldConsume(agent) || (mailMayMove() && Deliveries.idleFor(agent, sender));
+        return wouldConsume(agent) || (mailMayPass(agent) && Deliveries.idleFor(agent, sender));
+    }
+
+    /** What passes held mail may be held in its turn. So the more of that there is, the less of the last eighth it may take. */
+    private boolean mailMayPass(Resident agent) {
+        long eighth = headroom.budget() / 8;
+        return AgentSession.of(agent).passedOver.isEmpty()
+                ? mailMayMove()
+                : headroom.left() > Math.min(eighth, 4 * heldMail - eighth);
+    }
+
+    /** Negative once those turns no longer wait. */
+    public void countHeldMail(long footprint) {
+        heldMail += footprint;
     }
 
     /** A reading that memory has no room for counts as a failed attempt. */

@@ -52,9 +52,11 @@ public final class HeldTurns {
      * What a turn that waits would need.
      *
      * @param growth of the whole depot
+     * @param consumed the footprint of the message that it ran on
      * @param passedOn the part of that which is mail, and so leaves again, if the turn empties the mailbox too
      * @param forwards whether it makes no more mail than it consumes, so that only its state grows
      * @param addsLittle whether the growth is slight beside the message that it consumes
+     * @param relays whether it hands that message on to another agent, and adds at most an eighth of it
      * @param receiver a neighbour whose mailbox has no room for it
      * @param sender whose mail alone waits, while the agent handles the rest; or null
      * @param awaitsQuota whether only its {@link PassQuota} keeps the agent from handling the rest
@@ -63,9 +65,11 @@ public final class HeldTurns {
             Resident agent,
             long attachment,
             long growth,
+            long consumed,
             long passedOn,
             boolean forwards,
             boolean addsLittle,
+            boolean relays,
             @Nullable Resident receiver,
             Cause cause,
             @Nullable String sender,
@@ -81,9 +85,11 @@ public final class HeldTurns {
                     agent,
                     attachment,
                     growth + more,
+consumed,
                     passedOn,
                     forwards,
                     addsLittle,
+relays,
                     receiver,
                     cause,
                     sender,
@@ -153,21 +159,24 @@ public final class HeldTurns {
         String sender = passesOver ? input.key() : null;
         boolean forwards = mailGrowth <= 0;
         boolean addsLittle = growth <= consumed / LITTLE;
+        boolean relays = growth <= consumed / 8 && sent > consumed / 2 && writesToAnother(agent, actions);
         // Mail that only changes its place takes no more memory in a neighbour's mailbox than it did here.
         Resident receiver = forwards || addsLittle ? null : fullNeighbour(actions);
         Hold hold = new Hold(
                 agent,
                 turn.attachment(),
-                growth,
-                passedOn,
+growth,
+consumed,
+passedOn,
                 forwards,
                 addsLittle,
+relays,
                 receiver,
                 cause,
                 sender,
                 awaitsQuota,
                 bundle());
-        if (!yields && ((receiver == null && fits(hold, 0)) || addLittle(hold) || lend(hold))) {
+        if (!yields && ((receiver == null && fits(hold, 0)) || mayRelay(hold, 0) || addLittle(hold) || lend(hold))) {
             if (turn.actions() > FEW_ACTIONS || outgrows(agent, growth + UNCOMMITTED_BYTES)) {
                 uncommittedGrowth += growth;
                 context.afterCommit(() -> uncommittedGrowth -= growth);
@@ -187,6 +196,10 @@ public final class HeldTurns {
             }
         });
         return false;
+    }
+
+    private static boolean writesToAnother(Resident agent, List<Action> actions) {
+        return actions.stream().anyMatch(action -> action instanceof Action.Send send && !send.receiver().equals(agent.name));
     }
 
     private boolean mayBeCascade(String sender, List<Action> actions, long growth) {
@@ -209,6 +222,7 @@ public final class HeldTurns {
             stay.passedOver.put(hold.sender(), hold);
         }
         holds.add(hold);
+        memory.countHeldMail(hold.consumed());
     }
 
     private static Cause causeOf(Input input) {
@@ -311,6 +325,11 @@ public final class HeldTurns {
         return outgrows(hold.agent(), hold.growth() + Math.min(uncommittedGrowth, UNCOMMITTED_BYTES));
     }
 
+    /** The mail on its way may be what fills memory, and frees far more at its end than its turns note on the way. */
+    private boolean mayRelay(Hold hold, long margin) {
+        return hold.relays() && !outgrows(hold) && memory.lendsToRelay(hold.growth() + uncommittedGrowth + margin / 2);
+    }
+
     /** Large mail must get to where it is used up, though each turn on its way notes something. All share one small pool. */
     private boolean mayAddLittle(Hold hold) {
         return hold.addsLittle() && !outgrows(hold) && memory.lendsToMoveMail(littleGrowth + hold.growth());
@@ -358,10 +377,13 @@ public final class HeldTurns {
         }
         for (int left = Math.min(holds.size(), REVIEWS_PER_TICK); left > 0; left--) {
             Hold hold = holds.remove();
-            if (current(hold) && mayRun(hold)) {
-                release(hold);
-            } else if (current(hold)) {
+            if (current(hold) && !mayRun(hold)) {
                 holds.add(hold);
+                continue;
+            }
+            memory.countHeldMail(-hold.consumed());
+            if (current(hold)) {
+                release(hold);
             }
         }
     }
@@ -389,6 +411,7 @@ public final class HeldTurns {
                 || (hold.awaitsQuota() && hasQuota(hold.agent()))
                 || (hold.sender() != null && !hold.agent().mailbox().hasAnyFrom(Name.of(hold.sender())))
                 || (receiverHasRoom && fits(hold, margin))
+                || mayRelay(hold, margin)
                 || mayAddLittle(hold)
                 || mayBorrow(hold, margin);
     }
