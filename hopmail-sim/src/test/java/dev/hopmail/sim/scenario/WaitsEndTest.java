@@ -416,7 +416,7 @@ class WaitsEndTest {
             Payload token = padded(stages.get(stage), 20_000);
             rig.on(stages.get(stage - 1), (turn, _) -> {
                 int count = turn.get(Rig.COUNT, 0);
-                turn.set(StateKey.bytes("note " + count), new byte[300]);
+                turn.set(StateKey.bytes("note " + count), new byte[1_000]);
                 turn.send(mesh.get((mesh.indexOf(turn.self()) + 1 + count % 3) % 4), token);
             });
         }
