@@ -85,11 +85,11 @@ public final class HeldTurns {
                     agent,
                     attachment,
                     growth + more,
-consumed,
+                    consumed,
                     passedOn,
                     forwards,
                     addsLittle,
-relays,
+                    relays,
                     receiver,
                     cause,
                     sender,
@@ -165,12 +165,12 @@ relays,
         Hold hold = new Hold(
                 agent,
                 turn.attachment(),
-growth,
-consumed,
-passedOn,
+                growth,
+                consumed,
+                passedOn,
                 forwards,
                 addsLittle,
-relays,
+                relays,
                 receiver,
                 cause,
                 sender,
@@ -199,7 +199,9 @@ relays,
     }
 
     private static boolean writesToAnother(Resident agent, List<Action> actions) {
-        return actions.stream().anyMatch(action -> action instanceof Action.Send send && !send.receiver().equals(agent.name));
+        return actions.stream()
+                .anyMatch(action ->
+                        action instanceof Action.Send send && !send.receiver().equals(agent.name));
     }
 
     private boolean mayBeCascade(String sender, List<Action> actions, long growth) {
