@@ -29,6 +29,12 @@ its load, and with the first window it took 23.6 s there.
 
 `storm.toml` has not run with the window. A quicker drain presses harder on lookups, so its bound on them may suffer.
 
+## How near the test is to its limit
+
+`EvacuationTest.aRescueSpreadsThemEvenlyAndStillCarriesMail` allows others' mail a p99 of 200 ms. With the host killed at eight different moments, 0.3.0 gave 133 to 184 ms, and `ecbe2cbf` gave 163 to 199.6.
+Their means were 163 and 170. That hides no stall. In both, the slowest message of each 100 ms climbs from about 70 ms to about 220 as the window opens, and is back at 12 once the rescue ends, after 0.7 s.
+That is the queue which a rescue is [allowed](takeover.md#a-rescues-window): twice the delay at its start, and 100 ms. The p99 is only the 30th slowest of 3,000 messages, so any change in the order of events can move it by 40 ms.
+
 ## What failed
 
 - With no bound from the parcels' credit, the window outgrew what other depots granted, and the neighbour got 21,747.
