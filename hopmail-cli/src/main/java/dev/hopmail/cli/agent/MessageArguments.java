@@ -30,12 +30,16 @@ final class MessageArguments {
     }
 
     Payload payload(String kind, @Nullable String fields) throws IOException {
-        if (!kind.matches("\\p{javaJavaIdentifierStart}\\p{javaJavaIdentifierPart}*")) {
+        if (!kind.matches("\\p{javaJavaIdentifierStart}[\\p{javaJavaIdentifierPart}<>,?\\[\\]]*")) {
             throw new IllegalArgumentException("a message starts with the simple name of its class, as in: Alarm "
                     + "'{\"host\":\"host-2\"}'; not with " + Words.shortened(kind, 40));
         }
         if (file != null && fields != null) {
             throw new IllegalArgumentException("give the message's JSON or --file, not both");
+        }
+        if (fields != null && fields.contains("\uFFFD")) {
+            throw new IllegalArgumentException("the message has bytes that are not text in this locale's encoding; "
+                    + "give it in a UTF-8 --file, or write \\uFFFD if that character is meant");
         }
         byte[] json = file == null
                 ? PayloadJson.compact(

@@ -25,4 +25,10 @@ public record LogStatus(
         long appendedBytes,
         String waitingFor,
         String knownLoss,
-        List<String> unheard) {}
+        List<String> unheard) {
+    static final String DISK_FAILS = " has stopped until its disk works again: ";
+
+    public boolean diskFails() {
+        return waitingFor.contains(DISK_FAILS);
+    }
+}

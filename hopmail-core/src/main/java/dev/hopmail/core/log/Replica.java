@@ -278,7 +278,7 @@ final class Replica {
                 log.lastIndex(),
                 applier.applied(),
                 log.appendedBytes(),
-                fault.isEmpty() ? role.waitingFor() : self + " has stopped until its disk works again: " + fault,
+                fault.isEmpty() ? role.waitingFor() : self + LogStatus.DISK_FAILS + fault,
                 knownLoss(),
                 role.unheard());
     }

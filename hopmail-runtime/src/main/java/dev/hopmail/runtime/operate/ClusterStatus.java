@@ -225,8 +225,13 @@ public record ClusterStatus(
                     leader.agents(),
                     leader.log().waitingFor());
         }
-        String why = accounts.stream()
+        String disks = accounts.stream()
+                .filter(account -> account.log().diskFails())
                 .map(account -> account.log().waitingFor())
+                .collect(Collectors.joining("; "));
+        String why = Stream.concat(
+                        Stream.of(disks),
+                        accounts.stream().map(account -> account.log().waitingFor()))
                 .filter(text -> !text.isEmpty())
                 .findFirst()
                 .orElse(accounts.isEmpty() ? "no member answers" : "electing a leader");

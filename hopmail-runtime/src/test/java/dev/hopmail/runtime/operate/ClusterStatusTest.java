@@ -70,6 +70,18 @@ class ClusterStatusTest {
     }
 
     @Test
+    void aGroupWithoutALeaderNamesEachFailedDiskFirst() {
+        ClusterStatus status = status(
+                follower("a", 1, "", "no answer from b, c"),
+                follower("b", 1, "", "b has stopped until its disk works again: it is full"),
+                follower("c", 1, "", "c has stopped until its disk works again: it is full"));
+
+        assertThat(status.unwell().getFirst().waitingFor())
+                .startsWith("b has stopped")
+                .contains("c has stopped");
+    }
+
+    @Test
     void aMemberThatHearsNoLeaderIsOut() {
         assertOut(status(leader(true), follower("b"), follower("c", 1, "", "")), "does not follow a");
     }
