@@ -64,18 +64,49 @@ public final class Headroom {
 
     private void consider(String member, GroupFrame.MemoryUse own, long now) {
         Heard last = heard.get(member);
-        if (last == null) {
+        long announced = context.leading() ? announcedOn(member) : 0;
+        if (last == null && announced == 0) {
             return;
         }
-        // A server that is down must be able to come back. But what its other groups held may since have been freed.
-        GroupFrame.MemoryUse use = now - last.nanos() < 3 * REPORT_NANOS
-                ? last.use()
-                : new GroupFrame.MemoryUse(
-                        last.use().budget(), Math.min(last.use().others(), own.others()));
+        long reported = 0;
+        if (last != null) {
+            // A server that is down must be able to come back. But what its other groups held may since have been freed.
+            boolean fresh = now - last.nanos() < 3 * REPORT_NANOS;
+            reported = fresh ? last.use().others() : Math.min(last.use().others(), own.others());
+        }
+        GroupFrame.MemoryUse use = new GroupFrame.MemoryUse(
+                last == null ? own.budget() : last.use().budget(), Math.max(reported, announced));
         if (spare(use) < spare(tightest)) {
             tightest = use;
             tightestServer = member;
         }
+    }
+
+    /**
+     * What that server's other depots hold by their leaders' word, which it cannot know while it is down or behind. It is 0 if they
+     * are all on this server too, whose own count then covers them.
+     */
+    private long announcedOn(String member) {
+        long here = 0;
+        long elsewhere = 0;
+        for (int depot : context.topology().depots()) {
+            List<String> servers = context.topology().members(depot);
+            if (depot == context.group() || !servers.contains(member)) {
+                continue;
+            }
+            if (servers.contains(context.server())) {
+                here += budget.heldBy(depot);
+            } else {
+                elsewhere += context.grantFrom(depot).held();
+            }
+        }
+        return elsewhere == 0 ? 0 : here + elsewhere;
+    }
+
+    /** In steps, since each change is announced. */
+    public long roughlyHeld() {
+        long step = Math.max(1, budget() / 64);
+        return held.getAsLong() / step * step;
     }
 
     private static long spare(GroupFrame.MemoryUse use) {

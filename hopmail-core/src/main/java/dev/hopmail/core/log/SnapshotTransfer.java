@@ -20,6 +20,8 @@ final class SnapshotTransfer {
 
     // Longer than a poor line's pauses. The bytes that waiting may keep are bounded apart from this.
     private static final long PATIENCE_MILLIS = 30_000;
+    /** After this long without progress, a large chunk gives way to other groups'. */
+    private static final long STALL_MILLIS = 5_000;
 
     private final Replica replica;
     private final String member;
@@ -29,11 +31,15 @@ final class SnapshotTransfer {
     private final Runnable onReplaced;
     private final int pieceBytes;
     private final long logBytesAtStart;
+    private final LargeStep large;
 
     // By the pieces' numbers, as far as is known.
     private final List<Start> starts = new ArrayList<>(List.of(new Start(0, 0, 0)));
     private Storage.@Nullable Piece stored;
     private long storedPosition;
+    /** Of what lies at that position, if that is large. Both ends hold it whole, so it is kept only in its turn. */
+    private long largeBytes;
+
     private int next;
     private int written;
     private int pass;
@@ -52,6 +58,7 @@ final class SnapshotTransfer {
         this.pieceBytes = Math.min(PIECE_BYTES, replica.tuning.frameBytes());
         this.logBytesAtStart = replica.log.appendedBytes();
         this.progressAt = replica.now();
+        this.large = new LargeStep(replica.env, replica.machine.turnstiles().toward(member));
     }
 
     /**
@@ -85,10 +92,26 @@ final class SnapshotTransfer {
                 && (long) (next - written) * pieceBytes < windowBytes
                 && replica.network.backlogBytes(member) < replica.tuning.windowBytes()) {
             Start start = starts.get(next);
-            if (stored != null && storedPosition == start.position()) {
+            if (storedPosition != start.position()) {
+                letGo();
+                largeBytes = 0;
+                storedPosition = start.position();
+            }
+            if (stored != null) {
                 send(stored, start);
-            } else {
+            } else if (largeBytes == 0 || large.begin(largeBytes)) {
                 read(start.position());
+            } else {
+                // Waiting for its turn is no reason to start over.
+                progressAt = replica.now();
+                break;
+            }
+        }
+        if (stored != null && largeBytes > 0) {
+            if (replica.now() - progressAt < STALL_MILLIS) {
+                large.renew();
+            } else {
+                letGo();
             }
         }
         if (next > 0 && replica.now() - Math.max(progressAt, askedAt) >= replica.tuning.heartbeatMillis()) {
@@ -97,16 +120,24 @@ final class SnapshotTransfer {
         }
     }
 
+    private void letGo() {
+        stored = null;
+        large.end();
+    }
+
     private void read(long position) {
         reading = true;
         replica.storage.readSnapshot(snapshot.index(), position, replica.tuning.frameBytes(), piece -> {
-            if (piece.next() != Storage.Piece.GONE) {
-                reading = false;
-                stored = piece;
-                storedPosition = position;
-            } else if (!ended) {
+            if (ended) {
+                return;
+            } else if (piece.next() == Storage.Piece.GONE) {
                 onReplaced.run();
+                return;
             }
+            reading = false;
+            long bytes = piece.chunks().stream().mapToLong(chunk -> chunk.length).sum();
+            largeBytes = LargeStep.isLarge(bytes) ? bytes : 0;
+            stored = largeBytes == 0 || large.begin(largeBytes) ? piece : null;
         });
     }
 
@@ -137,5 +168,6 @@ final class SnapshotTransfer {
 
     void end() {
         ended = true;
+        letGo();
     }
 }

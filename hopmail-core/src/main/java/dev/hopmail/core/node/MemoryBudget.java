@@ -29,6 +29,10 @@ public final class MemoryBudget {
         return turnstiles;
     }
 
+    public synchronized long heldBy(int group) {
+ return byGroup.getOrDefault(group, 0L);
+}
+
     /** Notes what one group's member holds, and gives what the others hold. */
     public synchronized long report(int group, long held) {
         Long before = byGroup.put(group, held);

@@ -15,7 +15,7 @@ public final class Turnstiles {
 
     private final Map<String, Turnstile> byServer = new ConcurrentHashMap<>();
 
-    /** Log entries for that server, until it has synced them. */
+    /** Log entries for that server until it has synced them, and snapshots' chunks until they are sent. */
     public Turnstile toward(String server) {
         return byServer.computeIfAbsent(server, _ -> new Turnstile());
     }

@@ -27,9 +27,7 @@ public final class KeptReplies {
         if (agent.keptBytes <= mostBytes) {
             return;
         }
-        long bytes = agent.outside.values().stream()
-                .mapToLong(OutsideLane::replyFootprint)
-                .sum();
+        long bytes = footprint(agent);
         if (bytes <= mostBytes) {
             return;
         }
@@ -47,6 +45,12 @@ public final class KeptReplies {
                 over.add(lane);
             }
         }
+    }
+
+    public static long footprint(Resident agent) {
+        return agent.outside.values().stream()
+                .mapToLong(OutsideLane::replyFootprint)
+                .sum();
     }
 
     /** At most what its next reply will free. An earlier release may have let it keep any amount. */

@@ -125,7 +125,8 @@ public final class Admission {
     /** Even before it swells, since the hops that have gathered meanwhile would all arrive at once. */
     public Grant grant(Grant usual) {
         int share = agentsThen / 8 / context.topology().depots().size();
-        return behind() ? usual.withHops(swelling() ? 1 : share) : usual;
+        Grant grant = usual.withHeld(context.headroom().roughlyHeld());
+        return behind() ? grant.withHops(swelling() ? 1 : share) : grant;
     }
 
     public void addAlerts(List<DepotStatus.Alert> alerts) {

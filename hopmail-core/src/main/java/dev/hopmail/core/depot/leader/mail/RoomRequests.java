@@ -24,6 +24,7 @@ public final class RoomRequests {
     private static final int MOST_MESSAGES = 128;
 
     private static final long IDLE_CALL_NANOS = 500_000_000;
+    private static final long EDGE_CALL_NANOS = 1_000_000_000;
     private static final long RAREST_CALL_NANOS = 15_000_000_000L;
 
     private record Asker(int group, String sender) {}
@@ -54,7 +55,8 @@ public final class RoomRequests {
         // Mail called for at the very edge would itself make memory short, be refused, and be called for again.
         boolean isShort =
                 context.headroom().spare() < memory.margin() && !agent.mailbox().closed();
-        if (isShort && !memory.wouldConsume(agent) && !mayCallPastHeldMail(agent)) {
+        boolean mayCall = !isShort || mayCallAtTheEdge(agent);
+        if (!mayCall && !memory.wouldConsume(agent) && !mayCallPastHeldMail(agent)) {
             return;
         }
         int parts = Math.max(waiting.size(), context.topology().depots().size());
@@ -69,7 +71,7 @@ public final class RoomRequests {
                                 : Limits.QUEUE_BYTES - agent.mailbox().bytes())
                         / parts);
         for (Asker asker : List.copyOf(waiting.keySet())) {
-            if (hasRoom(agent, asker.sender()) && (!isShort || memory.wouldConsume(agent, asker.sender()))) {
+            if (hasRoom(agent, asker.sender()) && (mayCall || memory.wouldConsume(agent, asker.sender()))) {
                 noteCall(agent);
                 waiting.remove(asker);
                 router.tell(
@@ -80,6 +82,14 @@ public final class RoomRequests {
         if (waiting.isEmpty()) {
             requests.remove(agent);
         }
+    }
+
+    /** At the edge other senders' mail is let in, and may keep a busy agent's mailbox from ever being empty. */
+    private boolean mayCallAtTheEdge(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        return !memory.isShort()
+                && agent.turns != stay.calledAtTurn
+                && context.env().nanos() - stay.calledAtNanos > EDGE_CALL_NANOS;
     }
 
     private void noteCall(Resident agent) {

@@ -5,6 +5,7 @@ import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.leader.host.HeldTurns;
 import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.depot.state.KeptReplies;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import java.util.ArrayList;
@@ -39,6 +40,8 @@ final class MemoryAlerts {
             return ", mostly its mailbox";
         } else if (agent.outbox().footprint() > half) {
             return ", mostly its outbox";
+        } else if (KeptReplies.footprint(agent) > half) {
+            return ", mostly the replies that its lanes remember, which go when the lanes are closed";
         }
         return agent.memory().footprint() > half ? ", mostly its state" : "";
     }
