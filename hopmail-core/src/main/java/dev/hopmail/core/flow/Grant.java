@@ -31,6 +31,6 @@ public record Grant(int mailBytes, int hops, long largestParcel, long held) {
     }
 
     public Grant withHeld(long footprint) {
- return new Grant(mailBytes, hops, largestParcel, footprint);
-}
+        return new Grant(mailBytes, hops, largestParcel, footprint);
+    }
 }

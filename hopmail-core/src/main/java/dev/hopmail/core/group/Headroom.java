@@ -70,7 +70,8 @@ public final class Headroom {
         }
         long reported = 0;
         if (last != null) {
-            // A server that is down must be able to come back. But what its other groups held may since have been freed.
+            // A server that is down must be able to come back. But what its other groups held may since have been
+            // freed.
             boolean fresh = now - last.nanos() < 3 * REPORT_NANOS;
             reported = fresh ? last.use().others() : Math.min(last.use().others(), own.others());
         }

@@ -135,7 +135,8 @@ final class SnapshotTransfer {
                 return;
             }
             reading = false;
-            long bytes = piece.chunks().stream().mapToLong(chunk -> chunk.length).sum();
+            long bytes =
+                    piece.chunks().stream().mapToLong(chunk -> chunk.length).sum();
             largeBytes = LargeStep.isLarge(bytes) ? bytes : 0;
             stored = largeBytes == 0 || large.begin(largeBytes) ? piece : null;
         });

@@ -30,8 +30,8 @@ public final class MemoryBudget {
     }
 
     public synchronized long heldBy(int group) {
- return byGroup.getOrDefault(group, 0L);
-}
+        return byGroup.getOrDefault(group, 0L);
+    }
 
     /** Notes what one group's member holds, and gives what the others hold. */
     public synchronized long report(int group, long held) {

@@ -85,7 +85,15 @@ final class Rig {
 
     Rig(int servers, int hosts, int districtSize, Tuning tuning) {
         Shape shape = new Shape(
-                servers, 3, 1, Shape.numberedHosts(hosts), districtSize, World.MILLI, 256 << 10, tuning, LogTuning.DEFAULT);
+                servers,
+                3,
+                1,
+                Shape.numberedHosts(hosts),
+                districtSize,
+                World.MILLI,
+                256 << 10,
+                tuning,
+                LogTuning.DEFAULT);
         cluster = new SimCluster(
                 world, shape, new Software(Map.of(TYPE, this::instantiate), _ -> Map.of("breaker", new Breaker())));
         network = cluster.network();

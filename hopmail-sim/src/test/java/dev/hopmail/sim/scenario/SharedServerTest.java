@@ -58,7 +58,10 @@ class SharedServerTest {
         rig.cluster.restart(absent.machine());
 
         awaitValues(rig, absent);
-        assertThat(counts).as("one from each other server").hasSizeGreaterThan(2).allMatch(count -> count <= 2);
+        assertThat(counts)
+                .as("one from each other server")
+                .hasSizeGreaterThan(2)
+                .allMatch(count -> count <= 2);
     }
 
     @Test
@@ -85,7 +88,10 @@ class SharedServerTest {
         Pair pair = depotsThatShareOneServer(rig.cluster.founding());
         rig.on("grow", (turn, _) -> turn.set(StateKey.bytes("page " + turn.get(Rig.COUNT, 0)), new byte[MIB / 2]));
         pair.hosts().forEach(host -> rig.create(host, host));
-        rig.cluster.servers().stream().map(SimServer::machine).filter(machine -> machine.name().equals(pair.server())).forEach(machine -> machine.kill());
+        rig.cluster.servers().stream()
+                .map(SimServer::machine)
+                .filter(machine -> machine.name().equals(pair.server()))
+                .forEach(machine -> machine.kill());
         rig.runSeconds(3);
 
         for (int i = 0; i < 70; i++) {
@@ -93,9 +99,12 @@ class SharedServerTest {
             rig.runSeconds(0.25);
         }
 
-        long pages = pair.hosts().stream().mapToLong(host -> rig.inspect(host).turns()).sum();
+        long pages = pair.hosts().stream()
+                .mapToLong(host -> rig.inspect(host).turns())
+                .sum();
         assertThat(pages * MIB / 2).isBetween(budget / 2L, (long) budget);
-        assertThat(rig.alerts()).contains("memory group-" + rig.depotOf(pair.hosts().getFirst()));
+        assertThat(rig.alerts())
+                .contains("memory group-" + rig.depotOf(pair.hosts().getFirst()));
     }
 
     /** A host of each depot. */
