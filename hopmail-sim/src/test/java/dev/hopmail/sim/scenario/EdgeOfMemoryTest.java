@@ -1,6 +1,7 @@
 package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Lane;
@@ -8,6 +9,7 @@ import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,14 +69,39 @@ class EdgeOfMemoryTest {
         }
     }
 
+    private Lane askBoard(int screen) {
+        Lane lane = rig.await(rig.client.openLane("ops/screen/" + screen, "board"));
+        rig.await(rig.client.post(lane, 1, Payload.of("show"), null));
+        return lane;
+    }
+
+    @Test
+    void repliesThatWereGivenMakeWayAndOthersStay() {
+        rig.create("board", "host-1");
+        rig.on("show", (turn, _) -> turn.reply(new byte[400_000]));
+        Lane unread = askBoard(0);
+        List<Lane> read = new ArrayList<>();
+
+        for (int screen = 1; screen <= 2 * BUDGET / 400_000; screen++) {
+            read.add(askBoard(screen));
+            assertThat(rig.await(rig.client.awaitReply(read.getLast(), 1))).isPresent();
+        }
+        rig.runSeconds(15);
+
+        assertThat(rig.alerts()).isEmpty();
+        assertThat(rig.await(rig.client.awaitReply(unread, 1))).isPresent();
+        assertThat(rig.await(rig.client.awaitReply(read.getLast(), 1))).isPresent();
+        assertThatThrownBy(() -> rig.await(rig.client.awaitReply(read.getFirst(), 1)))
+                .hasMessageContaining("too long ago");
+    }
+
     @Test
     void theAlertSaysWhenRepliesFillMemory() {
         rig.create("board", "host-1");
         rig.on("show", (turn, _) -> turn.reply(new byte[400_000]));
         for (int i = 0; spare() > 1 << 20; i++) {
-            Lane lane = rig.await(rig.client.openLane("ops/screen/" + i, "board"));
-            rig.await(rig.client.post(lane, 1, Payload.of("show"), null));
-            rig.await(rig.client.awaitReply(lane, 1));
+            askBoard(i);
+            rig.runSeconds(0.1);
         }
         rig.create("ballast", "host-1");
         rig.await(rig.client.pause("ballast"));

@@ -34,7 +34,7 @@ class SharedServerTest {
 
     private static void awaitValues(Rig rig, SimServer server) {
         rig.until(() -> rig.cluster.founding().depots().stream()
-                .map(server.members()::get)
+                .map(depot -> server.members().get(depot))
                 .allMatch(depot -> depot != null && depot.service().footprint() > VALUE_BYTES));
     }
 
@@ -95,7 +95,9 @@ class SharedServerTest {
         rig.runSeconds(3);
 
         for (int i = 0; i < 70; i++) {
-            pair.hosts().forEach(host -> rig.sender.send(host, "grow"));
+            for (String agent : pair.hosts()) {
+ var _ = rig.sender.send(agent, "grow");
+}
             rig.runSeconds(0.25);
         }
 
