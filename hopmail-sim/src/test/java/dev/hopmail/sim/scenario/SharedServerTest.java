@@ -96,8 +96,8 @@ class SharedServerTest {
 
         for (int i = 0; i < 70; i++) {
             for (String agent : pair.hosts()) {
- var _ = rig.sender.send(agent, "grow");
-}
+                var _ = rig.sender.send(agent, "grow");
+            }
             rig.runSeconds(0.25);
         }
 

@@ -69,7 +69,7 @@ public final class GivenReplies {
             long footprint = footprint(reply);
             if (footprint > 0) {
                 long incarnation = Objects.requireNonNull(state.agent(reply.agent())).incarnation;
- context.propose(new DepotRecord.ForgetReply(reply.agent(), incarnation, reply.sender(), reply.entry()));
+                context.propose(new DepotRecord.ForgetReply(reply.agent(), incarnation, reply.sender(), reply.entry()));
                 lacking -= footprint;
                 forgetting = true;
             }

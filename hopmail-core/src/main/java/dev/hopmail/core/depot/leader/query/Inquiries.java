@@ -279,9 +279,9 @@ public final class Inquiries {
         return switch (slot == null ? OutsideLane.Stage.FORGOTTEN : slot.stage()) {
             case WAITING -> agent.health.isPaused() ? paused(agent) : null;
             case HANDLED -> {
- given.gave(agent, await.sender(), await.number(), Objects.requireNonNull(slot));
- yield new AgentAnswer.Replied(slot.reply());
-}
+                given.gave(agent, await.sender(), await.number(), Objects.requireNonNull(slot));
+                yield new AgentAnswer.Replied(slot.reply());
+            }
             case SKIPPED ->
                 new ServerAnswer.Refused(
                         Problem.SKIPPED, "an operator skipped number " + await.number() + ", so it took no effect");
