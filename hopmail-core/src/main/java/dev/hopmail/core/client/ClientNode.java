@@ -154,9 +154,14 @@ public final class ClientNode implements Node, Client {
     }
 
     private CompletableFuture<Answer> order(String agent, AgentRequest.Verb verb, String argument) {
+        return order(agent, verb, () -> argument);
+    }
+
+    /** Only on the caller's own thread. {@code argument} may refuse, on the node's. */
+    private CompletableFuture<Answer> order(String agent, AgentRequest.Verb verb, Supplier<String> argument) {
         Caller caller = Caller.current();
-        return submit(
-                () -> new AgentOrder(env, calls, Limits.checkName("an agent's", agent), verb, argument, caller).give());
+        return submit(() ->
+                new AgentOrder(env, calls, Limits.checkName("an agent's", agent), verb, argument.get(), caller).give());
     }
 
     private static CompletableFuture<Void> done(CompletableFuture<? extends Answer> answer) {
@@ -380,13 +385,13 @@ public final class ClientNode implements Node, Client {
 
     @Override
     public CompletableFuture<Void> closeLanes(String agent, String sender) {
-        return done(submit(() -> order(agent, AgentRequest.Verb.CLOSE_LANES, Limits.checkName("a sender's", sender))));
+        return done(order(agent, AgentRequest.Verb.CLOSE_LANES, () -> Limits.checkName("a sender's", sender)));
     }
 
     @Override
     public CompletableFuture<Void> recall(String agent, @Nullable String receiver, boolean discard) {
         AgentRequest.Verb verb = discard ? AgentRequest.Verb.DISCARD : AgentRequest.Verb.RECALL;
-        return done(submit(() -> order(agent, verb, receiver == null ? "" : Limits.checkName("an agent's", receiver))));
+        return done(order(agent, verb, () -> receiver == null ? "" : Limits.checkName("an agent's", receiver)));
     }
 
     @Override

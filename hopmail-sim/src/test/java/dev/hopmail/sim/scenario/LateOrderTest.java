@@ -141,7 +141,10 @@ class LateOrderTest {
 
         var orders = ScopedValue.where(Caller.CURRENT, () -> waits::get)
                 .call(() -> List.of(
-                        rig.client.purge("a"), rig.client.call(ClusterMap.ROSTER, new RosterRequest.Activate(0))));
+                        rig.client.purge("a"),
+                        rig.client.recall("a", null, true),
+                        rig.client.closeLanes("a", "ops"),
+                        rig.client.call(ClusterMap.ROSTER, new RosterRequest.Activate(0))));
         waits.set(false);
 
         orders.forEach(order -> assertThatThrownBy(() -> rig.await(order)).hasMessageContaining("hung up"));
