@@ -1,0 +1,214 @@
+"""Tests the judge on small made-up records. No cluster runs.
+
+Each case makes a record that breaks one promise beside an event that only seems to excuse it. Given `True`, it makes the same record
+with a real excuse, which must pass.
+"""
+import unittest
+import judge
+from judge import MILLI
+
+CASES = []
+
+
+def breaks(promise, words):
+    return lambda case: CASES.append((case, promise, words))
+
+
+def agent(name, *turns):
+    """Turns are a second apart, unless they say when."""
+    inc, host, at, events = 1, "host-0", 0, []
+    for n, turn in enumerate([dict(kind="arrive", info="CREATED"), *turns], 1):
+        inc, host, at = inc + ("host" in turn), turn.get("host", host), turn.get("at", at + 1000)
+        events.append({**dict(t="entry", agent=name, seen=(at + 5) * MILLI, n=n, nonce=str(n), prev=str(n - 1) if n > 1 else "", inc=inc, host=host, ver=1,
+                              at=at, wall=at, kind="msg", id=f"{name}-{n}", src="@java", info="", torn=False, outs=[]), **turn})
+        if events[-1]["kind"] == "msg" and "id" not in turn:
+            events += [dict(t="jcall", id=f"{name}-{n}", agent=name, sender="java", instance="java", seq=n),
+                       dict(t="jreceipt", id=f"{name}-{n}", status="SAVED", t1=at * MILLI)]
+    return events + [dict(t="create", agent=name, id=None, host="host-0", status=201, t0=0, t1=1)]
+
+
+def span(at, millis=10):
+    return dict(t0=at * MILLI, t1=(at + millis) * MILLI)
+
+
+def order(name, verb, at, body=None, status=204, audit=None, detail="1"):
+    return [dict(t="order", agent=name, verb=verb, body=body, status=status, code=None, detail=None, **span(at)),
+            dict(t="audit", action=audit or verb, subject=name, detail=detail)]
+
+
+def resolve(name, effect, at):
+    return order(name, "resolve", at, dict(effect=effect, acted=False), audit="resolve-not-acted", detail=effect)
+
+
+def fx(key, connector):
+    return dict(outs=[["fx", key, key, connector, "d0", 0, ""]])
+
+
+def end(key, status, info=""):
+    return dict(kind="outcome", id=key, src=status, info=info)
+
+
+def call(key, at, **facts):
+    return [{**dict(t="device", tag=key, id=key, key=key, device="d0", connector="ids", site="", host="host-0", inc=1, acted=False, status=422,
+                    prompt=True, t1=at * MILLI), **facts}]
+
+
+def hop(host):
+    return dict(outs=[["hop", "", host]])
+
+
+def arrive(source, host, cause="HOPPED"):
+    return dict(kind="arrive", id="", info=cause, src=source, host=host)
+
+
+def letter(mid):
+    return dict(outs=[["send", mid, "a-0", 1]])
+
+
+def opening(name, at=0, number=1):
+    return [dict(t="open", sender="w", agent=name, lane=f"L{number}", next=number, status=201, **span(at))]
+
+
+def send(name, at, mid, number=1, outcome="saved", code=None, kind="send"):
+    return [dict(t=kind, sender="w", agent=name, lane="L1", number=number, id=mid, outcome=outcome, code=code, trace=None, poison=False, **span(at))]
+
+
+@breaks(judge.RECALLS, "wrongly returned")
+def mail_after_a_recall(excused):
+    """One recall ended before the letter was sent, and the other began after it had come back."""
+    mid = "rc-0#2#2#0"
+    return (agent("rc-0", dict(letter(mid), at=12_000), dict(kind="back", id=mid + ".0", src="a-0", info="an operator recalled it"))
+            + order("rc-0", "recall", 2000, dict(discard=False)) + order("rc-0", "recall", 12_500 if excused else 600_000, dict(discard=False)))
+
+
+def discard(excused):
+    return order("rc-1", "recall", 2500 if excused else 600_000, dict(discard=True), audit="discard")
+
+
+@breaks(judge.RECALLS, "applied 0 times")
+def mail_lost_long_before_a_discard(excused):
+    first, second = "rc-1#2#2#0", "rc-1#3#3#0"
+    return agent("rc-1", letter(first), letter(second)) + agent("a-0", dict(at=4000, id=second + ".0", src="rc-1")) + discard(excused)
+
+
+@breaks(judge.RECALLS, "applied 0 times")
+def last_letter_lost_long_before_a_discard(excused):
+    empty = dict(t="look", how="inspect", agent="rc-1", inc=1, host="host-0", n=2, outbox=0, **span(4000))
+    return agent("rc-1", letter("rc-1#2#2#0")) + [empty] + discard(excused)
+
+
+@breaks(judge.PURGES, "waited at no purge")
+def late_purge(excused):
+    """A purge timed out, a later order was answered, and mail that was sent after that is lost."""
+    return (agent("pg-0") + order("pg-0", "pause", 1500) + order("pg-0", "purge", 2000) + order("pg-0", "purge", 3000, status=504)
+            + order("pg-0", "pause", 54_000 if excused else 10_000) + opening("pg-0") + send("pg-0", 53_000, "lost"))
+
+
+def left_behind(*before, after=()):
+    """A hop leaves a command behind, the hop back fails, and the command is refused."""
+    return agent("crew-0", fx("old", "lids"), end("old", "UNKNOWN"), *before, dict(fx("new", "lids"), at=600_000), hop("host-1"), arrive("host-0", "host-1"),
+                 hop("host-0"), dict(kind="hopfail", id="", src="host-0"), *after,
+                 end("new", "REFUSED", "it is bound to host-0, but the hop failed, and its agent is on host-1"))
+
+
+@breaks(judge.CAUSES, "the hop failed")
+def refusal_behind_a_settled_unknown(excused):
+    settled = end("old", "REFUSED")
+    return left_behind(after=[settled]) + resolve("crew-0", "old", 604_500) if excused else left_behind(settled) + resolve("crew-0", "old", 3500)
+
+
+@breaks(judge.CAUSES, "the hop failed")
+def refusal_behind_an_unknown_at_another_host(excused):
+    events = left_behind(after=[end("old", "REFUSED")]) + resolve("crew-0", "old", 604_500)
+    next(e for e in events if e.get("n") == 2)["outs"][0][6] = "host-0" if excused else "host-2"
+    return events
+
+
+def unknown_refusal(*turns, **facts):
+    """The device refuses the only call that it sees, 2 s after the turn. The leader of host-0's depot is server-0."""
+    return (agent("a-0", *turns, dict(end("k", "UNKNOWN", "a retry was refused"), at=5000), end("k", "REFUSED")) + call("k", 4000, **facts) + resolve("a-0", "k", 5500)
+            + [dict(t="look", how="locate", agent="a-0", inc=1, host="host-0", depot=1, **span(0)), dict(t="elected", depot=1, server="server-0", wall=0),
+               dict(t="fault", name="deploy", t1=0)])
+
+
+@breaks(judge.EFFECTS, "a retry was refused")
+def unknown_after_a_plain_hop(excused):
+    return unknown_refusal(dict(outs=fx("k", "ids")["outs"] + hop("host-1")["outs"]), arrive("host-0", "host-1", "RECOVERED" if excused else "HOPPED"),
+                           inc=2, host="host-1")
+
+
+@breaks(judge.EFFECTS, "a retry was refused")
+def unknown_during_another_servers_fault(excused):
+    name = "server-0" if excused else "server-1"
+    return unknown_refusal(fx("k", "ids")) + [dict(t="proc", what=what, name=name, t1=at * MILLI) for what, at in (("SIGSTOP", 2000), ("SIGCONT", 3500))]
+
+
+@breaks(judge.EFFECTS, "a retry was refused")
+def unknown_while_another_host_is_cut_off(excused):
+    return unknown_refusal(fx("k", "ids")) + [dict(t="cut", flows=[["host-0" if excused else "host-1", "server-0"]], **span(2000, 1500))]
+
+
+@breaks(judge.EFFECTS, "a retry was refused")
+def unknown_long_before_an_election(excused):
+    """The log of a server whose clock is two hours ahead shows its election that much later."""
+    return unknown_refusal(fx("k", "ids")) + [dict(t="elected", depot=1, server="server-1", wall=7_203_000),
+                                              dict(t="skew", begin=1000, end=4000, offsets={"server-1" if excused else "server-2": 7200})]
+
+
+@breaks(judge.AUDIT, "resolve-acted")
+def audit_says_the_opposite(excused):
+    return (agent("a-0", fx("k", "plain"), end("k", "UNKNOWN"), end("k", "CONFIRMED")) + call("k", 2100, connector="plain", acted=True, status=200)
+            + order("a-0", "resolve", 3500, dict(effect="k", acted=True), audit="resolve-acted" if excused else "resolve-host-is-off", detail="k"))
+
+
+@breaks(judge.AUDIT, "discard")
+def discard_is_audited_as_a_recall(excused):
+    return agent("rc-1") + order("rc-1", "recall", 2000, dict(discard=True), audit="discard" if excused else "recall")
+
+
+def saved(count):
+    numbers = range(1, count + 1)
+    return (agent("a-0", *(dict(id=f"m{n}", src="@w") for n in numbers)) + opening("a-0")
+            + [e for n in numbers for e in send("a-0", 500 + n * 1000, f"m{n}", n)])
+
+
+@breaks(judge.RECEIPT, "too-old")
+def repeat_is_forgotten(excused):
+    return saved(257 if excused else 256) + send("a-0", 300_000, "m1", 1, "unknown", "too-old")
+
+
+@breaks(judge.RECEIPT, "too-old")
+def repeat_is_forgotten_at_an_opening(excused):
+    return (saved(1) + order("a-0", "close-lanes", 2500, dict(sender="w" if excused else "other")) + opening("a-0", 3000, 2)
+            + send("a-0", 4000, "m1", 1, "unknown", "too-old", "again"))
+
+
+@breaks(judge.RECEIPT, "too-old")
+def newest_reply_is_forgotten(excused):
+    return saved(257) + [dict(t="told_too_old", sender="w", agent="a-0", number=1 if excused else 257, code="too-old", **span(300_000))]
+
+
+@breaks(judge.SKIPS, "not refused")
+def refused_skip_acts(excused):
+    return (agent("p-0") + opening("p-0") + send("p-0", 1500, "m") + [dict(t="failure", agent="p-0", failure="f", id="m")]
+            + order("p-0", "skip", 2000, dict(id="f"), status=504 if excused else 409, detail="f: m"))
+
+
+def verdict(events):
+    return judge.Judge([dict(t="clock", t1=0, wall=0, layout=dict(group=3)), dict(t="rested"), dict(t="deploy", version=1, fine=True, t0=0, t1=1), *events])
+
+
+class JudgeTest(unittest.TestCase):
+    def test_fails_each_broken_record(self):
+        for case, promise, words in CASES:
+            with self.subTest(case.__name__):
+                self.assertIn(words, " ".join(verdict(case(False)).broken[promise]))
+
+    def test_passes_each_excused_record(self):
+        for case, _, _ in CASES:
+            with self.subTest(case.__name__):
+                self.assertEqual({}, {promise: whys for promise, whys in verdict(case(True)).broken.items() if whys})
+
+
+if __name__ == "__main__":
+    unittest.main()
