@@ -11,4 +11,4 @@
 **Test.** `WaitsEndTest.aMeshThatFillsMemoryFinishesThoughEachTurnNotesOverA64thOfItsMessage`.
 
 **Cost.** Such agents can take half of the reserve, which brings others' allowances down to 4 KiB. A mesh whose notes need more than that still waits, with its alerts.
-So does one that has passed seven eighths before its first token ends: in the simulator, a burst in two depots at once did that in four runs of five. Not measured on real processes.
+So does [one that begins past seven eighths](../mesh-past-the-reserve.md). Not measured on real processes.

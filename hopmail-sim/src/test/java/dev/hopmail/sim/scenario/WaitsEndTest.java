@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
@@ -409,28 +410,41 @@ class WaitsEndTest {
 
     @Test
     void aMeshThatFillsMemoryFinishesThoughEachTurnNotesOverA64thOfItsMessage() {
+        startMeshThatNotes(2, 250, 20_000, 1_000);
+
+        assertThat(rig.awaitDiary("tally", 1_000)).hasSize(1_000);
+    }
+
+    @KnownIssue
+    void aMeshThatNotesFinishesThoughTwoDepotsHaveFilledMemoryAtOnce() {
+        startMeshThatNotes(4, 1_000, 5_000, 100);
+        rig.runSeconds(20);
+        int done = rig.diary("tally").size();
+
+        rightBehaviour(() -> assertThat(done).isPositive());
+    }
+
+    private void startMeshThatNotes(int hosts, int orders, int tokenBytes, int noteBytes) {
         limitMemory(16 << 20);
         List<String> mesh = Rig.numbered("node-", 4);
         List<String> stages = List.of("order", "first", "second", "last");
         for (int stage = 1; stage < stages.size(); stage++) {
-            Payload token = padded(stages.get(stage), 20_000);
+            Payload token = padded(stages.get(stage), tokenBytes);
             rig.on(stages.get(stage - 1), (turn, _) -> {
                 int count = turn.get(Rig.COUNT, 0);
-                turn.set(StateKey.bytes("note " + count), new byte[1_000]);
+                turn.set(StateKey.bytes("note " + count), new byte[noteBytes]);
                 turn.send(mesh.get((mesh.indexOf(turn.self()) + 1 + count % 3) % 4), token);
             });
         }
         rig.on("last", (turn, _) -> turn.send("tally", "done"));
         rig.create("tally", "host-6");
         for (String node : mesh) {
-            rig.create(node, "host-" + (1 + mesh.indexOf(node) % 2));
+            rig.create(node, "host-" + (1 + mesh.indexOf(node) % hosts));
             rig.await(rig.sender.ask(node, "hello"));
             rig.await(rig.client.pause(node));
-            Rig.numbered("", 250).forEach(_ -> rig.send(node, "order"));
+            Rig.numbered("", orders).forEach(_ -> rig.send(node, "order"));
         }
         mesh.stream().map(rig.client::resume).toList().forEach(rig::await);
-
-        assertThat(rig.awaitDiary("tally", 1_000)).hasSize(1_000);
     }
 
     @Test
