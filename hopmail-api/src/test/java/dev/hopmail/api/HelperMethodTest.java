@@ -12,6 +12,8 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -403,5 +405,46 @@ class HelperMethodTest {
 
         assertThat(Payload.of(counted)).hasToString("Counted {\"amps\":2,\"watts\":460}");
         assertThat(Counted.reads).isOne();
+    }
+
+    static class Metered {
+        int kilowatts = 5;
+        transient Integer watts;
+
+        void compute() {
+            watts = 1_000 * kilowatts;
+        }
+    }
+
+    static final class Memoized extends Metered {
+        private final transient Supplier<Integer> amps = new AtomicInteger(20)::get;
+        private final transient List<Integer> steps = new ArrayList<>();
+
+        public int getWatts() {
+            if (watts == null) {
+                compute();
+            }
+            return watts;
+        }
+
+        public int getAmps() {
+            return amps.get();
+        }
+
+        public List<Integer> getSteps() {
+            if (steps.isEmpty()) {
+                steps.add(kilowatts);
+            }
+            return steps;
+        }
+    }
+
+    @Test
+    void aCacheOfAnyFormIsSentButNeverStored() {
+        assertThat(Payload.of(new Memoized()))
+                .hasToString("Memoized {\"amps\":20,\"kilowatts\":5,\"steps\":[5],\"watts\":5000}");
+        assertThat(StateKey.of("key", Memoized.class).encode(new Memoized()))
+                .asString(UTF_8)
+                .isEqualToIgnoringWhitespace("{\"kilowatts\":5}");
     }
 }

@@ -15,12 +15,18 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Reads the code of a user's class. */
 final class ClassCode {
@@ -59,13 +65,17 @@ final class ClassCode {
                 .orElse(List.of());
     }
 
-    /** Whether a getter, or a method of its class that it calls, sets the field and looks at the rest of the object. */
-    static boolean fillsFromOthers(Method getter, Field field) {
-        Class<?> owner = getter.getDeclaringClass();
-        ClassDesc self = ClassDesc.ofDescriptor(owner.descriptorString());
+    /** Whether a getter, with the class's own methods that it calls, can fill the field and looks at the rest of the object. */
+    static boolean fillsFromOthers(Class<?> type, Method getter, Field field) {
+        List<Class<?>> lineage = Helpers.lineage(type).toList();
+        Predicate<InvokeInstruction> isOwn = call -> lineage.stream()
+                .anyMatch(owner -> call.owner().matches(ClassDesc.ofDescriptor(owner.descriptorString())));
         Deque<CodeElement> steps = new ArrayDeque<>(stepsOf(getter));
         Set<String> called = new HashSet<>();
-        boolean sets = false;
+        // What a final field holds is filled through its own methods.
+        boolean sets = Modifier.isFinal(field.getModifiers())
+                && Stream.of(Collection.class, Map.class, AtomicReference.class)
+                        .anyMatch(holder -> holder.isAssignableFrom(field.getType()));
         boolean looks = false;
         while (!steps.isEmpty()) {
             CodeElement step = steps.remove();
@@ -74,18 +84,20 @@ final class ClassCode {
                 sets |= own && access.opcode() == Opcode.PUTFIELD;
                 looks |= !own && access.opcode() == Opcode.GETFIELD;
             } else if (step instanceof InvokeInstruction call
-                    && call.owner().matches(self)
+                    && isOwn.test(call)
                     && called.add(call.name().stringValue() + call.type().stringValue())) {
-                List<CodeElement> inner =
-                        stepsOf(owner, call.name().stringValue(), call.type().stringValue());
-                // It is inherited or abstract.
+                List<CodeElement> inner = lineage.stream()
+                        .flatMap(owner -> stepsOf(
+                                owner, call.name().stringValue(), call.type().stringValue())
+                                .stream())
+                        .toList();
+                // An interface has it.
                 looks |= inner.isEmpty();
                 steps.addAll(inner);
             } else if (step instanceof LoadInstruction load && load.slot() == 0) {
                 // The object is handed to other code.
                 looks |= steps.peek() instanceof InvokeDynamicInstruction
-                        || (steps.peek() instanceof InvokeInstruction next
-                                && !next.owner().matches(self));
+                        || (steps.peek() instanceof InvokeInstruction next && !isOwn.test(next));
             }
         }
         return sets && looks;

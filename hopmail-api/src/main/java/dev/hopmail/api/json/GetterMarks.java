@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -85,30 +84,37 @@ public final class GetterMarks {
         @Override
         public List<BeanPropertyWriter> changeProperties(
                 SerializationConfig config, BeanDescription.Supplier bean, List<BeanPropertyWriter> properties) {
-            Set<String> helpers = Helpers.computed(bean.get())
-                    .map(BeanPropertyDefinition::getName)
-                    .collect(Collectors.toSet());
-            properties.replaceAll(property -> helpers.contains(property.getName())
+            Map<String, Boolean> caches = Helpers.computed(bean.get())
+                    .collect(Collectors.toMap(
+                            BeanPropertyDefinition::getName,
+                            helper -> TransientGetters.isCache(bean.getBeanClass(), helper)));
+            properties.replaceAll(property -> caches.containsKey(property.getName())
                             && !property.isUnwrapping()
                             && !(property instanceof TransientGetters.SettableProperty)
-                    ? new MarkedProperty(property, property.getFullName())
+                    ? new MarkedProperty(property, property.getFullName(), caches.get(property.getName()))
                     : property);
             return properties;
         }
     }
 
     private static final class MarkedProperty extends BeanPropertyWriter {
-        MarkedProperty(BeanPropertyWriter property, PropertyName name) {
+        private final boolean cache;
+
+        MarkedProperty(BeanPropertyWriter property, PropertyName name, boolean cache) {
             super(property, name);
+            this.cache = cache;
         }
 
         @Override
         protected BeanPropertyWriter _new(PropertyName name) {
-            return new MarkedProperty(this, name);
+            return new MarkedProperty(this, name, cache);
         }
 
         @Override
         public void serializeAsProperty(Object bean, JsonGenerator out, SerializationContext context) throws Exception {
+            if (cache && context.getAttribute(Values.Use.STATE) != null) {
+                return;
+            }
             // A buffer of tokens has no spacing.
             boolean text = out.streamWriteOutputTarget() instanceof OutputStream;
             super.serializeAsProperty(bean, text ? new MarkingFirstName(out) : out, context);

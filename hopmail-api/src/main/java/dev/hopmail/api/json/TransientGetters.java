@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.BeanDescription;
@@ -22,7 +23,7 @@ import tools.jackson.databind.util.ClassUtil;
 
 /**
  * Judges the getters of transient fields, by their classes alone. One that fills its field from the others is a helper
- * with a cache. Any other shows data that its class has left out, such as a password, so it must not be written.
+ * with a cache, which is sent but not stored. Any other shows data that its class has left out, such as a password, so it must not be written.
  */
 final class TransientGetters extends ValueSerializerModifier {
     private static final long serialVersionUID = 1;
@@ -32,8 +33,8 @@ final class TransientGetters extends ValueSerializerModifier {
             SerializationConfig config, BeanDescription.Supplier bean, List<BeanPropertyWriter> all) {
         List<BeanPropertyWriter> writers = new ArrayList<>(all);
         for (BeanPropertyDefinition property : bean.get().findProperties()) {
-            Field field = shownBy(bean.getBeanClass(), property).orElse(null);
-            if (field == null) {
+            Field field = fieldOf(bean.getBeanClass(), property).orElse(null);
+            if (field == null || isCache(bean.getBeanClass(), property)) {
                 continue;
             }
             if (!property.couldDeserialize() && !builderTakes(config, bean, field)) {
@@ -49,14 +50,22 @@ final class TransientGetters extends ValueSerializerModifier {
     }
 
     /** An annotation asks for the value whatever its field is. */
-    private static Optional<Field> shownBy(Class<?> type, BeanPropertyDefinition property) {
+    private static Optional<Field> fieldOf(Class<?> type, BeanPropertyDefinition property) {
         return Helpers.fieldsOf(type)
                 .filter(field -> property.hasGetter()
                         && !property.isExplicitlyIncluded()
                         && Modifier.isTransient(field.getModifiers())
-                        && field.getName().equalsIgnoreCase(property.getInternalName())
-                        && !ClassCode.fillsFromOthers(property.getGetter().getAnnotated(), field))
+                        && field.getName().equalsIgnoreCase(property.getInternalName()))
                 .findFirst();
+    }
+
+    static boolean isCache(Class<?> type, BeanPropertyDefinition property) {
+        return fieldOf(type, property)
+                .filter(field -> (Supplier.class.isAssignableFrom(field.getType())
+                                && !areAlike(
+                                        field.getType(), property.getGetter().getRawType()))
+                        || ClassCode.fillsFromOthers(type, property.getGetter().getAnnotated(), field))
+                .isPresent();
     }
 
     private static boolean builderTakes(SerializationConfig config, BeanDescription.Supplier bean, Field field) {

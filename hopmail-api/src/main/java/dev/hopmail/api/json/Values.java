@@ -21,9 +21,10 @@ public final class Values {
     private static final Pattern BRACKET_PLACE = Pattern.compile(" \\([^(]* at \\[Source: REDACTED.*");
     private static final int PATH_STEPS = 12;
 
-    private record Codec(ObjectWriter writer, ObjectReader reader, Predicate<@Nullable Object> exact) {}
+    private record Codec(
+            ObjectWriter writer, ObjectWriter stateWriter, ObjectReader reader, Predicate<@Nullable Object> exact) {}
 
-    private enum Use {
+    enum Use {
         STATE,
         MESSAGE,
         OUTSIDE
@@ -56,7 +57,12 @@ public final class Values {
         Codec codec = codecs.get(type);
         if (codec == null) {
             JavaType full = mapper.constructType(type);
-            codec = new Codec(writer(full), mapper.readerFor(full), new ExactTypes(mapper).test(full));
+            ObjectWriter writer = writer(full);
+            codec = new Codec(
+                    writer,
+                    writer.withAttribute(Use.STATE, true),
+                    mapper.readerFor(full),
+                    new ExactTypes(mapper).test(full));
             codecs.put(type, codec);
         }
         return codec;
@@ -88,7 +94,7 @@ public final class Values {
         try {
             codec = values.codec(type);
             // First, since it refuses a cycle, which the checks would follow for ever.
-            json = codec.writer().writeValueAsBytes(value);
+            json = (use == Use.STATE ? codec.stateWriter() : codec.writer()).writeValueAsBytes(value);
         } catch (JacksonException e) {
             throw new IllegalArgumentException(name + path(e) + " could not be written: " + e.getOriginalMessage(), e);
         }

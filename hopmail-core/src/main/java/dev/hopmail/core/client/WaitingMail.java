@@ -7,6 +7,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Counts a client's copies of the messages that have not ended, which must not fill its application's heap. */
 final class WaitingMail {
+    // Its futures, its call and its place in the queues.
+    private static final int OVERHEAD_BYTES = 512;
+
     private final long mostBytes;
     private final AtomicLong bytes = new AtomicLong();
 
@@ -16,12 +19,12 @@ final class WaitingMail {
 
     /** Counts the message, unless there is no room for it. */
     boolean admit(Payload message) {
-        int size = message.bytes().length;
+        int size = OVERHEAD_BYTES + message.bytes().length;
         return fits(bytes.getAndUpdate(held -> fits(held, size) ? held + size : held), size);
     }
 
     void release(Payload message) {
-        bytes.addAndGet(-message.bytes().length);
+        bytes.addAndGet(-OVERHEAD_BYTES - message.bytes().length);
     }
 
     HopmailException refusal() {

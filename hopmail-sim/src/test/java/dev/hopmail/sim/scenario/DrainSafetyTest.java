@@ -13,6 +13,7 @@ import dev.hopmail.api.Turn;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -223,6 +224,25 @@ class DrainSafetyTest {
         grid.runSeconds(20);
 
         assertThat(grid.host()).isEqualTo("host-5");
+    }
+
+    @Test
+    void anUrgentCommandWhoseDeviceAnswersAtOnceIsRetriedHoweverLongTheLull() {
+        grid.shared = true;
+        grid.nextAttempt = this::timeOut;
+        grid.run(turn -> turn.effect(Effect.of(GATEWAY, "silent", "reset")));
+        grid.runSeconds(0.1);
+        grid.nextAttempt = _ -> new CompletableFuture<>();
+        grid.runSeconds(6);
+        grid.nextAttempt = _ -> CompletableFuture.failedFuture(
+                AttemptException.uncertain("busy").retryAfter(Duration.ofSeconds(11)));
+        grid.run(turn -> {
+            turn.effect(Effect.of(GATEWAY, "pump", "open").before(turn.now().plusSeconds(13)));
+            turn.hop("host-5");
+        });
+        grid.runSeconds(14);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
     }
 
     private CompletableFuture<Connector.Result> timeOut(Connector.Command command) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -200,7 +201,7 @@ class SenderTest {
 
     @Test
     void mailThatWouldFillTheClientsHeapIsRefusedUntilThereIsRoom() {
-        rig.client.limitWaitingMail(2_500);
+        rig.client.limitWaitingMail(3_500);
         rig.create("b", "host-1");
         String text = "x".repeat(1_000);
         Lane lane = rig.await(rig.client.openLane("ops/other", "b"));
@@ -217,6 +218,17 @@ class SenderTest {
             assertThat(rig.await(rig.sender.send("b", text + text)).status()).isEqualTo(Receipt.Status.SAVED);
         }
         assertThat(rig.diary("b")).hasSize(5);
+    }
+
+    @Test
+    void manySmallMessagesCountForMoreThanTheirBytes() {
+        rig.client.limitWaitingMail(10_000);
+
+        assertThat(IntStream.range(0, 100)
+                        .mapToObj(i -> rig.sender.send("a", i))
+                        .toList()
+                        .getLast())
+                .isCompletedWithValueMatching(this::isOverloaded);
     }
 
     private boolean isOverloaded(Receipt receipt) {

@@ -38,6 +38,7 @@ public final class Releases {
     // Long enough for a host that was wrongly suspected, or only restarted, to be back.
     private static final long AWAY_NANOS = 5_000_000_000L;
 
+    private static final long BRIEF_NANOS = 1_000_000_000;
     private static final long ASK_AGAIN_NANOS = 1_000_000_000;
     // A connector's own timeout normally ends an attempt within these.
     private static final long OVERDUE_AFTER_DEADLINE_MICROS = 5_000_000;
@@ -64,6 +65,10 @@ public final class Releases {
         private final Map<Long, Long> retryNanos = new HashMap<>();
         /** When each attempt that its host has been told of becomes overdue. */
         private final Map<Long, Long> dueMicros = new HashMap<>();
+
+        private final Map<Long, Long> startNanos = new HashMap<>();
+        /** The effects whose last attempt ended at once, so that the next will hardly hold their agent. */
+        private final Set<Long> brief = new HashSet<>();
 
         private final Set<Long> overdue = new HashSet<>();
         private @Nullable Long wakeNanos;
@@ -171,8 +176,9 @@ public final class Releases {
         long deadline = effect.act().deadlineMicros();
         return deadline != 0
                 && deadline - micros(agent, effect) < LONGEST_WAIT_MICROS
-                && Objects.requireNonNull(progress.lull)
-                        .sparesUrgent(context.env().nanos());
+                && (progress.brief.contains(effect.number())
+                        || Objects.requireNonNull(progress.lull)
+                                .sparesUrgent(context.env().nanos()));
     }
 
     /** Whether its agent is to leave, and waits for this failing effect only while an attempt is under way. */
@@ -392,6 +398,7 @@ public final class Releases {
         long deadline = effect.act().deadlineMicros();
         long byDeadline = deadline == 0 ? Long.MAX_VALUE : deadline + OVERDUE_AFTER_DEADLINE_MICROS;
         long byStart = micros(agent, effect) + OVERDUE_AFTER_START_MICROS;
+        progress.startNanos.put(effect.number(), context.env().nanos());
         progress.dueMicros.put(effect.number(), effect.act().read() ? byDeadline : Math.min(byDeadline, byStart));
         watch(agent, progress, effect);
         HostSessions.tell(
@@ -428,6 +435,12 @@ public final class Releases {
         progress.retryNanos.remove(number);
         progress.dueMicros.remove(number);
         progress.overdue.remove(number);
+        Long start = progress.startNanos.remove(number);
+        if (start != null && context.env().nanos() - start < BRIEF_NANOS) {
+            progress.brief.add(number);
+        } else {
+            progress.brief.remove(number);
+        }
         if (progress.awayNanos != null
                 && agent.effects.all().noneMatch(effect -> Binding.awaitsOtherHost(agent, effect))) {
             progress.awayNanos = null;
@@ -439,6 +452,7 @@ public final class Releases {
         context.count(Counter.EFFECTS_FINISHED);
         progress(agent).ages.forget(number);
         attemptEnded(agent, number);
+        progress(agent).brief.remove(number);
     }
 
     /** Whether an attempt at the effect is under way or about to be, and not waiting for a retry or another host. */
