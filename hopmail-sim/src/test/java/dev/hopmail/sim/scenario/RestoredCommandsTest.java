@@ -4,6 +4,7 @@ import static dev.hopmail.sim.scenario.Substations.CREW;
 import static dev.hopmail.sim.scenario.Substations.GATEWAY;
 import static dev.hopmail.sim.scenario.Substations.UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Effect;
@@ -53,6 +54,15 @@ class RestoredCommandsTest {
 
         assertThat(grid.operated).hasSize(1);
         assertThat(grid.statuses()).containsExactly(Outcome.Status.UNKNOWN);
+        assertOnlyAnOperatorCanSayThatNoHostHasIt();
+    }
+
+    /** A host of the lost future may be frozen with it, and the copy cannot say which. */
+    private void assertOnlyAnOperatorCanSayThatNoHostHasIt() {
+        String id = grid.outcomes.iterator().next().id();
+        assertThatThrownBy(() -> grid.await(grid.client.resolve(CREW, id, false)))
+                .hasMessageContaining("before the restore may still send it");
+        grid.await(grid.client.resolveWithHostOff(CREW, id));
     }
 
     @Test
@@ -154,6 +164,7 @@ class RestoredCommandsTest {
 
         assertThat(grid.operated).hasSize(1);
         assertThat(grid.statuses()).containsExactly(Outcome.Status.UNKNOWN);
+        assertOnlyAnOperatorCanSayThatNoHostHasIt();
     }
 
     @Test

@@ -175,6 +175,9 @@ final class EffectRules {
         Holders holders = effect.attempts().holders();
         if (!acted && !holders.confirmedTo().isEmpty()) {
             return id + " has acted, since " + holders.doubt() + "; resolve it as acted";
+        } else if (verb == AgentRequest.Verb.RESOLVE_NOT_ACTED && holders.open().contains(Holders.UNRECORDED)) {
+            return id + " may yet act, since " + holders.doubt() + ". Make sure that each host which reaches the device"
+                    + " is off or has been restarted since, look at the device, and add --host-is-off";
         } else if (verb == AgentRequest.Verb.RESOLVE_NOT_ACTED
                 && !holders.open().isEmpty()) {
             return id + " may yet act, since " + holders.doubt() + ". Once the process that was given it has ended its"

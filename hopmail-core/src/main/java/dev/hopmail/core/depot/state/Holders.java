@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public record Holders(@Nullable Holder latest, List<Holder> open, String confirmedTo) {
     static final Holders NONE = new Holders(null, List.of(), "");
 
+    /** Stands for whichever were given it in the future that a restore took back. No host answers for it. */
+    static final Holder UNRECORDED = new Holder("a host from before the restore", 0);
+
     /** One process of a host, by the number in its beats. */
     public record Holder(String host, long boot) {}
 
@@ -32,6 +35,10 @@ public record Holders(@Nullable Holder latest, List<Holder> open, String confirm
                 ? answered()
                 : new Holders(
                         null, Stream.concat(open.stream(), Stream.of(latest)).toList(), confirmedTo);
+    }
+
+    Holders afterRestore() {
+        return lost().givenTo(UNRECORDED).lost();
     }
 
     Holders closed(Holder holder, boolean acted) {

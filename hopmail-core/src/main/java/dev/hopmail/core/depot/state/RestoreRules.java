@@ -85,12 +85,17 @@ public final class RestoreRules {
                 continue;
             }
             if (effect.act().atMostOnce()) {
-                effects.endUnknown(agent, effect, UNFINISHED);
+                effects.endUnknown(agent, maybeHeld(effect), UNFINISHED);
             } else {
-                agent.effects.replace(
-                        effect.with(effect.released(), effect.attempts().lost(UNFINISHED)));
+                agent.effects.replace(maybeHeld(
+                        effect.with(effect.released(), effect.attempts().lost(UNFINISHED))));
             }
         }
+    }
+
+    private static Effects.Pending maybeHeld(Effects.Pending effect) {
+        Effects.Attempts attempts = effect.attempts();
+        return effect.with(effect.released(), attempts.with(attempts.holders().afterRestore()));
     }
 
     private static List<Effects.Pending> commands(Resident agent) {
@@ -126,7 +131,7 @@ public final class RestoreRules {
     void withhold(Resident agent, long recordedEarlier) {
         for (Effects.Pending effect : commands(agent)) {
             if (effect.number() > recordedEarlier) {
-                effects.endUnknown(agent, effect, REPEATED);
+                effects.endUnknown(agent, maybeHeld(effect), REPEATED);
             }
         }
     }
