@@ -1,0 +1,84 @@
+# Stuck, or only slow?
+
+Earlier runs had shown goodput that stayed low after faults, a drain that did not finish, links cut with no fault, dormant agents, and
+two hot agents that did not come to rest. A model tried each again after the fixes of 0.4.0. **Nothing stayed stuck once its cause had gone.**
+
+Every run had 7 cores of a 32-core AMD EPYC guest, loopback, capped heaps (but for the first two) and no `hopmail prepare`. The guest's other cores were
+crowded, with load averages of 20 to 190, and a compiler shared the 7 for parts of the runs marked †. So the times are poor ones, and say little of a quiet machine.
+
+## `hopmail verify`
+
+| Commit | Flags | Result |
+|---|---|---|
+| `ecbe2cbf` | `--overload --seed 1`, default districts | **Failed.** One hot agent had 871 messages left after two minutes, which were [reported as lost](bugs/verify-takes-slow-for-lost.md) |
+| `ecbe2cbf` | The same, a district for each host | **Failed** likewise, with 2,863 and 2,405 left |
+| `e528173a` | `--overload --seed 1`, default districts | **Failed** "Faults cost only time" alone: the hot agents came to rest after about 175 s. The other 24 lines held, with 6.2 million flood messages |
+| `e528173a` | `--seed 5`, default districts | Every promise held |
+| `e528173a` | The same, a district for each host | **Failed** "Faults cost only time": the hot agents were slow, and came to rest later. It also raised [two false alarms](#a-read-and-another-hosts-command) |
+| `c82deb7` (0.3.0) † | `--seed 5`, default districts, on the same cores as the next | **Failed.** Removing a server took 147 s, of 120 allowed |
+| `ecbe2cbf` † | The same, patched to wait longer and print the hot agents' mailboxes | **Failed** likewise, at 162 s. It was stopped with no verdict |
+
+In the last two, one depot's new member caught up only 22 and 40 s after the load had ended. Why that depot took so much longer than the
+other was not traced. With 7 cores to itself a removal took 10 to 15 s, floods and all. When it gives up, the check leaves that episode's hosts cut
+off, so unknown outcomes on them could not be resolved, and the patched run could not end.
+
+### The hot agents were slow
+
+Each is asked to hop ten times a second, and its state grows by about 300 bytes with every turn. Under load it made 0.5 to 5 hops a second, so its mailbox
+grew throughout. With the load gone it made about 10, carrying 1 to 2.5 MB each time. From 15 s after the first run's load, neither went 3 s without a turn.
+
+The crowded run of seed 5 shows the same. Both mailboxes were worked off, and were empty 209 s after the load:
+
+| Seconds after the load | 4 | 56 | 117 | 178 | 209 |
+|---|---|---|---|---|---|
+| Messages waiting for the first | 4,962 | 4,646 | 3,481 | 2,204 | 0 |
+
+The earlier failure of that seed on 4 cores left no evidence, so this is a like run, and no proof about that one.
+
+**0.3.0 had no such backlog.** Beside that run, its hot agents made 112 and 118 hops, since a later request replaced a waiting one. With the fixes they made
+1,195 and 1,139. The likely causes are that a host now [waits to hear of each hop](bugs/poison-behind-hops-ends-every-host.md), and that
+[a second errand no longer cancels the first](bugs/second-errand-cancels-first.md). They were not told apart. So `verify` needs more
+or faster cores than it did. Its limits and its load were left as they are.
+
+### A read and another host's command
+
+Two reads at host-0 were said to have passed earlier commands. Those were for the device of the same name at host-2, which is another device, and
+reads keep their order only with their own. The check of commands' order tells hosts apart, and that of reads did not.
+
+The two commands had no deadline, were recorded just after a hop to host-2 had failed, and acted there 95 and 100 s later. That is the right device,
+but the manual says that such a command is refused. They may have waited behind an unknown outcome. That was not traced.
+
+### Goodput follows the restarted server
+
+| Run | Floods' rate after the faults, as a share of before | The last server to restart took its first depot back after |
+|---|---|---|
+| First | 41, 48 and 51%, in windows of 5 s | Not looked at |
+| Second | 34 to 43% for 29 s, then 60% | 52 s, as the window of 60% began |
+| Third | 29 to 39% for 39 s, then 50 and 63% | 58 s, in the window of 50% |
+
+Until then that server is still catching up, and two servers lead every depot. The check stops measuring at half, so no run shows how much more comes back, or
+what the witnesses' growth costs. In the bench, whose agents keep their size, latency was back to normal once the backlog had gone.
+
+## The bench
+
+All are of `ecbe2cbf`. **The five checks held in every run.** Bold misses its bound, and times are in ms.
+
+| Workload | `--rate-scale` | Checked, millions | Bounds | Elections, links cut |
+|---|---|---|---|---|
+| `crash.toml` † | 0.5 | 1.3 | Recovery 612 and 2,497. p99 **208** for bystanders, and **169** at the end | 24, 1,059 |
+| `servers.toml` † | 0.2 | 2.3 | Recovery **29,049** and **15,426**. p99 **20,349** at the end. It settled in 23 s | 61, 3,146 |
+| `chase.toml` | 0.5 | 1.0 | Hot agents: p99 **286**, worst 754, **0.846** of hops. Others' p99 **194** | 1, 64 |
+| `storm.toml` †, 3 servers | 0.1 | 2.1 | Drain **unfinished**, **0.769** of hops, the surge's p99 **32,883** | 1, 28 |
+| `experiments/overload/uneven.toml` | 0.5 | 2.2 | p99 **293** and **295** | 0, 0 |
+| `experiments/overload/drain.toml`, 3 servers | 1 | 1.5 | 7,981 agents drained in 29,622. p99 64 at the end | 6, 875 |
+| A first try at that: 120 hosts, and three times the burst | 1 | 3.8 | 8,019 drained in 35,095. p99 **32,506** at the end, since the backlog outlasted the run | 7, 953 |
+
+`--rate-scale` leaves hops as they are, and the 3,000 and 6,500 a second
+of `servers.toml` and `storm.toml` were more than these cores could make.
+
+- **Drains.** `fleet-1000.toml` undoes its drain after 10 s, and `storm.toml` after 20. One that is slower than that can never finish. Each drain that was left in force did.
+- **"39,510 of 39,511 left"**, in an earlier run of `storm.toml`, is no agent left behind: that would have made the time `never`. The two counts have different sources, a census
+  before the drain and the trace, and differed by 9 here.
+- **Links.** The flood that had cut ten links cut none. In the two runs with no fault that cut some, a depot had changed its leader. A member closes a link that stays
+  unanswered for 4 s, as one to a former leader may, and dials again when it needs it. The cuts were not traced one by one. No run ended with a host down or mail waiting.
+- **Dormant agents.** The fifth check needs every agent to reach the end of its schedule. It held after backlogs of up to 2.4 million messages.
