@@ -264,7 +264,10 @@ public final class ClientNode implements Node, Client {
 
     @Override
     public CompletableFuture<Lane> openLane(String sender, String agent) {
-        return submit(() -> calls.open(sender, agent, env.random().nextLong(), AgentRequest.Open.VACANT))
+        Caller caller = Caller.current();
+        return submit(() -> caller.stillWaits()
+                        ? calls.open(sender, agent, env.random().nextLong(), AgentRequest.Open.VACANT)
+                        : CompletableFuture.failedFuture(Caller.gone()))
                 .thenApply(AgentAnswer.Opened.class::cast)
                 .thenApply(opened -> new Lane(sender, agent, opened.epoch(), opened.last()));
     }

@@ -144,6 +144,7 @@ class LateOrderTest {
                         rig.client.purge("a"),
                         rig.client.recall("a", null, true),
                         rig.client.closeLanes("a", "ops"),
+                        rig.client.openLane("ops", "a"),
                         rig.client.call(ClusterMap.ROSTER, new RosterRequest.Activate(0))));
         waits.set(false);
 
