@@ -374,6 +374,7 @@ public final class Host implements Node {
             agents = Math.max(seated, guests.size());
             performing = performer.busy();
         }
+        lodging.proceed();
         if (inSession && depotLinks.clock().settled()) {
             scheduler.dispatch(depotLinks.codePending());
             if (window.pingDue()) {

@@ -6,6 +6,7 @@ import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.WorkingCopy;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -41,6 +42,8 @@ final class Lodging {
     private final BiConsumer<Guest, List<DepotFrame>> onLoaded;
     private final LongSupplier heapOfTurns;
     private final Long2ObjectHashMap<Incoming> incoming = new Long2ObjectHashMap<>();
+    // The next steps of copies whose room is reserved, but still taken by turns. Those get no more of it, so this ends.
+    private final ArrayDeque<Runnable> awaitingTurns = new ArrayDeque<>();
     // Only the host's thread writes it.
     private volatile long usedBytes;
 
@@ -73,18 +76,19 @@ final class Lodging {
         long attachment = load.attachment();
         Slice piece = load.piece();
         if (piece.length() == load.wholeBytes()) {
-            if (mayLoad(peakBytes(piece))) {
-                lodge(decode(attachment, piece), List.of());
-            } else {
+            if (!fits(peakBytes(piece))) {
                 depot.accept(new HostFrame.NoRoom(attachment));
+                return;
+            } else if (fitsBesideTurns(peakBytes(piece))) {
+                lodge(decode(attachment, piece), List.of());
+                return;
             }
-            return;
         }
         Incoming copy = incoming.get(attachment);
         if (copy == null) {
             copy = new Incoming();
             incoming.put(attachment, copy);
-            copy.joined = reserve(attachment, copy, 2L * load.wholeBytes()) ? new Out(load.wholeBytes()) : null;
+            copy.joined = reserve(attachment, copy, 2L * load.wholeBytes()) ? new Out(piece.length()) : null;
         }
         Out joined = copy.joined;
         if (joined == null) {
@@ -92,13 +96,34 @@ final class Lodging {
         }
         joined.writeRaw(piece.array(), piece.from(), piece.length());
         if (joined.size() < load.wholeBytes()) {
-            depot.accept(new HostFrame.TookPiece(attachment));
+            afterTurns(attachment, copy, taking -> {
+                if (taking.joined != null) {
+                    taking.joined.reserve(load.wholeBytes() - taking.joined.size());
+                    depot.accept(new HostFrame.TookPiece(attachment));
+                }
+            });
             return;
         }
         copy.joined = null;
-        Slice whole = Slice.of(joined.array());
+        Slice whole = new Slice(joined.array(), 0, joined.size());
         if (reserve(attachment, copy, peakBytes(whole))) {
-            decodeApart(attachment, copy, whole);
+            afterTurns(attachment, copy, taking -> decodeApart(attachment, taking, whole));
+        }
+    }
+
+    private void afterTurns(long attachment, Incoming copy, Consumer<Incoming> step) {
+        awaitingTurns.add(() -> {
+            if (copy.equals(incoming.get(attachment))) {
+                step.accept(copy);
+            }
+        });
+        proceed();
+    }
+
+    /** Called in each burst. */
+    void proceed() {
+        while (!awaitingTurns.isEmpty() && fitsBesideTurns(0)) {
+            awaitingTurns.remove().run();
         }
     }
 
@@ -129,7 +154,7 @@ final class Lodging {
     /** Replaces what is reserved for that copy, or refuses the copy. */
     private boolean reserve(long attachment, Incoming copy, long bytes) {
         use(-copy.reserved);
-        boolean fits = mayLoad(bytes);
+        boolean fits = fits(bytes);
         copy.reserved = fits ? bytes : 0;
         use(copy.reserved);
         if (!fits) {
@@ -139,8 +164,8 @@ final class Lodging {
     }
 
     /** Turns leave a sixteenth, so a small agent whose turn was abandoned can be loaded again at once. */
-    private boolean mayLoad(long bytes) {
-        return fits(bytes) && usedBytes + bytes + heapOfTurns.getAsLong() <= handlers.heapBytes() / 32 * 31;
+    private boolean fitsBesideTurns(long bytes) {
+        return usedBytes + bytes + heapOfTurns.getAsLong() <= handlers.heapBytes() / 32 * 31;
     }
 
     /** An eighth is left for mail, handlers and the collector. */
@@ -188,5 +213,6 @@ final class Lodging {
     void evictAll() {
         incoming.values().forEach(copy -> use(-copy.reserved));
         incoming.clear();
+        awaitingTurns.clear();
     }
 }

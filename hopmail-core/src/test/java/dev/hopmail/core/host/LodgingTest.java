@@ -76,12 +76,22 @@ class LodgingTest {
     }
 
     @Test
-    void aCopyDoesNotTakeTheRoomOfTurnsUnderWay() {
-        heapOfTurns = 12 << 20;
-
+    void copiesThatFitWaitForTheRoomOfTurnsUnderWay() {
+        heapOfTurns = 16 << 20;
         load(1, 20_000);
+        load(2, 1);
+        load(3, 1);
+        lodging.evict(3);
+        assertThat(sent).isEmpty();
+        assertThat(apart).isEmpty();
+        assertThat(loaded).isEmpty();
 
-        assertThat(sent).containsOnlyOnce(new HostFrame.NoRoom(1));
+        heapOfTurns = 0;
+        lodging.proceed();
+        apart.forEach(Runnable::run);
+
+        assertThat(loaded).containsOnlyKeys(1L, 2L);
+        assertThat(sent).noneMatch(HostFrame.NoRoom.class::isInstance);
     }
 
     @Test

@@ -1,0 +1,13 @@
+# A host that was busy with large turns refused agents that fit
+
+**Found by** a model, as tester of [the room for turns](large-turns-end-small-host.md), with which it came.
+
+**How it showed.** Sixteen agents on a host of 256 MiB each wrote 3 MiB a second. A visitor of 12 MiB was diverted in 2 of 13 hops, with a `no-room` alert.
+
+**Cause.** A load that only turns were in the way of got the same refusal as on a full host.
+
+**Fix.** It reserves its room, so that turns get no more of that, and waits until those under way have left it (`Lodging`).
+
+**Test.** `LodgingTest.copiesThatFitWaitForTheRoomOfTurnsUnderWay`.
+
+**Cost.** A load can wait as long as a heavy turn's handler runs. Not measured.
