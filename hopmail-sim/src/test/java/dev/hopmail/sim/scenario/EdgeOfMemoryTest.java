@@ -1,7 +1,6 @@
 package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Lane;
@@ -9,7 +8,6 @@ import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.World;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,23 +74,19 @@ class EdgeOfMemoryTest {
     }
 
     @Test
-    void repliesThatWereGivenMakeWayAndOthersStay() {
+    void aReplyStaysWhileMemoryIsShortThoughItsLeaderHasGivenItBefore() {
         rig.create("board", "host-1");
         rig.on("show", (turn, _) -> turn.reply(new byte[400_000]));
-        Lane unread = askBoard(0);
-        List<Lane> read = new ArrayList<>();
+        Lane lane = askBoard(0);
+        // For all that the leader knows, this answer was lost.
+        rig.await(rig.client.awaitReply(lane, 1));
+        rig.create("ballast", "host-1");
+        rig.await(rig.client.pause("ballast"));
+        fill("ballast", 0);
 
-        for (int screen = 1; screen <= 2 * BUDGET / 400_000; screen++) {
-            read.add(askBoard(screen));
-            assertThat(rig.await(rig.client.awaitReply(read.getLast(), 1))).isPresent();
-        }
-        rig.runSeconds(15);
+        rig.runSeconds(30);
 
-        assertThat(rig.alerts()).isEmpty();
-        assertThat(rig.await(rig.client.awaitReply(unread, 1))).isPresent();
-        assertThat(rig.await(rig.client.awaitReply(read.getLast(), 1))).isPresent();
-        assertThatThrownBy(() -> rig.await(rig.client.awaitReply(read.getFirst(), 1)))
-                .hasMessageContaining("too long ago");
+        assertThat(rig.await(rig.client.awaitReply(lane, 1))).isPresent();
     }
 
     @Test

@@ -39,7 +39,6 @@ import dev.hopmail.core.depot.leader.mail.Sweeper;
 import dev.hopmail.core.depot.leader.query.AgentScan;
 import dev.hopmail.core.depot.leader.query.AlertEvents;
 import dev.hopmail.core.depot.leader.query.Census;
-import dev.hopmail.core.depot.leader.query.GivenReplies;
 import dev.hopmail.core.depot.leader.query.Inquiries;
 import dev.hopmail.core.depot.leader.query.ReachAlerts;
 import dev.hopmail.core.depot.leader.query.RevokedLanes;
@@ -107,7 +106,6 @@ public final class DepotLeader implements DepotEvents {
     private final HeldTurns heldTurns;
     private final LargeRoom largeRoom;
     private final StateCopies copies;
-    private final GivenReplies givenReplies;
     private final HostSessions hosts;
     private final Witnesses witnesses;
     private final WindDown windDown;
@@ -145,7 +143,6 @@ public final class DepotLeader implements DepotEvents {
         router = new Router(context, state, hints, this::deliver, this::fromGroup);
         memory = new MemoryGuard(context);
         copies = new StateCopies(context);
-        givenReplies = new GivenReplies(context, state);
         largeRoom = new LargeRoom(context);
         roomRequests = new RoomRequests(context, router, memory);
         admission = new Admission(context, state, uplinks);
@@ -167,7 +164,7 @@ public final class DepotLeader implements DepotEvents {
         rescue = new Rescue(context, uplinks, hosts, departures, shipper);
         openAttempts = new OpenAttempts(context, state, hosts);
         releases = new Releases(context, departures::goBack, openAttempts, uplinks);
-        inquiries = new Inquiries(context, router, desk, departures, memory, copies, givenReplies, mapCheck);
+        inquiries = new Inquiries(context, router, desk, departures, memory, copies, mapCheck);
         sweeper = new Sweeper(context, state, mailroom, reports::retired);
         alertEvents = new AlertEvents(context);
         recalls = new Recalls(context, router, inquiries::review);
@@ -483,7 +480,6 @@ public final class DepotLeader implements DepotEvents {
         heldTurns.tick();
         largeRoom.review();
         copies.tick();
-        givenReplies.tick();
         // Sweeping frees room, so it goes on under overload, but slowly.
         if (!admission.behind() || ticks % 8 == 0) {
             sweeper.tick();

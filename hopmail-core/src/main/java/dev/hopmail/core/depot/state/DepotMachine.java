@@ -70,7 +70,6 @@ public final class DepotMachine {
             case DepotRecord.Attach attach -> turns.attach(attach);
             case DepotRecord.Park park -> hops.park(park);
             case DepotRecord.SetRing ring -> turns.setRing(ring);
-            case DepotRecord.ForgetReply forget -> KeptReplies.forget(rules.state, forget);
             case DepotRecord.Depart depart -> hops.depart(depart);
             case DepotRecord.FailHop failure -> hops.failHop(failure);
             case DepotRecord.Receive receive -> hops.receive(receive);

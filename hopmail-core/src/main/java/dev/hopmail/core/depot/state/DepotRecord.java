@@ -158,8 +158,4 @@ public sealed interface DepotRecord {
     /** Gives an agent its place in a ring that is to drain, or ends that. */
     @Tag(57)
     record SetRing(String agent, long incarnation, @Nullable Ring ring) implements DepotRecord {}
-
-    /** Frees the reply to that entry of an outside sender's lane, which the sender has been given. */
-    @Tag(58)
-    record ForgetReply(String agent, long incarnation, String sender, long entry) implements DepotRecord {}
 }

@@ -47,14 +47,6 @@ public final class KeptReplies {
         }
     }
 
-    static void forget(DepotState state, DepotRecord.ForgetReply reply) {
-        Resident agent = state.edit(reply.agent(), reply.incarnation());
-        if (agent != null) {
-            agent.reached("@" + reply.sender(), reply.entry(), OutsideLane.Stage.FORGOTTEN, null);
-            state.recount(agent);
-        }
-    }
-
     public static long footprint(Resident agent) {
         return agent.outside.values().stream()
                 .mapToLong(OutsideLane::replyFootprint)

@@ -42,7 +42,6 @@ public final class Inquiries {
     private final Desk desk;
     private final MemoryGuard memory;
     private final StateCopies copies;
-    private final GivenReplies given;
     private final Departures departures;
     private final MapCheck mapCheck;
 
@@ -53,11 +52,9 @@ public final class Inquiries {
             Departures departures,
             MemoryGuard memory,
             StateCopies copies,
-            GivenReplies given,
             MapCheck mapCheck) {
         this.mapCheck = mapCheck;
         this.copies = copies;
-        this.given = given;
         this.memory = memory;
         this.context = context;
         this.router = router;
@@ -267,7 +264,7 @@ public final class Inquiries {
         };
     }
 
-    private @Nullable Answer reply(Resident agent, AgentRequest.AwaitReply await) {
+    private static @Nullable Answer reply(Resident agent, AgentRequest.AwaitReply await) {
         OutsideLane lane = agent.outside.get(await.sender());
         if (lane == null || lane.epoch() != await.epoch()) {
             return ClientRules.fenced(await.sender());
@@ -278,10 +275,7 @@ public final class Inquiries {
         OutsideLane.Slot slot = lane.slot(await.number());
         return switch (slot == null ? OutsideLane.Stage.FORGOTTEN : slot.stage()) {
             case WAITING -> agent.health.isPaused() ? paused(agent) : null;
-            case HANDLED -> {
-                given.gave(agent, await.sender(), await.number(), Objects.requireNonNull(slot));
-                yield new AgentAnswer.Replied(slot.reply());
-            }
+            case HANDLED -> new AgentAnswer.Replied(Objects.requireNonNull(slot).reply());
             case SKIPPED ->
                 new ServerAnswer.Refused(
                         Problem.SKIPPED, "an operator skipped number " + await.number() + ", so it took no effect");
