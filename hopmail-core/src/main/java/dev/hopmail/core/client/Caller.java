@@ -21,6 +21,6 @@ public interface Caller {
     }
 
     static HopmailException gone() {
-        return new HopmailException(Problem.CONFLICT, "the order was dropped, since its caller had hung up");
+        return new HopmailException(Problem.CONFLICT, "the request was dropped, since its caller had hung up");
     }
 }
