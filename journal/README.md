@@ -70,7 +70,12 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Getters that change](changing-getters.md) |
 | | [Deadlines that no clock can keep](undecidable-clocks.md) |
 | | [Group numbers after a restore](reused-group-numbers.md) |
-| | [Large turns on a small host](large-turns-on-a-small-host.md) |
+| | [An HTTP order whose caller left unheard](unheard-hang-ups.md) |
+| | [Replies that fill a small server](replies-that-fill-memory.md) |
+| | [Stuck, or only slow?](stuck-or-slow.md) |
+| | [Modelling pairs and rings](rings-model.md) |
+| | [A mesh past the reserve](mesh-past-the-reserve.md) |
+| | [Workers that send orders](workers-that-order.md) |
 | | [Large copies on a full heap](full-heap.md) |
 | | [Stricter checks of commands](stricter-command-checks.md) |
 | | [Keeping the record check true](record-check.md) |
