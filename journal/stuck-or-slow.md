@@ -43,7 +43,7 @@ or faster cores than it did. Its limits and its load were left as they are.
 ### A read and another host's command
 
 Two reads at host-0 were said to have passed earlier commands. Those were for the device of the same name at host-2, which is another device, and
-reads keep their order only with their own. The check of commands' order tells hosts apart, and that of reads did not.
+reads keep their order only with their own. The check of commands' order tells hosts apart, and that of reads now does too.
 
 The two commands had no deadline, were recorded just after a hop to host-2 had failed, and acted there 95 and 100 s later. That is the right device,
 but the manual says that such a command is refused. They may have waited behind an unknown outcome. That was not traced.

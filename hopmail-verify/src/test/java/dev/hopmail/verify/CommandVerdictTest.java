@@ -15,11 +15,13 @@ import dev.hopmail.verify.check.Promise;
 import dev.hopmail.verify.check.Verdict;
 import dev.hopmail.verify.evidence.Evidence.Guard;
 import dev.hopmail.verify.evidence.Evidence.Move;
+import dev.hopmail.verify.evidence.Evidence.Reaction;
 import dev.hopmail.verify.evidence.Evidence.Trial;
 import dev.hopmail.verify.evidence.Evidence.Via;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /** Where a command may act and when it may be given up: wrong records, and the right ones that are most like them. */
@@ -51,6 +53,23 @@ class CommandVerdictTest {
         run.guards.add(new Guard(Via.JAVA, Trial.UNKNOWN_OUTCOME, command.act().effect(), "2"));
         run.end(command, "UNKNOWN");
         run.end(command, "REFUSED");
+    }
+
+    @Test
+    void aReadMayPassACommandForAnotherHostsDevice() {
+        assertThat(broken(run -> {
+                    Asked command = commandBehindHop(run);
+                    run.take("a", Cause.HOP_FAILED, "host-2", "");
+                    run.act(Verb.HOP, "host-3");
+                    run.arrive("host-3", "HOPPED");
+                    Asked read = run.ask(Verb.READ, "breaker", 2_000);
+                    run.end(read, Integer.toString(run.attempt(read, Reaction.READ)));
+                    run.act(Verb.HOP, "host-2");
+                    run.arrive("host-2", "HOPPED");
+                    run.attempt(command, Reaction.ACTED);
+                    run.end(command, "CONFIRMED");
+                }))
+                .doesNotContain(Promise.DEVICE_READS);
     }
 
     @TestFactory

@@ -30,14 +30,29 @@ final class DeviceReadChecks {
                 verdict.require(
                         ledger.endings(output).size() == 1, () -> output + " ended as " + ledger.endings(output));
                 for (Step ending : ledger.endings(output)) {
-                    reading(ledger, verdict, output, ending.detail(), lastCommand.getOrDefault(output.queue(), -1));
+                    reading(
+                            ledger,
+                            verdict,
+                            output,
+                            ending.detail(),
+                            lastCommand.getOrDefault(device(ledger, output), -1));
                 }
             } else if (output.isForDevice()
                     && ledger.endedAs(output, Status.CONFIRMED)
                     && !ledger.places(output).isEmpty()) {
-                lastCommand.put(output.queue(), ledger.places(output).getFirst());
+                lastCommand.put(device(ledger, output), ledger.places(output).getFirst());
             }
         }
+    }
+
+    /** The same name is another device at each host. */
+    private static List<Object> device(Ledger ledger, Output output) {
+        return List.of(
+                output.queue(),
+                ledger.attempts(output).stream()
+                        .findFirst()
+                        .map(attempt -> attempt.host())
+                        .orElse(""));
     }
 
     private static void reading(Ledger ledger, Verdict verdict, Output read, String heard, int lastCommand) {
