@@ -61,7 +61,7 @@ what the witnesses' growth costs. In the bench, whose agents keep their size, la
 
 ## The bench
 
-All are of `ecbe2cbf`. **The five checks held in every run.** Bold misses its bound, and times are in ms.
+All are of `ecbe2cbf`, but for the last. **The five checks held in every run.** Bold misses its bound, and times are in ms.
 
 | Workload | `--rate-scale` | Checked, millions | Bounds | Elections, links cut |
 |---|---|---|---|---|
@@ -72,13 +72,14 @@ All are of `ecbe2cbf`. **The five checks held in every run.** Bold misses its bo
 | `experiments/overload/uneven.toml` | 0.5 | 2.2 | p99 **293** and **295** | 0, 0 |
 | `experiments/overload/drain.toml`, 3 servers | 1 | 1.5 | 7,981 agents drained in 29,622. p99 64 at the end | 6, 875 |
 | A first try at that: 120 hosts, and three times the burst | 1 | 3.8 | 8,019 drained in 35,095. p99 **32,506** at the end, since the backlog outlasted the run | 7, 953 |
+| `storm.toml` † on `e528173a`, for 170 s, with its drain never undone | 0.1 | 4.0 | All 40,179 drained in **61,800**. 0.987 of hops, the surge's p99 **29,835** | 0, 0 |
 
 `--rate-scale` leaves hops as they are, and the 3,000 and 6,500 a second
-of `servers.toml` and `storm.toml` were more than these cores could make.
+of `servers.toml` and `storm.toml` were all that these cores could make, or more.
 
 - **Drains.** `fleet-1000.toml` undoes its drain after 10 s, and `storm.toml` after 20. One that is slower than that can never finish. Each drain that was left in force did.
 - **"39,510 of 39,511 left"**, in an earlier run of `storm.toml`, is no agent left behind: that would have made the time `never`. The two counts have different sources, a census
-  before the drain and the trace, and differed by 9 here.
+  before the drain and the trace, and differed by 9 in one run here.
 - **Links.** The flood that had cut ten links cut none. In the two runs with no fault that cut some, a depot had changed its leader. A member closes a link that stays
   unanswered for 4 s, as one to a former leader may, and dials again when it needs it. The cuts were not traced one by one. No run ended with a host down or mail waiting.
 - **Dormant agents.** The fifth check needs every agent to reach the end of its schedule. It held after backlogs of up to 2.4 million messages.
