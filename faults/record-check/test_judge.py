@@ -149,6 +149,11 @@ def unknown_while_another_host_is_cut_off(excused):
 
 
 @breaks(judge.EFFECTS, "a retry was refused")
+def unknown_after_another_commands_timeout(excused):
+    return unknown_refusal(fx("k", "ids")) + [dict(t="timeout", key="k" if excused else "other")]
+
+
+@breaks(judge.EFFECTS, "a retry was refused")
 def unknown_long_before_an_election(excused):
     """The log of a server whose clock is two hours ahead shows its election that much later."""
     return unknown_refusal(fx("k", "ids")) + [dict(t="elected", depot=1, server="server-1", wall=7_203_000),
