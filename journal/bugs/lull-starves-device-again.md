@@ -6,8 +6,8 @@
 
 **Cause.** [Urgent retries were spared](staggered-deadlines-hold-hop.md) only for a lull's first 10 s.
 
-**Fix.** One whose last attempt ended within a second is always spared, since it hardly holds the agent.
+**Fix.** A command's first retry is always spared. Sparing each that had failed within a second was tried first, and [held hops again](brief-failures-hold-hop.md).
 
-**Test.** `DrainSafetyTest.anUrgentCommandWhoseDeviceAnswersAtOnceIsRetriedHoweverLongTheLull`.
+**Test.** `DrainSafetyTest.anUrgentCommandHasOneRetryHoweverLongTheLull`.
 
-**Cost.** A new leader does not know how long the last attempt took, and spares it only for the 10 s.
+**Cost.** After a lull's first 10 s, a command that has failed twice can expire without a third attempt.

@@ -6,7 +6,7 @@
 
 **Cause.** To Jackson a getter and a setter make a property, whatever their field is.
 
-**Fix.** The write is refused, and the message names the field and both remedies. Leaving the value out would follow the manual, but 0.3.0 stored it and read it back, so a program that counts on that would lose data in silence. The same goes for a builder that takes the value. Nothing is refused if the value is blank or empty, is a cache's, or has accessors of another type. Reading is unchanged, so 0.3.0's state opens whole.
+**Fix.** The write is refused, and the message names the field and both remedies. Leaving the value out would follow the manual, but 0.3.0 stored it and read it back, so a program that counts on that would lose data in silence. The same goes for a builder that takes the value. Nothing is refused if the value is blank or empty, or has accessors of another type. Reading is unchanged, so 0.3.0's state opens whole.
 
 **Test.** `HelperMethodTest.aTransientFieldWithASetterIsNeitherShownNorDropped`. `ReleasedValuesTest` expected the same JSON as 0.3.0's for a few such classes, and now expects the refusal.
 

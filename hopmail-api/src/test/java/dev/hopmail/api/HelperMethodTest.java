@@ -447,4 +447,42 @@ class HelperMethodTest {
                 .asString(UTF_8)
                 .isEqualToIgnoringWhitespace("{\"kilowatts\":5}");
     }
+
+    static final class Ring {
+        boolean active = true;
+        transient Supplier<String> password = "s3cret"::strip;
+        private final transient List<String> keys = new ArrayList<>(List.of("k"));
+
+        public String getPassword() {
+            return password.get();
+        }
+
+        public List<String> getKeys() {
+            return active ? List.copyOf(keys) : List.of();
+        }
+    }
+
+    @Test
+    void aGetterThatFillsNothingIsNoCache() {
+        assertThat(Payload.forOutside(new Ring())).hasToString("Ring {\"active\":true}");
+    }
+
+    static final class Session {
+        String user = "ada";
+        private transient String token;
+
+        public String getToken() {
+            token = token == null ? user + "-s3cret" : token;
+            return token;
+        }
+
+        public void setToken(String token) {
+            this.token = token;
+        }
+    }
+
+    @Test
+    void norIsOneWithASetter() {
+        assertThatThrownBy(() -> Payload.of(new Session())).hasMessageContainingAll("Session.token", "transient");
+    }
 }

@@ -17,19 +17,18 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 
 /** Reads the code of a user's class. */
 final class ClassCode {
+    private static final Pattern FILLING = Pattern.compile("(add|put|compute|merge|set|compareAndSet|update).*");
+
     private ClassCode() {}
 
     /** Empty if its class file cannot be read. */
@@ -72,10 +71,7 @@ final class ClassCode {
                 .anyMatch(owner -> call.owner().matches(ClassDesc.ofDescriptor(owner.descriptorString())));
         Deque<CodeElement> steps = new ArrayDeque<>(stepsOf(getter));
         Set<String> called = new HashSet<>();
-        // What a final field holds is filled through its own methods.
-        boolean sets = Modifier.isFinal(field.getModifiers())
-                && Stream.of(Collection.class, Map.class, AtomicReference.class)
-                        .anyMatch(holder -> holder.isAssignableFrom(field.getType()));
+        boolean sets = false;
         boolean looks = false;
         while (!steps.isEmpty()) {
             CodeElement step = steps.remove();
@@ -94,6 +90,12 @@ final class ClassCode {
                 // An interface has it.
                 looks |= inner.isEmpty();
                 steps.addAll(inner);
+            } else if (step instanceof InvokeInstruction call) {
+                // What a final field holds is filled through its own methods.
+                sets |= Modifier.isFinal(field.getModifiers())
+                        && call.owner()
+                                .matches(ClassDesc.ofDescriptor(field.getType().descriptorString()))
+                        && FILLING.matcher(call.name().stringValue()).matches();
             } else if (step instanceof LoadInstruction load && load.slot() == 0) {
                 // The object is handed to other code.
                 looks |= steps.peek() instanceof InvokeDynamicInstruction

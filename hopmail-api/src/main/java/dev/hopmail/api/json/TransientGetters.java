@@ -34,7 +34,7 @@ final class TransientGetters extends ValueSerializerModifier {
         List<BeanPropertyWriter> writers = new ArrayList<>(all);
         for (BeanPropertyDefinition property : bean.get().findProperties()) {
             Field field = fieldOf(bean.getBeanClass(), property).orElse(null);
-            if (field == null || isCache(bean.getBeanClass(), property)) {
+            if (field == null || (!property.couldDeserialize() && isCache(bean.getBeanClass(), property))) {
                 continue;
             }
             if (!property.couldDeserialize() && !builderTakes(config, bean, field)) {
@@ -62,6 +62,7 @@ final class TransientGetters extends ValueSerializerModifier {
     static boolean isCache(Class<?> type, BeanPropertyDefinition property) {
         return fieldOf(type, property)
                 .filter(field -> (Supplier.class.isAssignableFrom(field.getType())
+                                && Modifier.isFinal(field.getModifiers())
                                 && !areAlike(
                                         field.getType(), property.getGetter().getRawType()))
                         || ClassCode.fillsFromOthers(type, property.getGetter().getAnnotated(), field))

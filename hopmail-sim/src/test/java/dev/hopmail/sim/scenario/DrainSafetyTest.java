@@ -227,7 +227,7 @@ class DrainSafetyTest {
     }
 
     @Test
-    void anUrgentCommandWhoseDeviceAnswersAtOnceIsRetriedHoweverLongTheLull() {
+    void anUrgentCommandHasOneRetryHoweverLongTheLull() {
         grid.shared = true;
         grid.nextAttempt = this::timeOut;
         grid.run(turn -> turn.effect(Effect.of(GATEWAY, "silent", "reset")));
@@ -245,11 +245,35 @@ class DrainSafetyTest {
         assertThat(grid.statuses()).containsExactly(CONFIRMED);
     }
 
+    @Test
+    void manyRetriesThatFailQuicklyDoNotHoldAnAgent() {
+        grid.shared = true;
+        grid.nextAttempt = this::failSoon;
+        for (int i = 0; i < 180; i++) {
+            String device = "meter-" + i;
+            grid.run(turn -> turn.effect(
+                    Effect.of(GATEWAY, device, "reset").before(turn.now().plusSeconds(60))));
+            grid.runSeconds(0.25);
+        }
+        grid.run(turn -> turn.hop("host-5"));
+        grid.runSeconds(20);
+
+        assertThat(grid.host()).isEqualTo("host-5");
+    }
+
+    private CompletableFuture<Connector.Result> failSoon(Connector.Command command) {
+        grid.nextAttempt = this::failSoon;
+        return failAfter(700 * World.MILLI, command);
+    }
+
     private CompletableFuture<Connector.Result> timeOut(Connector.Command command) {
         grid.nextAttempt = this::timeOut;
+        return failAfter(5 * World.SECOND, command);
+    }
+
+    private CompletableFuture<Connector.Result> failAfter(long nanos, Connector.Command command) {
         CompletableFuture<Connector.Result> answer = new CompletableFuture<>();
-        grid.world.after(
-                5 * World.SECOND, () -> answer.completeExceptionally(AttemptException.uncertain(command.id())));
+        grid.world.after(nanos, () -> answer.completeExceptionally(AttemptException.uncertain(command.id())));
         return answer;
     }
 }

@@ -38,7 +38,6 @@ public final class Releases {
     // Long enough for a host that was wrongly suspected, or only restarted, to be back.
     private static final long AWAY_NANOS = 5_000_000_000L;
 
-    private static final long BRIEF_NANOS = 1_000_000_000;
     private static final long ASK_AGAIN_NANOS = 1_000_000_000;
     // A connector's own timeout normally ends an attempt within these.
     private static final long OVERDUE_AFTER_DEADLINE_MICROS = 5_000_000;
@@ -65,10 +64,6 @@ public final class Releases {
         private final Map<Long, Long> retryNanos = new HashMap<>();
         /** When each attempt that its host has been told of becomes overdue. */
         private final Map<Long, Long> dueMicros = new HashMap<>();
-
-        private final Map<Long, Long> startNanos = new HashMap<>();
-        /** The effects whose last attempt ended at once, so that the next will hardly hold their agent. */
-        private final Set<Long> brief = new HashSet<>();
 
         private final Set<Long> overdue = new HashSet<>();
         private @Nullable Long wakeNanos;
@@ -171,12 +166,12 @@ public final class Releases {
         return progress.lull != null && progress.lull.holds(underWay, now);
     }
 
-    /** A lull could outlast its deadline. */
+    /** A lull could outlast its deadline. A first retry is always spared, since there is only one. */
     private boolean isUrgent(Resident agent, Progress progress, Effects.Pending effect) {
         long deadline = effect.act().deadlineMicros();
         return deadline != 0
                 && deadline - micros(agent, effect) < LONGEST_WAIT_MICROS
-                && (progress.brief.contains(effect.number())
+                && (effect.attempts().failed() == 1
                         || Objects.requireNonNull(progress.lull)
                                 .sparesUrgent(context.env().nanos()));
     }
@@ -398,7 +393,6 @@ public final class Releases {
         long deadline = effect.act().deadlineMicros();
         long byDeadline = deadline == 0 ? Long.MAX_VALUE : deadline + OVERDUE_AFTER_DEADLINE_MICROS;
         long byStart = micros(agent, effect) + OVERDUE_AFTER_START_MICROS;
-        progress.startNanos.put(effect.number(), context.env().nanos());
         progress.dueMicros.put(effect.number(), effect.act().read() ? byDeadline : Math.min(byDeadline, byStart));
         watch(agent, progress, effect);
         HostSessions.tell(
@@ -435,12 +429,6 @@ public final class Releases {
         progress.retryNanos.remove(number);
         progress.dueMicros.remove(number);
         progress.overdue.remove(number);
-        Long start = progress.startNanos.remove(number);
-        if (start != null && context.env().nanos() - start < BRIEF_NANOS) {
-            progress.brief.add(number);
-        } else {
-            progress.brief.remove(number);
-        }
         if (progress.awayNanos != null
                 && agent.effects.all().noneMatch(effect -> Binding.awaitsOtherHost(agent, effect))) {
             progress.awayNanos = null;
@@ -452,7 +440,6 @@ public final class Releases {
         context.count(Counter.EFFECTS_FINISHED);
         progress(agent).ages.forget(number);
         attemptEnded(agent, number);
-        progress(agent).brief.remove(number);
     }
 
     /** Whether an attempt at the effect is under way or about to be, and not waiting for a retry or another host. */

@@ -1,0 +1,13 @@
+# Retries that failed quickly held a hop
+
+**Found by.** A model, as tester of the second fixes to retries and values.
+
+**How it showed.** A gateway failed each request after 0.7 s, for 180 devices. A hop and a drain waited until their deadlines.
+
+**Cause.** Each urgent retry that had last failed within a second was spared the lull, and together they overlapped.
+
+**Fix.** [Only a first retry is](lull-starves-device-again.md).
+
+**Test.** `DrainSafetyTest.manyRetriesThatFailQuicklyDoNotHoldAnAgent`.
+
+**Cost.** That fix's.
