@@ -8,6 +8,6 @@
 
 **Fix.** [Only a first retry is](lull-starves-device-again.md).
 
-**Test.** `DrainSafetyTest.manyRetriesThatFailQuicklyDoNotHoldAnAgent`.
+**Test.** `DrainSafetyTest.manyRetriesThatFailQuicklyDoNotHoldAnAgent`. With the script's 180 devices it passed without the fix, so it has 450.
 
 **Cost.** That fix's.

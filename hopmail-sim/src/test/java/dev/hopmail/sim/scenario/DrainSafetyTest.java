@@ -249,11 +249,11 @@ class DrainSafetyTest {
     void manyRetriesThatFailQuicklyDoNotHoldAnAgent() {
         grid.shared = true;
         grid.nextAttempt = this::failSoon;
-        for (int i = 0; i < 180; i++) {
+        for (int i = 0; i < 450; i++) {
             String device = "meter-" + i;
             grid.run(turn -> turn.effect(
                     Effect.of(GATEWAY, device, "reset").before(turn.now().plusSeconds(60))));
-            grid.runSeconds(0.25);
+            grid.runSeconds(0.1);
         }
         grid.run(turn -> turn.hop("host-5"));
         grid.runSeconds(20);
