@@ -6,8 +6,8 @@
 
 **Cause.** A load that only turns were in the way of got the same refusal as on a full host.
 
-**Fix.** It reserves its room, so that turns get no more of that, and waits until those under way have left it (`Lodging`).
+**Fix.** New turns leave it its room, and it waits until those under way have done so too (`Lodging`). At first it waited on the host, which [ran out of heap](waiting-loads-end-host.md).
 
-**Test.** `LodgingTest.copiesThatFitWaitForTheRoomOfTurnsUnderWay`.
+**Test.** `LodgingTest.copiesThatFitWaitAtTheirDepotForTheRoomOfTurnsUnderWay`.
 
 **Cost.** A load can wait as long as a heavy turn's handler runs. Not measured.

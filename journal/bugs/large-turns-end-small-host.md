@@ -14,7 +14,7 @@ Letting the handler wait was turned down by reasoning. It would keep its own arr
 The first version passed the script, but hosts still ended with 12 turns of 19 MiB, and when servers restarted. Heap dumps showed that the host's thread kept its last draft, of up to 34 MiB, and that the link copied a large turn twice.
 Both are gone. By reading, a dropped agent also stopped counting while queues or a running handler still held it, and undoing a removal copied the value.
 
-**Test.** `TurnRoomTest` and `LodgingTest.copiesThatFitWaitForTheRoomOfTurnsUnderWay`. The draft and the link's copy were checked only on real hosts of 256 MiB: with 12 turns of 24 MiB, 200 agents with slow turns of 1 MiB, turns of 100,000 keys, and restarts of servers.
+**Test.** `TurnRoomTest` and `LodgingTest.copiesThatFitWaitAtTheirDepotForTheRoomOfTurnsUnderWay`. The draft and the link's copy were checked only on real hosts of 256 MiB: with 12 turns of 24 MiB, 200 agents with slow turns of 1 MiB, turns of 100,000 keys, and restarts of servers.
 
 **Cost.** On a host that is short of heap, a heavy turn may run several times, and a small agent is loaded again each time. An agent over a 64th of the heap keeps the means to undo each turn, which copies what it writes over.
 Speed was not measured.

@@ -84,7 +84,7 @@ public final class Host implements Node {
         this.fleet = new FleetView(env, seeds);
         this.depotLinks = new DepotLinks(env, seeds, code, this::lost, this::codeReady);
         this.lodging = new Lodging(env, handlers, this::send, this::loaded, this::heapOfTurns);
-        TurnRoom room = new TurnRoom(env, handlers, lodging::usedBytes, this::finishedTurnBytes);
+        TurnRoom room = new TurnRoom(env, handlers, lodging, this::finishedTurnBytes);
         this.workshop = new Workshop(env, depotLinks.clock(), name, code, connectors, fleet, room);
         this.scheduler = new Scheduler(workshop, handlers, guests, new Front(), window, tuning);
         this.mandates = new Mandates(env);
@@ -166,6 +166,7 @@ public final class Host implements Node {
                             window.holdsTimers(scheduler.timersLateMicros()) ? 1 + scheduler.timersLateMicros() : 0);
                     scheduler.checkHandlers();
                     mandates.beat();
+                    lodging.beat();
                 }));
     }
 

@@ -6,9 +6,11 @@ import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.WorkingCopy;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -19,16 +21,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes guests of the working copies that a host is sent, if its heap has room for them. A large one is decoded apart,
  * since that could keep the host's thread from its heartbeats until the host was declared down.
+ *
+ * <p>A copy that only turns are in the way of is put off: nothing of it is kept, and it is asked for again once they have left its room.
  */
 final class Lodging {
     private static final long HOST_BYTES = 8 << 20;
     private static final int GUEST_BYTES = 600;
     // A key's string, its value's header and their entry in a map.
     private static final int ITEM_BYTES = 100;
+    private static final long INVITATION_NANOS = 2_000_000_000L;
 
-    /** A copy that is on its way, or has been refused and not yet evicted. */
+    /** A copy that is on its way, or has been refused or put off and not yet evicted. */
     private static final class Incoming {
-        /** Null once it is whole or refused. */
+        /** Null once it is whole, refused or put off. */
         @Nullable
         Out joined;
 
@@ -42,10 +47,15 @@ final class Lodging {
     private final BiConsumer<Guest, List<DepotFrame>> onLoaded;
     private final LongSupplier heapOfTurns;
     private final Long2ObjectHashMap<Incoming> incoming = new Long2ObjectHashMap<>();
-    // The next steps of copies whose room is reserved, but still taken by turns. Those get no more of it, so this ends.
-    private final ArrayDeque<Runnable> awaitingTurns = new ArrayDeque<>();
-    // Only the host's thread writes it.
+    // The room that each needs, by attachment, the oldest first.
+    private final SequencedMap<Long, Long> putOff = new LinkedHashMap<>();
+    // For copies that were asked for again. They come under new attachments, so any copy uses it up.
+    private long invitedBytes;
+    private long invitedForNanos;
+    private long loadingBytes;
+    // Only the host's thread writes these.
     private volatile long usedBytes;
+    private volatile long awaitedBytes;
 
     /** {@code onLoaded} gets each guest, with the frames that came for it while it was decoded. */
     Lodging(
@@ -66,6 +76,21 @@ final class Lodging {
         return usedBytes;
     }
 
+    /** Without the copies that are being loaded. */
+    long guestsBytes() {
+        return usedBytes - loadingBytes;
+    }
+
+    /** The room that new turns must leave, or steady ones could put a copy off for ever. From any thread. */
+    long awaitedBytes() {
+        return awaitedBytes;
+    }
+
+    private void useForLoad(long bytes) {
+        loadingBytes += bytes;
+        use(bytes);
+    }
+
     private void use(long bytes) {
         if (bytes != 0) {
             usedBytes = usedBytes() + bytes;
@@ -76,19 +101,16 @@ final class Lodging {
         long attachment = load.attachment();
         Slice piece = load.piece();
         if (piece.length() == load.wholeBytes()) {
-            if (!fits(peakBytes(piece))) {
-                depot.accept(new HostFrame.NoRoom(attachment));
-                return;
-            } else if (fitsBesideTurns(peakBytes(piece))) {
+            if (admit(attachment, peakBytes(piece), 0)) {
                 lodge(decode(attachment, piece), List.of());
-                return;
             }
+            return;
         }
         Incoming copy = incoming.get(attachment);
         if (copy == null) {
             copy = new Incoming();
             incoming.put(attachment, copy);
-            copy.joined = reserve(attachment, copy, 2L * load.wholeBytes()) ? new Out(piece.length()) : null;
+            copy.joined = reserve(attachment, copy, 2L * load.wholeBytes()) ? new Out(load.wholeBytes()) : null;
         }
         Out joined = copy.joined;
         if (joined == null) {
@@ -96,34 +118,41 @@ final class Lodging {
         }
         joined.writeRaw(piece.array(), piece.from(), piece.length());
         if (joined.size() < load.wholeBytes()) {
-            afterTurns(attachment, copy, taking -> {
-                if (taking.joined != null) {
-                    taking.joined.reserve(load.wholeBytes() - taking.joined.size());
-                    depot.accept(new HostFrame.TookPiece(attachment));
-                }
-            });
+            depot.accept(new HostFrame.TookPiece(attachment));
             return;
         }
         copy.joined = null;
-        Slice whole = new Slice(joined.array(), 0, joined.size());
+        Slice whole = Slice.of(joined.array());
         if (reserve(attachment, copy, peakBytes(whole))) {
-            afterTurns(attachment, copy, taking -> decodeApart(attachment, taking, whole));
+            decodeApart(attachment, copy, whole);
         }
     }
 
-    private void afterTurns(long attachment, Incoming copy, Consumer<Incoming> step) {
-        awaitingTurns.add(() -> {
-            if (copy.equals(incoming.get(attachment))) {
-                step.accept(copy);
-            }
-        });
-        proceed();
+    /** Called in each burst. Asks again for the copies that have room now. */
+    void proceed() {
+        while (!putOff.isEmpty() && mayInvite(putOff.firstEntry().getValue())) {
+            Map.Entry<Long, Long> first = putOff.pollFirstEntry();
+            invitedBytes += first.getValue();
+            invitedForNanos = 0;
+            depot.accept(new HostFrame.Reload(first.getKey()));
+        }
+        long awaited =
+                invitedBytes + (putOff.isEmpty() ? 0 : putOff.firstEntry().getValue());
+        if (awaited != awaitedBytes) {
+            awaitedBytes = awaited;
+        }
     }
 
-    /** Called in each burst. */
-    void proceed() {
-        while (!awaitingTurns.isEmpty() && fitsBesideTurns(0)) {
-            awaitingTurns.remove().run();
+    /** One for which guests have left no room meanwhile is asked for too, and then refused. */
+    private boolean mayInvite(long bytes) {
+        return fits(invitedBytes + bytes) ? fitsBesideTurns(invitedBytes + bytes) : invitedBytes + loadingBytes == 0;
+    }
+
+    /** A copy that was asked for may never come, since its agent may have moved. */
+    void beat() {
+        invitedForNanos += HostFrame.Beat.INTERVAL_NANOS;
+        if (invitedForNanos > INVITATION_NANOS) {
+            invitedBytes = 0;
         }
     }
 
@@ -134,7 +163,7 @@ final class Lodging {
         handlers.execute(() -> {
             Guest guest = decode(attachment, whole);
             hostThread.execute(() -> {
-                use(-reserved);
+                useForLoad(-reserved);
                 if (incoming.remove(attachment, copy)) {
                     lodge(guest, copy.deferred);
                 }
@@ -151,16 +180,27 @@ final class Lodging {
         return GUEST_BYTES + 2 * (whole.length() + (long) ITEM_BYTES * WorkingCopy.valueCount(whole));
     }
 
-    /** Replaces what is reserved for that copy, or refuses the copy. */
+    /** Replaces what is reserved for that copy, if it is admitted. */
     private boolean reserve(long attachment, Incoming copy, long bytes) {
-        use(-copy.reserved);
-        boolean fits = fits(bytes);
-        copy.reserved = fits ? bytes : 0;
-        use(copy.reserved);
-        if (!fits) {
+        useForLoad(-copy.reserved);
+        boolean admitted = admit(attachment, bytes, copy.reserved);
+        copy.reserved = admitted ? bytes : 0;
+        useForLoad(copy.reserved);
+        return admitted;
+    }
+
+    /** Says whether a copy may take that room now. Otherwise it is refused or put off. */
+    private boolean admit(long attachment, long bytes, long admittedBefore) {
+        if (!fits(bytes)) {
             depot.accept(new HostFrame.NoRoom(attachment));
+            return false;
         }
-        return fits;
+        if (!fitsBesideTurns(bytes)) {
+            putOff.put(attachment, bytes);
+            return false;
+        }
+        invitedBytes = Math.max(0, invitedBytes - (bytes - admittedBefore));
+        return true;
     }
 
     /** Turns leave a sixteenth, so a small agent whose turn was abandoned can be loaded again at once. */
@@ -206,13 +246,14 @@ final class Lodging {
 
     void evict(long attachment) {
         Incoming copy = incoming.remove(attachment);
-        use(copy == null ? 0 : -copy.reserved);
+        useForLoad(copy == null ? 0 : -copy.reserved);
+        putOff.remove(attachment);
     }
 
     /** A new session sends everything again. */
     void evictAll() {
-        incoming.values().forEach(copy -> use(-copy.reserved));
+        incoming.values().forEach(copy -> useForLoad(-copy.reserved));
         incoming.clear();
-        awaitingTurns.clear();
+        putOff.clear();
     }
 }

@@ -34,7 +34,7 @@ final class TurnRoom {
 
     private final Env env;
     private final Handlers handlers;
-    private final LongSupplier agentsBytes;
+    private final Lodging lodging;
     private final LongSupplier finishedBytes;
     // By name, which outlasts a reload.
     private final Map<String, Refusal> refusals = new HashMap<>();
@@ -45,17 +45,26 @@ final class TurnRoom {
     private long claimed;
     private long finished;
 
-    /** {@code agentsBytes} must be safe on any thread. {@code finishedBytes} gives the heavy turns that may not have left. */
-    TurnRoom(Env env, Handlers handlers, LongSupplier agentsBytes, LongSupplier finishedBytes) {
+    /** {@code finishedBytes} gives the heavy turns that may not have left. */
+    TurnRoom(Env env, Handlers handlers, Lodging lodging, LongSupplier finishedBytes) {
         this.env = env;
         this.handlers = handlers;
-        this.agentsBytes = agentsBytes;
+        this.lodging = lodging;
         this.finishedBytes = finishedBytes;
     }
 
     /** The largest turn that fits when there is no other. A sixteenth of the heap is left for mail and the host itself. */
-    private long capacity() {
-        return Math.max(0, handlers.heapBytes() / 16 * 15 - agentsBytes.getAsLong()) / COPIES;
+    private long capacity(long agentsBytes) {
+        return Math.max(0, handlers.heapBytes() / 16 * 15 - agentsBytes) / COPIES;
+    }
+
+    /** Loads end, so they only delay a turn. */
+    private long capacityAlone() {
+        return capacity(lodging.guestsBytes());
+    }
+
+    private long capacityForNewTurns() {
+        return capacity(lodging.usedBytes() + lodging.awaitedBytes());
     }
 
     /** The heap that turns take now. */
@@ -97,9 +106,8 @@ final class TurnRoom {
     /** One that wants more than there is starts when it can have it all, since its turn may yet be smaller. */
     private boolean reserve(Waiter waiter) {
         finished = finishedBytes.getAsLong();
-        long capacity = capacity();
-        long bytes = Math.min(waiter.bytes(), capacity);
-        boolean fits = claimed + finished + bytes <= capacity;
+        long bytes = Math.min(waiter.bytes(), capacityAlone());
+        boolean fits = claimed + finished + bytes <= capacityForNewTurns();
         if (fits) {
             waiter.job().expected = true;
             setClaim(waiter.job(), bytes);
@@ -112,7 +120,8 @@ final class TurnRoom {
         if (bytes <= job.claim) {
             return true;
         }
-        boolean fits = (job.expected || line.isEmpty()) && claimed - job.claim + finished + bytes <= capacity();
+        long capacity = job.expected ? capacity(lodging.usedBytes()) : capacityForNewTurns();
+        boolean fits = (job.expected || line.isEmpty()) && claimed - job.claim + finished + bytes <= capacity;
         if (fits) {
             setClaim(job, bytes);
         }
@@ -129,7 +138,7 @@ final class TurnRoom {
         Refusal earlier = refusals.getOrDefault(guest.name, new Refusal(input, 0, 0));
         long next = Math.max(earlier.bytes(), Math.min(2 * bytes, Limits.TURN_BYTES));
         refusals.put(guest.name, new Refusal(earlier.input(), next, env.nanos()));
-        return bytes <= capacity();
+        return bytes <= capacityAlone();
     }
 
     void turned(Guest guest, Input input) {

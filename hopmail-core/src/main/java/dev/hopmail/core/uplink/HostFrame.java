@@ -204,7 +204,7 @@ public sealed interface HostFrame extends Frame {
     @Tag(141)
     record AttemptsEnded(DepotFrame.AskAttempts question, boolean acted) implements HostFrame {}
 
-    /** A turn was abandoned through no fault of its agent, and left the copy half changed. The host has dropped it. */
+    /** The host has dropped a copy that an abandoned turn left half changed, or for which it had no room until now. */
     @Tag(76)
     record Reload(long attachment) implements HostFrame {
         @Override

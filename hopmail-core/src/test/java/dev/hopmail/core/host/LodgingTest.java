@@ -76,21 +76,26 @@ class LodgingTest {
     }
 
     @Test
-    void copiesThatFitWaitForTheRoomOfTurnsUnderWay() {
+    void copiesThatFitWaitAtTheirDepotForTheRoomOfTurnsUnderWay() {
         heapOfTurns = 16 << 20;
         load(1, 20_000);
         load(2, 1);
         load(3, 1);
         lodging.evict(3);
+        lodging.proceed();
+        assertThat(lodging.usedBytes()).isZero();
         assertThat(sent).isEmpty();
         assertThat(apart).isEmpty();
         assertThat(loaded).isEmpty();
 
         heapOfTurns = 0;
         lodging.proceed();
+        assertThat(sent).containsExactly(new HostFrame.Reload(1), new HostFrame.Reload(2));
+        load(4, 20_000);
+        load(5, 1);
         apart.forEach(Runnable::run);
 
-        assertThat(loaded).containsOnlyKeys(1L, 2L);
+        assertThat(loaded).containsOnlyKeys(4L, 5L);
         assertThat(sent).noneMatch(HostFrame.NoRoom.class::isInstance);
     }
 

@@ -145,6 +145,58 @@ class TurnRoomTest {
         assertThat(agents).map(rig::hostOf).containsOnly("host-1");
     }
 
+    private List<String> createVisitors(int count, int bytes) {
+        rig.on("grow", (turn, _) -> turn.set(StateKey.bytes("archive"), new byte[bytes]));
+        List<String> visitors = Rig.numbered("visitor-", count);
+        for (String visitor : visitors) {
+            rig.create(visitor, "host-2");
+            rig.await(rig.sender.ask(visitor, "grow"));
+        }
+        return visitors;
+    }
+
+    @Test
+    void visitorsThatWaitForATurnDoNotDriveItsAgentAway() {
+        rig.on("write", (turn, _) -> {
+            write(turn, MOST_PAGES - 12);
+            Fiber.sleep(3 * World.SECOND);
+            write(turn, 1);
+        });
+        create(1);
+        List<String> visitors = createVisitors(2, 4 << 20);
+        // An agent that is given up may come back, and its alert is then gone. This way it stays given up.
+        rig.drop(frame -> frame instanceof HostFrame.NoRoom);
+
+        rig.send("agent-0", "write");
+        rig.runSeconds(1);
+        visitors.forEach(visitor -> rig.move(visitor, "host-1"));
+
+        assertThat(rig.awaitDiary("agent-0", 1)).containsExactly("write");
+        visitors.forEach(visitor -> rig.await(rig.sender.ask(visitor, "there")));
+        assertThat(rig.hostOf("agent-0")).isEqualTo("host-1");
+        assertThat(visitors).map(rig::hostOf).containsOnly("host-1");
+        assertThat(rig.alerts()).isEmpty();
+    }
+
+    @Test
+    void aVisitorGetsItsRoomAmongSteadyHeavyTurns() {
+        rig.on("begin", (turn, _) -> turn.setTimer("tick", turn.now(), ""));
+        rig.on("timer tick", (turn, _) -> {
+            write(turn, 4);
+            turn.setTimer("tick", turn.now(), "");
+        });
+        List<String> agents = create(8);
+        String visitor = createVisitors(1, 6 << 20).getFirst();
+        sendAtOnce(agents, "begin");
+        rig.runSeconds(1);
+
+        rig.move(visitor, "host-1");
+        rig.await(rig.sender.ask(visitor, "there"));
+
+        assertThat(rig.hostOf(visitor)).isEqualTo("host-1");
+        assertThat(rig.alerts()).isEmpty();
+    }
+
     @Test
     void anAgentThatHasLeftCountsWhileItsHandlerStillRuns() {
         rig.on("grow", (turn, _) -> turn.set(StateKey.bytes("page " + turn.get(Rig.COUNT, 0)), new byte[2 << 20]));
