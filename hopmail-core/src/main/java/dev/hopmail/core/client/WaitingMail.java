@@ -7,8 +7,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Counts a client's copies of the messages that have not ended, which must not fill its application's heap. */
 final class WaitingMail {
-    // Its futures, its call and its place in the queues.
-    private static final int OVERHEAD_BYTES = 512;
+    // Its futures, its call and, if it is its agent's only one, its lane.
+    private static final int OVERHEAD_BYTES = 1_280;
 
     private final long mostBytes;
     private final AtomicLong bytes = new AtomicLong();

@@ -9,10 +9,13 @@ import org.eclipse.jetty.util.BufferUtil;
 
 /** Sees whether a request's caller has hung up. Jetty itself does not read a connection while its request is served. */
 public final class CallerConnection implements Caller, AutoCloseable {
+    private static final int MOST_TAKEN_BYTES = 1 << 20;
+
     private final Context context;
     private final EndPoint endPoint;
     private boolean gone;
-    private boolean tookFromNextRequest;
+    /** What was read of later requests. */
+    private int takenBytes;
 
     public CallerConnection(Context context) {
         this.context = context;
@@ -26,10 +29,12 @@ public final class CallerConnection implements Caller, AutoCloseable {
     @Override
     public synchronized boolean stillWaits() {
         try {
-            int read;
-            while (!gone && (read = endPoint.fill(BufferUtil.allocate(4096))) != 0) {
-                gone = read < 0 || tookFromNextRequest;
-                tookFromNextRequest |= read > 0;
+            // A hang-up may be behind pipelined requests.
+            int read = 1;
+            while (!gone && read > 0) {
+                read = endPoint.fill(BufferUtil.allocate(4096));
+                takenBytes += Math.max(0, read);
+                gone = read < 0 || takenBytes > MOST_TAKEN_BYTES;
             }
         } catch (IOException _) {
             gone = true;
@@ -41,7 +46,7 @@ public final class CallerConnection implements Caller, AutoCloseable {
     @Override
     public synchronized void close() {
         gone = true;
-        if (tookFromNextRequest) {
+        if (takenBytes > 0) {
             context.header("Connection", "close");
         }
     }

@@ -50,9 +50,9 @@ class CallerConnectionTest {
     }
 
     @Test
-    void oneThatHasSentItsNextRequestStillDoesAndIsToldToSendThatAgain() throws IOException {
+    void oneThatHasSentItsNextRequestsStillDoesAndIsToldToSendThoseAgain() throws IOException {
         try (Socket socket = order()) {
-            socket.getOutputStream().write(ORDER);
+            socket.getOutputStream().write(new String(ORDER, UTF_8).repeat(200).getBytes(UTF_8));
             goOn.complete(null);
 
             assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))

@@ -201,7 +201,7 @@ class SenderTest {
 
     @Test
     void mailThatWouldFillTheClientsHeapIsRefusedUntilThereIsRoom() {
-        rig.client.limitWaitingMail(3_500);
+        rig.client.limitWaitingMail(5_000);
         rig.create("b", "host-1");
         String text = "x".repeat(1_000);
         Lane lane = rig.await(rig.client.openLane("ops/other", "b"));
@@ -222,7 +222,7 @@ class SenderTest {
 
     @Test
     void manySmallMessagesCountForMoreThanTheirBytes() {
-        rig.client.limitWaitingMail(10_000);
+        rig.client.limitWaitingMail(100 * 1_150);
 
         assertThat(IntStream.range(0, 100)
                         .mapToObj(i -> rig.sender.send("a", i))
