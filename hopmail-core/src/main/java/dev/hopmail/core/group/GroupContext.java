@@ -82,8 +82,8 @@ public interface GroupContext<R> {
 
     Grant grantFrom(int group);
 
-    /** Whether that group was restored between the last two times that its leader announced itself. */
-    boolean justRestored(int group);
+    /** Whether that group's last two announcements came from different leaders, or from different runs of one. */
+    boolean justChanged(int group);
 
     /** Whether that depot's leader lately said that the host is down. */
     boolean reportedDown(int depot, String host);

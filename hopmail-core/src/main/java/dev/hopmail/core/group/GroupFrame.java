@@ -13,9 +13,10 @@ public sealed interface GroupFrame extends Frame {
      * From a leader to the other groups, whose frames to it should gather for as long as its own.
      *
      * @param hearsYou whether it has lately heard from the leader of the group that this goes to
+     * @param boot as in its {@code Landmark}
      */
     @Tag(40)
-    record Leading(long term, List<String> hostsDown, Grant grant, long gatherNanos, boolean hearsYou)
+    record Leading(long term, List<String> hostsDown, Grant grant, long gatherNanos, boolean hearsYou, long boot)
             implements GroupFrame, Control {}
 
     /** From a follower to the other members. {@code well} is false while its lines make it unfit to lead, and {@code majorityNanos} is its round trip to a majority. */

@@ -2,7 +2,6 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.flow.Grant;
-import dev.hopmail.core.log.Terms;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import java.util.List;
@@ -31,8 +30,9 @@ final class Leaders {
         final KeptFrames kept = new KeptFrames();
         Peers.Peer peer;
         long term;
+        long boot;
         boolean confirmed;
-        boolean justRestored;
+        boolean justChanged;
         boolean hearsUs;
         long ticksApart;
         long heardAt;
@@ -147,9 +147,9 @@ final class Leaders {
         return leader != null && peers.backlogBytes(leader.peer) < FORWARDING_BACKLOG_BYTES;
     }
 
-    boolean justRestored(int group) {
+    boolean justChanged(int group) {
         Leader leader = leaders.get(group);
-        return leader != null && leader.justRestored;
+        return leader != null && leader.justChanged;
     }
 
     Grant grantFrom(int group) {
@@ -168,11 +168,14 @@ final class Leaders {
         if (leader == null || (leading.term() < leader.term && leader.confirmed)) {
             return false;
         }
-        boolean news = !leader.confirmed || leading.term() != leader.term;
+        // A group that has gone back may use a term again.
+        boolean other = leading.term() != leader.term || leading.boot() != leader.boot;
+        boolean news = !leader.confirmed || other;
         // Even a right guess may have been an early one.
         leader.kept.passOn(frame -> transmit(from, frame, 0));
         leader.peer = from;
-        leader.justRestored = leader.term > 0 && Terms.restoredBetween(leader.term, leading.term());
+        leader.justChanged = leader.term > 0 && other;
+        leader.boot = leading.boot();
         leader.term = leading.term();
         leader.confirmed = true;
         leader.hearsUs = leading.hearsYou();
@@ -236,6 +239,6 @@ final class Leaders {
     }
 
     GroupFrame.Leading announcement(int to) {
-        return new GroupFrame.Leading(context.term(), ownHostsDown, ownGrant, context.gatherNanos(), connected(to));
+        return new GroupFrame.Leading(context.term(), ownHostsDown, ownGrant, context.gatherNanos(), connected(to), context.landmark().boot());
     }
 }

@@ -482,8 +482,8 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     @Override
-    public boolean justRestored(int target) {
-        return leaders.justRestored(target);
+    public boolean justChanged(int target) {
+        return leaders.justChanged(target);
     }
 
     @Override

@@ -12,8 +12,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Finds proof that groups' states are of different moments. Two groups that both serve are never compared. */
 final class Evenness {
@@ -27,7 +28,8 @@ final class Evenness {
 
     /** What would lose, double or revive agents, or delete a group's data. */
     List<String> conflicts() {
-        List<String> found = lacking(Holdings::retirements);
+        // In a backup of both, the home may have lost the entry before it was copied, and then no copy is better.
+        List<String> found = lacking((group, holdings) -> wentBack(group) ? Map.of() : holdings.retirements());
         boolean rosterHeld = of(ClusterMap.ROSTER).held();
         standings.forEach((group, standing) -> {
             Set<Integer> partners = new TreeSet<>(standing.holdings().sent().keySet());
@@ -61,13 +63,17 @@ final class Evenness {
 
     /** What could lose or repeat mail: logs that rest on entries which a held group's copy lacks. */
     List<String> gaps() {
-        return lacking(Holdings::heard);
+        return Stream.concat(
+                        lacking((_, holdings) -> holdings.heard()).stream(),
+                        lacking((_, holdings) -> holdings.retirements()).stream())
+                .distinct()
+                .toList();
     }
 
-    private List<String> lacking(Function<Holdings, Map<Integer, LogPosition>> positions) {
+    private List<String> lacking(BiFunction<Integer, Holdings, Map<Integer, LogPosition>> positions) {
         List<String> found = new ArrayList<>();
         standings.forEach((group, standing) -> positions
-                .apply(standing.holdings())
+                .apply(group, standing.holdings())
                 .forEach((source, position) -> {
                     Standing other = standings.get(source);
                     if (other != null && other.held() && position.after(other.heldAfter())) {
@@ -77,12 +83,16 @@ final class Evenness {
         return found;
     }
 
-    /** The groups that never went back, as against those that an interrupted run of this step has released. */
-    List<String> unheld() {
+    /** Whether it is held, or an interrupted run of this step has released it. */
+    private boolean wentBack(int group) {
         long lastHold =
                 standings.values().stream().mapToLong(Standing::heldSince).max().orElse(0);
+        return of(group).held() || of(group).stamp() > lastHold;
+    }
+
+    List<String> unheld() {
         return standings.keySet().stream()
-                .filter(group -> !of(group).held() && of(group).stamp() <= lastHold)
+                .filter(group -> !wentBack(group))
                 .map(this::label)
                 .toList();
     }

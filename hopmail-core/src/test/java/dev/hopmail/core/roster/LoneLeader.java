@@ -298,7 +298,7 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
     }
 
     @Override
-    public boolean justRestored(int target) {
+    public boolean justChanged(int target) {
         return false;
     }
 

@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only the homes' own servers go back to a copy, while the depots' leaders keep running. */
 class RestoredHomeTest {
@@ -42,5 +44,41 @@ class RestoredHomeTest {
 
         backup.putBack();
         assertThatThrownBy(() -> Backup.step(grid.cluster, Claim.PARTIAL)).hasMessageContaining("is later than home");
+    }
+
+    /** With no elections, the home goes on in the term of the lost entry, at a lower index. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void aBackupOfEveryServerIsRestoredThoughTheHomeHadLostARetirement(int elections) {
+        Backup images = new Backup(grid.cluster, servers, Folder::copyToAnotherMachine);
+        for (int i = 0; i < elections; i++) {
+            grid.runSeconds(5);
+            servers.forEach(server -> server.machine().kill());
+            servers.forEach(server -> grid.cluster.restart(server.machine()));
+        }
+        for (int i = 0; i < 10; i++) {
+            grid.await(grid.client.move(CREW, i % 2 == 0 ? "host-3" : "host-1"));
+            grid.runSeconds(10);
+        }
+        grid.run(Turn::retire);
+        grid.runSeconds(60);
+        images.putBack();
+        grid.runSeconds(10);
+
+        new Backup(grid.cluster).putBack();
+        assertThat(Backup.step(grid.cluster, Claim.PARTIAL)).anyMatch(group -> group.startsWith("home"));
+    }
+
+    @Test
+    void theyHearItAlsoIfTheyWentBackWithoutAHold() {
+        Backup images = new Backup(grid.cluster, servers, Folder::copyToAnotherMachine);
+        grid.await(grid.client.move(CREW, "host-3"));
+        grid.runSeconds(150);
+
+        images.putBack();
+        grid.runSeconds(10);
+
+        var client = grid.cluster.connect(grid.cluster.addClientMachine(), Duration.ofSeconds(30));
+        assertThat(grid.await(client.inspect(CREW)).location().host()).isEqualTo("host-3");
     }
 }

@@ -14,9 +14,11 @@ import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.route.RouteFrame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,7 @@ public final class Reports {
     private final long inheritedDue;
     private final ArrayDeque<Resting> resting = new ArrayDeque<>();
     private final ArrayDeque<Resident> inherited = new ArrayDeque<>();
+    private final Set<Integer> homesToTell = new HashSet<>();
 
     /** Unacknowledged, one for each agent, in the order of their retries. */
     private final Map<String, Sent> sent = new LinkedHashMap<>();
@@ -145,13 +148,9 @@ public final class Reports {
     }
 
     public void leaderChanged(int home) {
-        if (context.justRestored(home)) {
-            // It may have lost reports that it had acknowledged.
-            for (Resident agent : state.agents()) {
-                if (context.topology().homeOf(agent.name) == home) {
-                    inherit(agent);
-                }
-            }
+        if (context.justChanged(home) && context.topology().homes().contains(home)) {
+            // Nothing shows whether it has gone back, and lost reports that it had acknowledged.
+            homesToTell.add(home);
         }
         sent.forEach((agent, report) -> {
             if (context.topology().homeOf(agent) == home) {
@@ -171,6 +170,14 @@ public final class Reports {
             if (rested.agent().session != null && rested.agent().incarnation == rested.incarnation()) {
                 report(rested.agent());
             }
+        }
+        if (inherited.isEmpty() && !homesToTell.isEmpty()) {
+            for (Resident agent : state.agents()) {
+                if (homesToTell.contains(context.topology().homeOf(agent.name))) {
+                    inherit(agent);
+                }
+            }
+            homesToTell.clear();
         }
         for (int i = 0; i < INHERITED_PER_TICK && !inherited.isEmpty() && now - inheritedDue >= 0; i++) {
             Resident agent = inherited.remove();
