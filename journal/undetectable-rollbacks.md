@@ -52,3 +52,14 @@ restored, and the second has lost a letter. Times do not help: in both, A's last
 Only the release that makes the copies could have left proof, as this one [does](bugs/uneven-copies-lose-mail.md). Reading old lanes and entries would catch some
 recent letters, and promise nothing. Refusing every backup of 0.3.0 would teach operators `--accept-loss`, which drops checks that do work. So such copies
 have to be made as the manual says, with all servers stopped. `UnevenCopiesTest` has the expected failure. It drops the frames that 0.3.0 lacks, and does not run that release.
+
+## A home from before a retirement
+
+An agent retires, and its depot buries it. Take two backups of every server.
+
+1. The home was copied before the retirement, and the depot after the burial.
+2. The home lost those commits, and went on from its old disks. All servers were stopped and copied before it had spoken to the depot.
+
+The folders can be the same, and the second may be the only backup there is. So `--accept-loss` has to pass both, and the home then has the agent as alive.
+Without that option both are refused. A home that goes back while the depot does not is refused even with it, since restoring every server remains.
+`RestoredHomeTest` has the expected failure.

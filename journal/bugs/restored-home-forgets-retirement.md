@@ -6,7 +6,7 @@
 
 **Cause.** Its depot had deleted it, so only the home had known.
 
-**Fix.** The step refuses such a copy, as the twin's file describes.
+**Fix.** The step refuses such a copy, as the twin's file describes. If the depot is restored too, `--accept-loss` [has to pass it](home-that-went-back-spoils-later-backups.md).
 
 **Test.** `RestoredHomeTest.aCopyFromBeforeABurialIsRefused`, which failed first.
 

@@ -9,6 +9,7 @@ Twin, in the simulator: the step also accepted a home from before an agent's ret
 
 **Fix.** A leader that sees a home's term leap, as only a restore makes it, reports that home's agents again. The step's own call would have done as the trigger, but it is not repeated once no group is held.
 For the twin, a depot logs the home's position before it deletes a retired agent, and the step refuses a copy of that home from before it. A first try used the positions that a depot has heard, but those are logged at an entry's end, after the burial.
+Both rules were [changed later](home-that-went-back-spoils-later-backups.md).
 
 **Test.** `RestoredHomeTest`, whose two cases failed first.
 

@@ -239,6 +239,12 @@ final class Leaders {
     }
 
     GroupFrame.Leading announcement(int to) {
-        return new GroupFrame.Leading(context.term(), ownHostsDown, ownGrant, context.gatherNanos(), connected(to), context.landmark().boot());
+        return new GroupFrame.Leading(
+                context.term(),
+                ownHostsDown,
+                ownGrant,
+                context.gatherNanos(),
+                connected(to),
+                context.landmark().boot());
     }
 }

@@ -3,8 +3,10 @@ package dev.hopmail.sim.scenario;
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.hopmail.api.Turn;
+import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.restore.Restoration.Claim;
 import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimServer;
@@ -15,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Only the homes' own servers go back to a copy, while the depots' leaders keep running. */
+/** The homes' own servers go back further than the depots'. */
 class RestoredHomeTest {
     private final Substations grid = new Substations(1, 2, Map.of("host-6", "server-6"));
     private final int home = grid.cluster.founding().homes().getFirst();
@@ -44,6 +46,29 @@ class RestoredHomeTest {
 
         backup.putBack();
         assertThatThrownBy(() -> Backup.step(grid.cluster, Claim.PARTIAL)).hasMessageContaining("is later than home");
+    }
+
+    @Test
+    void soIsOneAmongLaterCopiesOfTheOtherServers() {
+        restoreAllWithTheHomeFromBeforeABurial();
+
+        assertThatThrownBy(() -> Backup.step(grid.cluster, Claim.BACKUP)).hasMessageContaining("is later than home");
+    }
+
+    @KnownIssue
+    void evenIfLossIsAccepted() {
+        restoreAllWithTheHomeFromBeforeABurial();
+
+        HopmailException refusal =
+                catchThrowableOfType(HopmailException.class, () -> Backup.step(grid.cluster, Claim.PARTIAL));
+        ExpectedFailure.rightBehaviour(() -> assertThat(refusal).isNotNull());
+    }
+
+    private void restoreAllWithTheHomeFromBeforeABurial() {
+        grid.run(Turn::retire);
+        grid.runSeconds(60);
+        new Backup(grid.cluster).putBack();
+        backup.putBack();
     }
 
     /** With no elections, the home goes on in the term of the lost entry, at a lower index. */
