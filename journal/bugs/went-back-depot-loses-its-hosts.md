@@ -9,7 +9,7 @@
 **Fix.** Both now do. **The behaviour is unchanged.** The host could have dropped its copies and its term on its leader's verdict. It would then run the lost work again, and operate devices twice, with no operator's word,
 which is what a hold exists to prevent. The manual's step ends the wait, as does restarting the host.
 
-The tester's script expected mail to be handled at once. It now expects the alert to say that it may not be, and the mail to be handled after the restart.
+The tester's script expected mail to be handled at once. It now expects the alert to say that it may not be, and the mail to be handled after the restart. Two other models found that weaker, so the original stays among the known issues, as `went-back-depot-stops-its-hosts`.
 
 **Test.** `WitnessTest.aHostThatHasSeenLaterTermsWaitsUntilItIsRestartedAndTheAlertSaysSo`. Only its check of the alert's words depends on the fix.
 
