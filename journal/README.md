@@ -72,6 +72,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Group numbers after a restore](reused-group-numbers.md) |
 | | [An HTTP order whose caller left unheard](unheard-hang-ups.md) |
 | | [Replies that fill a small server](replies-that-fill-memory.md) |
+| | [Two seeds that read an agent too soon](recalled-creations.md) |
 | | [Stuck, or only slow?](stuck-or-slow.md) |
 | | [Modelling pairs and rings](rings-model.md) |
 | | [A mesh past the reserve](mesh-past-the-reserve.md) |

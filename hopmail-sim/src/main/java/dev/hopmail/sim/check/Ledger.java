@@ -117,7 +117,12 @@ public final class Ledger implements Observer {
     public Optional<String> owed() {
         return checkers.stream()
                 .flatMap(checker -> checker.owed().map(what -> checker.name() + ": " + what).stream())
-                .findFirst();
+                .findFirst()
+                // A creation that was recalled is made again by the operator, some seconds later.
+                .or(() -> living().stream()
+                        .filter(name -> oneIncarnation.turns(name) == 0)
+                        .map(name -> name + " has had no turn")
+                        .findFirst());
     }
 
     public AppliedOnce appliedOnce() {
