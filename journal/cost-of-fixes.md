@@ -18,3 +18,12 @@ taskset -c 0-15 scripts/measure --warmup 14 --duration 12 workloads/chains.toml
 CPU is about 6% higher, and allocation about 30%. Each turn now copies its input, which is the likely cause on hosts. That on servers was not traced.
 An earlier comparison, with `f0926145` and on a busier guest, gave 31.6 and 32.8 µs. This workload has no hops, devices, orders or large values, where most fixes lie. Those costs are
 in [each bug's file](bugs), unmeasured.
+
+The same comparison with `619bae3f` met a busier guest in its first runs, so its CPU shows no difference that can be trusted.
+
+| Median and range | 0.3.0 | `619bae3f` |
+|---|---|---|
+| Applied, thousands a second | 268.7 (268.4–268.9) | 268.2 (268.0–268.6) |
+| CPU a message, µs | 33.2 (29.1–39.4) | 31.1 (30.2–42.1) |
+| Servers' allocation a message, bytes | 622 (590–679) | 785 (758–830) |
+| Hosts' allocation a message, bytes | 1,078 (1,076–1,081) | 1,441 (1,438–1,442) |

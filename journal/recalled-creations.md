@@ -6,3 +6,5 @@ In each, an operator recalled a creation, which came back to its sender as it sh
 operator creates such names again every five seconds, but the last audit, which reads every name, could start before that.
 
 The simulator now waits until each name has had a turn, and fails a minute after healing if one has not. No seed, fault or limit changed. With that, both seeds pass on the same commit.
+
+Of seeds 301 to 8,000 on `498cae6c`, which lacks that wait, 4073 failed with the same words. It was not traced, and passes with the wait.

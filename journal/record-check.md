@@ -9,3 +9,13 @@ that the judge called wrong, such as a crash that took an agent to the very host
 
 Its runs found [a put-off timer that cost commands](bugs/put-off-timer-refuses-commands.md) and [a parked agent that no list showed](bugs/parked-agent-is-not-listed.md).
 None showed lost, doubled or reordered mail. Two early runs stalled on an overloaded machine, and that cause was not proved.
+
+## Five layouts on eight cores
+
+Seed 1701, which had [stalled in four layouts](bugs/record-check-passes-broken-records.md#stalls) on four crowded cores, ran again on `4476797a`, for 210 s in each, on eight cores of its own.
+
+| Layout | Result |
+|---|---|
+| `default`, `district1`, `wide` | Passed |
+| `five` | **Stalled.** An agent of 1.1 MB was hopping about once a second, with 233 messages waiting. It was not traced further, and loss could not be judged |
+| `short` | **Failed.** A sound agent was paused, since two of its hosts were killed while it handled an arrival. That is [the known limit of blame](whom-to-blame.md) |
