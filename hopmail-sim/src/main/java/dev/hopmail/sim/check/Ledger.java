@@ -120,7 +120,7 @@ public final class Ledger implements Observer {
                 .findFirst()
                 // A creation that was recalled is made again by the operator, some seconds later.
                 .or(() -> living().stream()
-                        .filter(name -> oneIncarnation.turns(name) == 0)
+                        .filter(name -> oneIncarnation.turns(name) == 0 && neverLost.creationWasRecalled(name))
                         .map(name -> name + " has had no turn")
                         .findFirst());
     }

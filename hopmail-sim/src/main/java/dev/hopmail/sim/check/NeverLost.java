@@ -108,6 +108,15 @@ public final class NeverLost extends Checker {
         }
     }
 
+    /** Whether a recall covered mail for that name from an agent that had created it. */
+    boolean creationWasRecalled(String name) {
+        return recalls.stream()
+                .filter(recall -> creations.contains(new Pair(recall.sender, name)))
+                .flatMap(recall -> recall.covered.stream())
+                .map(letters::get)
+                .anyMatch(letter -> letter != null && letter.receiver().equals(name));
+    }
+
     private Stream<Recall> recallsOf(long id) {
         return recalls.stream().filter(recall -> recall.covered.contains(id));
     }
