@@ -21,6 +21,8 @@ public interface Caller {
     }
 
     static HopmailException gone() {
-        return new HopmailException(Problem.CONFLICT, "the request was dropped, since its caller had hung up");
+        return new HopmailException(
+                Problem.TIMEOUT,
+                "the request was dropped, since its caller had hung up or this server had been frozen; send it again");
     }
 }

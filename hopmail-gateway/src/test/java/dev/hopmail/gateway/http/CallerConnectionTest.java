@@ -9,6 +9,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.eclipse.jetty.server.Connector;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +49,28 @@ class CallerConnectionTest {
         goOn.complete(null);
 
         assertThat(waitedAtLast.join()).isFalse();
+    }
+
+    /** Gives the site a clock that only the test moves. */
+    private AtomicLong clock() {
+        AtomicLong nanos = new AtomicLong();
+        Connector connector = site.jettyServer().server().getConnectors()[0];
+        connector.removeBean(connector.getBean(FreezeWatch.class));
+        connector.addBean(new FreezeWatch(connector, nanos::get), false);
+        return nanos;
+    }
+
+    @Test
+    void oneWhoseConnectionWasOpenDuringAFreezeMayHaveLeftAndIsToldToUseAnother() throws IOException {
+        AtomicLong nanos = clock();
+        try (Socket socket = order()) {
+            nanos.addAndGet(FreezeWatch.FREEZE.toNanos());
+            goOn.complete(null);
+
+            assertThat(waitedAtLast.join()).isFalse();
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .contains("Connection: close");
+        }
     }
 
     @Test
