@@ -26,9 +26,12 @@ public final class NeverLost extends Checker {
     private final Map<Long, Letter> underWay = new LinkedHashMap<>();
     private final Map<Long, String> fates = new HashMap<>();
     private final Set<Pair> creations = new HashSet<>();
+    private final List<Letter> creationLetters = new ArrayList<>();
     private final List<Recall> recalls = new ArrayList<>();
     private final Set<String> creatable = new HashSet<>();
     private final Set<Long> gone = new HashSet<>();
+    /** Whether the last deed was a creation, whose message is the next. */
+    private boolean creating;
 
     NeverLost(World world, Map<Long, Letter> letters, Set<String> retiring, Purges purges) {
         super(world);
@@ -44,6 +47,9 @@ public final class NeverLost extends Checker {
             letters.put(id, letter);
             underWay.put(id, letter);
             recalls.forEach(recall -> recall.cover(letter));
+            if (creating) {
+                creationLetters.add(letter);
+            }
         } else if (deed instanceof Step.Created created) {
             creations.add(new Pair(agent, created.name()));
             if (created.knownType()) {
@@ -59,6 +65,7 @@ public final class NeverLost extends Checker {
                     () -> "letter " + id + " came back to " + agent + ", though " + receiver
                             + " has not retired and nobody recalled it");
         }
+        creating = deed instanceof Step.Created;
     }
 
     private boolean mayReturn(String sender, String receiver, long id) {
@@ -108,13 +115,11 @@ public final class NeverLost extends Checker {
         }
     }
 
-    /** Whether a recall covered mail for that name from an agent that had created it. */
-    boolean creationWasRecalled(String name) {
-        return recalls.stream()
-                .filter(recall -> creations.contains(new Pair(recall.sender, name)))
-                .flatMap(recall -> recall.covered.stream())
-                .map(letters::get)
-                .anyMatch(letter -> letter != null && letter.receiver().equals(name));
+    /** Whether a recall covered the message of a creation of that name. */
+    public boolean creationWasRecalled(String name) {
+        return creationLetters.stream()
+                .anyMatch(letter -> letter.receiver().equals(name)
+                        && recallsOf(letter.id()).findAny().isPresent());
     }
 
     private Stream<Recall> recallsOf(long id) {

@@ -81,6 +81,7 @@ final class Operator {
     void createMissing() {
         stage.ledger.names().stream()
                 .filter(name -> stage.ledger.oneIncarnation().turns(name) == 0)
+                .filter(stage.ledger.neverLost()::creationWasRecalled)
                 .toList()
                 .forEach(this::create);
     }

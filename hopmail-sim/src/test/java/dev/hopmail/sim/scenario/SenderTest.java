@@ -215,7 +215,7 @@ class SenderTest {
         rig.await(posted);
         rig.await(asked);
         for (int i = 0; i < 3; i++) {
-            assertThat(rig.await(rig.sender.send("b", text + text)).status()).isEqualTo(Receipt.Status.SAVED);
+            assertThat(rig.await(rig.sender.send("b", text.repeat(3))).status()).isEqualTo(Receipt.Status.SAVED);
         }
         assertThat(rig.diary("b")).hasSize(5);
     }
