@@ -23,6 +23,6 @@ public interface Caller {
     static HopmailException gone() {
         return new HopmailException(
                 Problem.TIMEOUT,
-                "the request was dropped, since its caller had hung up or this server had been frozen; send it again");
+                "the request was dropped, since its caller had hung up or pipelined over 1 MiB behind it, or this server had been frozen; send it again");
     }
 }

@@ -14,6 +14,8 @@ import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Effect;
 import dev.hopmail.sim.world.World;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +91,25 @@ class CommandDefaultsTest {
         grid.runSeconds(10);
 
         assertThat(grid.operated).containsExactly("before@host-1", "after@" + refuge);
+    }
+
+    @Test
+    void aTurnThatCommandsBehindAnAdoptionRunsOnlyAfterIt() {
+        grid.answerNanos = 2 * World.SECOND;
+        displace();
+        List<Instant> runs = new ArrayList<>();
+        grid.run(turn -> {
+            turn.effect(Effect.of(UNIT, "breaker-7", "before").at(turn.host()));
+            turn.hop(turn.host());
+        });
+        grid.run(turn -> {
+            runs.add(turn.now());
+            turn.effect(Effect.of(UNIT, "breaker-7", "after"));
+        });
+        grid.runSeconds(10);
+
+        assertThat(grid.statuses()).hasSize(2);
+        assertThat(runs.getLast()).isAfter(runs.getFirst().plusSeconds(1));
     }
 
     @Test
