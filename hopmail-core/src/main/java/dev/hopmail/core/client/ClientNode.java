@@ -115,9 +115,20 @@ public final class ClientNode implements Node, Client {
     private <T extends @Nullable Object> CompletableFuture<T> submit(
             Payload message, Supplier<CompletableFuture<T>> work) {
         if (!waitingMail.admit(message)) {
-            return CompletableFuture.failedFuture(waitingMail.refusal());
+            CompletableFuture<T> refused = new CompletableFuture<>();
+            refuseForRoom(refused::completeExceptionally);
+            return refused;
         }
         return submit(work).whenComplete((_, _) -> waitingMail.release(message)).copy();
+    }
+
+    /** At once, unless a callback that calls again at each refusal would so recurse until its stack overflowed. */
+    private void refuseForRoom(Consumer<HopmailException> refuse) {
+        if (!Callbacks.runsInline()) {
+            refuse.accept(waitingMail.refusal());
+        } else if (!handOver(() -> refuse.accept(waitingMail.refusal()))) {
+            refuse.accept(wasClosed());
+        }
     }
 
     /** Says whether the task will run. One that does runs before the closing, which ends every call. */
@@ -462,8 +473,9 @@ public final class ClientNode implements Node, Client {
                 return item;
             }
             if (!waitingMail.admit(item.payload)) {
-                item.end(Receipt.Status.REFUSED, waitingMail.refusal());
-                return item;
+                LaneWriter.Item refused = item.withoutPayload();
+                refuseForRoom(refusal -> refused.end(Receipt.Status.REFUSED, refusal));
+                return refused;
             }
             item.onDone = () -> waitingMail.release(item.payload);
             if (!handOver(() -> writer(agent).add(item))) {

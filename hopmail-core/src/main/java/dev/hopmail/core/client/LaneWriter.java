@@ -41,6 +41,11 @@ final class LaneWriter {
             this.awaitsReply = reply != null;
         }
 
+        /** Stands in for one that there is no room to keep. */
+        Item withoutPayload() {
+            return new Item(Payload.EMPTY, reply);
+        }
+
         private boolean done() {
             return status != null && !awaitsReply;
         }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -229,6 +230,30 @@ class SenderTest {
                         .toList()
                         .getLast())
                 .isCompletedWithValueMatching(this::isOverloaded);
+    }
+
+    @Test
+    void aCallbackThatSendsAgainAtEachRefusalDoesNotOverflowItsStack() {
+        rig.client.limitWaitingMail(1);
+        Lane lane = rig.await(rig.client.openLane("ops/other", "a"));
+        Runnable mend = rig.network.hold(frame -> Calling.called(frame) instanceof AgentRequest.LaneOp);
+        var first = rig.sender.send("a", "first");
+
+        assertThat(rig.await(insist(() -> rig.sender.send("a", "sent"), 20_000)))
+                .matches(this::isOverloaded);
+        assertThat(rig.await(insist(() -> rig.client.post(lane, 1, Payload.of("posted"), null), 20_000)))
+                .matches(this::isOverloaded);
+        mend.run();
+        rig.await(first);
+        rig.await(rig.sender.send("a", "second"));
+        assertThat(rig.awaitDiary("a", 2)).containsExactly("first", "second");
+    }
+
+    /** Gives the last receipt. */
+    private static CompletableFuture<Receipt> insist(Supplier<CompletableFuture<Receipt>> send, int times) {
+        return send.get()
+                .thenCompose(
+                        receipt -> times == 1 ? CompletableFuture.completedFuture(receipt) : insist(send, times - 1));
     }
 
     private boolean isOverloaded(Receipt receipt) {
