@@ -11,6 +11,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -267,6 +268,51 @@ class HelperMethodTest {
 
         assertThat(Payload.of(account).as(Account.class))
                 .matches(copy -> copy.getFilter().equals("b-.*") && copy.kept == 7);
+    }
+
+    static class Prefixed {
+        String user = "ann";
+        transient boolean isAdmin = true;
+        transient String mPassword = "s3cret";
+        transient String _token = "t";
+        transient int mWatts = 2_000;
+
+        public boolean isAdmin() {
+            return isAdmin;
+        }
+
+        public String getPassword() {
+            return mPassword;
+        }
+
+        public int getWatts() {
+            return mWatts / 1_000;
+        }
+
+        public String getToken() {
+            return _token;
+        }
+
+        public int getStrength() {
+            return mPassword.length();
+        }
+    }
+
+    static final class SettablePrefixed extends Prefixed {
+        public void setPassword(String password) {
+            mPassword = password;
+        }
+    }
+
+    @Test
+    void aTransientFieldIsLeftOutThoughItsNameHasAPrefix() {
+        assertThat(Payload.of(new Prefixed()).as(Map.class))
+                .isEqualTo(Map.of("user", "ann", "watts", 2, "strength", 6));
+        assertThat(stored("{'user':'bo','admin':false,'password':'old'}", Prefixed.class).user)
+                .isEqualTo("bo");
+        assertThatThrownBy(() -> Payload.of(new SettablePrefixed())).hasMessageContainingAll("password", "transient");
+        assertThat(stored("{'password':'old'}", SettablePrefixed.class).mPassword)
+                .isEqualTo("old");
     }
 
     static final class Login {

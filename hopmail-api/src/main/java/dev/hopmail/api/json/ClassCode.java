@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
@@ -62,6 +63,17 @@ final class ClassCode {
                 .flatMap(MethodModel::code)
                 .map(code -> code.elementList())
                 .orElse(List.of());
+    }
+
+    /** Whether a getter does nothing but return that field of its object. */
+    static boolean onlyReturns(Method getter, Field field) {
+        List<CodeElement> steps =
+                stepsOf(getter).stream().filter(Instruction.class::isInstance).toList();
+        return steps.size() == 3
+                && steps.get(1) instanceof FieldInstruction read
+                && read.opcode() == Opcode.GETFIELD
+                && read.name().equalsString(field.getName())
+                && field.getDeclaringClass().isAssignableFrom(getter.getDeclaringClass());
     }
 
     /** Whether a getter, with the class's own methods that it calls, can fill the field and looks at the rest of the object. */

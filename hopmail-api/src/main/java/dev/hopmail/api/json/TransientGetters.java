@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.BeanDescription;
@@ -27,6 +28,7 @@ import tools.jackson.databind.util.ClassUtil;
  */
 final class TransientGetters extends ValueSerializerModifier {
     private static final long serialVersionUID = 1;
+    private static final Pattern AFFIX = Pattern.compile("^(m?_|m(?=[A-Z]))?([iI]s(?=[A-Z]))?|_$");
 
     @Override
     public List<BeanPropertyWriter> changeProperties(
@@ -37,7 +39,7 @@ final class TransientGetters extends ValueSerializerModifier {
             if (field == null || (!property.couldDeserialize() && isCache(bean.getBeanClass(), property))) {
                 continue;
             }
-            if (!property.couldDeserialize() && !builderTakes(config, bean, field)) {
+            if (!property.couldDeserialize() && !builderTakes(config, bean, property)) {
                 writers.removeIf(writer -> writer.getName().equals(property.getName()));
             } else if (areAlike(field.getType(), property.getGetter().getRawType())) {
                 // Accessors of another type are the class's way to store the field.
@@ -55,8 +57,17 @@ final class TransientGetters extends ValueSerializerModifier {
                 .filter(field -> property.hasGetter()
                         && !property.isExplicitlyIncluded()
                         && Modifier.isTransient(field.getModifiers())
-                        && field.getName().equalsIgnoreCase(property.getInternalName()))
+                        && isOwnGetter(property, field))
                 .findFirst();
+    }
+
+    /** A field may have a prefix that its getter lacks, as {@code isAdmin} and {@code mPassword} do. */
+    private static boolean isOwnGetter(BeanPropertyDefinition property, Field field) {
+        String name = property.getInternalName();
+        return field.getName().equalsIgnoreCase(name)
+                || (AFFIX.matcher(field.getName()).replaceAll("").equalsIgnoreCase(name)
+                        && !property.hasField()
+                        && ClassCode.onlyReturns(property.getGetter().getAnnotated(), field));
     }
 
     static boolean isCache(Class<?> type, BeanPropertyDefinition property) {
@@ -69,9 +80,10 @@ final class TransientGetters extends ValueSerializerModifier {
                 .isPresent();
     }
 
-    private static boolean builderTakes(SerializationConfig config, BeanDescription.Supplier bean, Field field) {
+    private static boolean builderTakes(
+            SerializationConfig config, BeanDescription.Supplier bean, BeanPropertyDefinition property) {
         Class<?> builder = config.getAnnotationIntrospector().findPOJOBuilder(config, bean.getClassInfo());
-        String name = field.getName().toLowerCase(Locale.ROOT);
+        String name = property.getInternalName().toLowerCase(Locale.ROOT);
         return builder != null
                 && Helpers.lineage(builder)
                         .flatMap(owner -> Arrays.stream(owner.getDeclaredMethods()))
