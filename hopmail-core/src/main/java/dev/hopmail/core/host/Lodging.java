@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Makes guests of the working copies that a host is sent, if its heap has room for them. A large one is decoded apart,
  * since that could keep the host's thread from its heartbeats until the host was declared down.
  *
- * <p>A copy that only turns are in the way of is put off: nothing of it is kept, and it is asked for again once they have left its room.
+ * <p>A copy that only turns or other loads are in the way of is put off: nothing of it is kept, and it is asked for again once they have left its room.
  */
 final class Lodging {
     private static final long HOST_BYTES = 8 << 20;
@@ -191,11 +191,11 @@ final class Lodging {
 
     /** Says whether a copy may take that room now. Otherwise it is refused or put off. */
     private boolean admit(long attachment, long bytes, long admittedBefore) {
-        if (!fits(bytes)) {
+        if (!fits(bytes - loadingBytes)) {
             depot.accept(new HostFrame.NoRoom(attachment));
             return false;
         }
-        if (!fitsBesideTurns(bytes)) {
+        if (!fits(bytes) || !fitsBesideTurns(bytes)) {
             putOff.put(attachment, bytes);
             return false;
         }

@@ -100,6 +100,25 @@ class LodgingTest {
     }
 
     @Test
+    void aCopyThatOnlyAnotherLoadIsInTheWayOfWaitsForIt() {
+        load(1, 15_000);
+        load(2, 15_000);
+        lodging.proceed();
+        assertThat(sent).allMatch(HostFrame.TookPiece.class::isInstance);
+
+        apart.removeFirst().run();
+        lodging.proceed();
+        assertThat(sent).endsWith(new HostFrame.Reload(2));
+        lodging.evict(2);
+        load(3, 15_000);
+        apart.removeFirst().run();
+        assertThat(loaded).containsOnlyKeys(1L, 3L);
+
+        load(4, 15_000);
+        assertThat(sent).endsWith(new HostFrame.NoRoom(4));
+    }
+
+    @Test
     void itsKeysCountTowardItsSize() {
         load(1, 50_000);
 
