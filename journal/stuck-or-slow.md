@@ -46,7 +46,8 @@ Two reads at host-0 were said to have passed earlier commands. Those were for th
 reads keep their order only with their own. The check of commands' order tells hosts apart, and that of reads now does too.
 
 The two commands had no deadline, were recorded just after a hop to host-2 had failed, and acted there 95 and 100 s later. That is the right device,
-but the manual says that such a command is refused. The logs show an unknown outcome on that device for most of that time, so they probably waited behind it until the agent happened to be there. That was not tested.
+but the manual says that such a command is refused. The logs show an unknown outcome on that device for most of that time, so they probably waited behind it until the agent happened to be there.
+That [could happen, and is fixed](bugs/queued-command-outlives-failed-hop.md).
 
 ### Goodput follows the restarted server
 

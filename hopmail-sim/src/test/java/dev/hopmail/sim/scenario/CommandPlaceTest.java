@@ -2,6 +2,7 @@ package dev.hopmail.sim.scenario;
 
 import static dev.hopmail.api.Outcome.Status.CONFIRMED;
 import static dev.hopmail.api.Outcome.Status.REFUSED;
+import static dev.hopmail.api.Outcome.Status.UNKNOWN;
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static dev.hopmail.sim.scenario.Substations.GATEWAY;
 import static dev.hopmail.sim.scenario.Substations.RARE;
@@ -9,6 +10,7 @@ import static dev.hopmail.sim.scenario.Substations.UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.DeviceReading;
@@ -73,6 +75,96 @@ class CommandPlaceTest {
 
         assertThat(grid.attempts).isEmpty();
         assertThat(grid.statuses()).containsExactly(REFUSED);
+    }
+
+    /** The breaker's outcome at host-1 is unknown, and the agent has gone to host-3. */
+    private void leaveUnknownOutcome(Consumer<Turn> besides) {
+        grid.nextAttempt = _ -> CompletableFuture.failedFuture(AttemptException.uncertain("no answer"));
+        grid.run(turn -> {
+            turn.effect(command("breaker"));
+            besides.accept(turn);
+            turn.hop("host-3");
+        });
+        grid.runSeconds(2);
+    }
+
+    private void goBackAndResolve() {
+        grid.run(turn -> turn.hop("host-1"));
+        grid.runSeconds(2);
+        assertThat(grid.host()).isEqualTo("host-1");
+        grid.await(grid.client.resolve(CREW, grid.attempts.getFirst().id(), true));
+        grid.runSeconds(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commandsForAFailedHopAreRefusedThoughTheyWaitBehindAnUnknownOutcome(boolean withTheHop) {
+        leaveUnknownOutcome(_ -> {});
+        grid.cluster.administrator().drain(List.of("host-1"), true);
+        grid.runSeconds(1);
+        Consumer<Turn> commands = turn -> {
+            turn.effect(Effect.of(UNIT, "breaker", "open").at("host-1"));
+            turn.effect(Effect.of(UNIT, "breaker", "close").at("host-1"));
+        };
+        grid.run(turn -> {
+            turn.hop("host-1");
+            if (withTheHop) {
+                commands.accept(turn);
+            }
+        });
+        grid.runSeconds(5);
+        if (!withTheHop) {
+            grid.run(commands);
+        }
+        grid.cluster.administrator().drain(List.of("host-1"), false);
+        grid.runSeconds(2);
+        goBackAndResolve();
+
+        assertThat(grid.operated).isEmpty();
+        assertThat(grid.statuses()).containsExactly(UNKNOWN, REFUSED, REFUSED, CONFIRMED);
+    }
+
+    @Test
+    void aCommandThatIsLeftBehindAnUnknownOutcomeDoesNotActOnALaterVisit() {
+        leaveUnknownOutcome(turn -> turn.effect(command("breaker")));
+        goBackAndResolve();
+
+        assertThat(grid.operated).isEmpty();
+        assertThat(grid.statuses()).containsExactly(UNKNOWN, REFUSED, CONFIRMED);
+    }
+
+    @Test
+    void aCommandForTheDestinationWaitsThereBehindAnUnknownOutcome() {
+        leaveUnknownOutcome(_ -> {});
+        grid.run(turn -> {
+            turn.hop("host-1");
+            turn.effect(command("breaker").at("host-1"));
+        });
+        grid.runSeconds(2);
+        grid.await(grid.client.resolve(CREW, grid.attempts.getFirst().id(), true));
+        grid.runSeconds(2);
+
+        assertThat(grid.operated).containsExactly("breaker@host-1");
+    }
+
+    @Test
+    void aHopThatIsTriedAgainCarriesOutNoPartOfTheFailedOnesCommands() {
+        grid.cluster.administrator().drain(List.of("host-3"), true);
+        grid.runSeconds(1);
+        grid.run(turn -> {
+            turn.hop("host-3");
+            for (int i = 0; i < 2_000; i++) {
+                turn.effect(command("breaker").at("host-3"));
+            }
+        });
+        grid.world.runUntil(() -> !grid.outcomes.isEmpty(), 10 * World.SECOND);
+        grid.cluster.administrator().drain(List.of("host-3"), false);
+        grid.runSeconds(0.5);
+        grid.run(turn -> turn.hop("host-3"));
+        grid.runSeconds(5);
+
+        assertThat(grid.host()).isEqualTo("host-3");
+        assertThat(grid.operated).isEmpty();
     }
 
     @Test

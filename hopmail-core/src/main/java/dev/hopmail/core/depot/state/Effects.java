@@ -4,6 +4,7 @@ import dev.hopmail.api.AttemptException.Reach;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.uplink.Action;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -225,6 +227,22 @@ public final class Effects {
                         .takeWhile(command -> command < number)
                         .anyMatch(command -> !(device.reads()
                                 && Objects.requireNonNull(get(command)).unknown()));
+    }
+
+    /** From each device's newest back to the first that fails the test, so that a long queue costs nothing. In order. */
+    public List<Pending> newestWhile(Predicate<Pending> test) {
+        List<Pending> found = new ArrayList<>();
+        for (SequencedSet<Long> queue : queues.values()) {
+            for (long number : queue.reversed()) {
+                Pending effect = Objects.requireNonNull(get(number));
+                if (!test.test(effect)) {
+                    break;
+                }
+                found.add(effect);
+            }
+        }
+        found.sort(Comparator.comparingLong(Pending::number));
+        return found;
     }
 
     public Stream<Pending> all() {

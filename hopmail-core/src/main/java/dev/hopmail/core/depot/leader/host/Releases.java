@@ -129,6 +129,7 @@ public final class Releases {
         Progress progress = progress(agent);
         progress.ages.note(agent.effects, context.env().nanos());
         expire(agent, progress);
+        refuseStranded(agent, progress);
         boolean away = false;
         Map<String, Optional<String>> obstacles = new HashMap<>();
         List<Effects.Pending> heads = agent.effects.heads();
@@ -250,25 +251,38 @@ public final class Releases {
         }
     }
 
+    /** Not only each device's oldest: one that waited its turn could act on some later visit to its host. */
+    private void refuseStranded(Resident agent, Progress progress) {
+        for (Effects.Pending effect : agent.effects.newestWhile(
+                queued -> !progress.busy.contains(queued.number()) && whyStranded(agent, queued) != null)) {
+            abandon(agent, effect, false, Objects.requireNonNull(whyStranded(agent, effect)));
+        }
+    }
+
+    /** Null unless it is for a host that its agent is not on, is not going to, and will not be taken back to. */
+    private static @Nullable String whyStranded(Resident agent, Effects.Pending effect) {
+        String host = Binding.hostOf(agent, effect);
+        if (!Binding.awaitsOtherHost(agent, effect) || host.equals(agent.wantedHost)) {
+            return null;
+        } else if (host.equals(Binding.UNDECIDED)) {
+            return "it names no host, and its agent has chosen none since a hop failed";
+        } else if (host.equals(Binding.FORGOTTEN)) {
+            return FORGOTTEN;
+        } else if (host.equals(Action.Act.AMBIGUOUS)) {
+            return AMBIGUOUS;
+        } else if (host.equals(Binding.chosenHost(agent))) {
+            return null;
+        }
+        String why = host.equals(Binding.goal(agent)) ? ", but the hop failed" : "";
+        return "it is bound to " + host + why + ", and its agent is on " + agent.host;
+    }
+
     /** {@code obstacles} keeps what this review has heard of the way back, since asking looks at every device. */
     private void awaitHost(
             Resident agent, Progress progress, Effects.Pending effect, Map<String, Optional<String>> obstacles) {
         String host = Binding.hostOf(agent, effect);
         String bound = "it is bound to " + host;
-        if (host.equals(agent.wantedHost)) {
-            return;
-        } else if (host.equals(Binding.UNDECIDED)) {
-            abandon(agent, effect, false, "it names no host, and its agent has chosen none since a hop failed");
-            return;
-        } else if (host.equals(Binding.FORGOTTEN)) {
-            abandon(agent, effect, false, FORGOTTEN);
-            return;
-        } else if (host.equals(Action.Act.AMBIGUOUS)) {
-            abandon(agent, effect, false, AMBIGUOUS);
-            return;
-        } else if (!host.equals(Binding.chosenHost(agent))) {
-            String why = host.equals(Binding.goal(agent)) ? ", but the hop failed" : "";
-            abandon(agent, effect, false, bound + why + ", and its agent is on " + agent.host);
+        if (host.equals(agent.wantedHost) || whyStranded(agent, effect) != null) {
             return;
         }
         long now = context.env().nanos();
