@@ -6,8 +6,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -48,6 +50,16 @@ final class AnswerDecoder extends HttpResponseDecoder {
                 bytesLeft -= content.content().readableBytes();
             }
         }
+    }
+
+    /** A 205 has no content either, so a server that gives it no length need not be waited for to close. */
+    @Override
+    protected boolean isContentAlwaysEmpty(HttpMessage message) {
+        return super.isContentAlwaysEmpty(message)
+                || (message instanceof HttpResponse response
+                        && response.status().equals(HttpResponseStatus.RESET_CONTENT)
+                        && !HttpUtil.isContentLengthSet(response)
+                        && !HttpUtil.isTransferEncodingChunked(response));
     }
 
     private void readSize(ByteBuf bytes) {

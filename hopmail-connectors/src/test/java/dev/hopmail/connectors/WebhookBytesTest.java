@@ -80,6 +80,7 @@ class WebhookBytesTest {
     @CsvSource({
         "204 No Content|Transfer-Encoding: chunked||, confirmed",
         "204 No Content|Content-Length: 5||, confirmed",
+        "205 Reset Content||, confirmed",
         "100 Continue||HTTP/1.1 422 No|Content-Length: 0||, refused",
         "200 OK~Content-Length: 2~~ok, confirmed",
         "200 OK|Content-Length: 2|Content-Length: 2||ok, confirmed",
@@ -94,6 +95,22 @@ class WebhookBytesTest {
                         .handle((said, _) -> said == null ? "unknown" : said.confirmed() ? "confirmed" : "refused")
                         .join())
                 .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "205 Reset Content||",
+        "205 Reset Content|Content-Length: 0||",
+        "205 Reset Content|Transfer-Encoding: chunked||0||",
+        "204 No Content||"
+    })
+    void anAnswerThatCanHaveNoContentNeedsNoClose(String answer) throws IOException {
+        CompletableFuture<Connector.Result> result = open("http", 10_000).perform(TRIP);
+        try (Socket connection = endpoint.accept()) {
+            answer(connection, answer);
+
+            assertThat(result.join().confirmed()).isTrue();
+        }
     }
 
     @ParameterizedTest
@@ -123,14 +140,18 @@ class WebhookBytesTest {
     /** A bar stands for the end of a line, and a tilde for a bare line feed. */
     private <T> CompletableFuture<T> answer(CompletableFuture<T> attempt, String text) throws IOException {
         try (Socket connection = endpoint.accept()) {
-            for (int read = 0; read != '}'; read = connection.getInputStream().read()) {
-                assertThat(read).isNotNegative();
-            }
-            connection
-                    .getOutputStream()
-                    .write(("HTTP/1.1 " + text.replace("|", "\r\n").replace("~", "\n")).getBytes(US_ASCII));
+            answer(connection, text);
         }
         return attempt;
+    }
+
+    private static void answer(Socket connection, String text) throws IOException {
+        for (int read = 0; read != '}'; read = connection.getInputStream().read()) {
+            assertThat(read).isNotNegative();
+        }
+        connection
+                .getOutputStream()
+                .write(("HTTP/1.1 " + text.replace("|", "\r\n").replace("~", "\n")).getBytes(US_ASCII));
     }
 
     private Connector open(String scheme, int timeoutMillis) {
