@@ -15,6 +15,9 @@ that calls `System.exit` leaves evidence, and is paused at the first. `KnownBlam
 | Keep strikes across inputs, to catch an agent whose messages each end one host and then pass | An innocent agent with slow handlers is nearly always in a turn, so any four kills of its hosts would pause it. A killer of this kind makes progress, and ends at most three hosts for each input |
 | Pause after many inputs in a row that each ended a host | One harmless message between them defeats it |
 
+A connector's attempts [have the same line](bugs/deadly-connector-ends-every-host.md): four hosts lost during one command or read. They are not run alone,
+so an innocent effect that was under way on the same four hosts pauses its agent too.
+
 ## A suspect's backlog is slow
 
 After two deaths, each of the 256 entries that a host was sent is announced in the log before it runs. That costs an innocent agent 256 commits

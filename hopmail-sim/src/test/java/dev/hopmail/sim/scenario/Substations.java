@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Six hosts, each with a gateway that stores ids and a unit that does not, and one agent, created on host-1. */
@@ -62,6 +63,8 @@ final class Substations {
     Function<Connector.Command, CompletableFuture<Connector.Result>> nextAttempt;
 
     boolean shared;
+    /** Whether an attempt ends its host, which starts again a second later. */
+    Predicate<Connector.Command> deadly = _ -> false;
 
     private final Sender sender;
     private final List<Consumer<Turn>> turns = new ArrayList<>();
@@ -211,6 +214,9 @@ final class Substations {
         @Override
         public CompletableFuture<Value> read(Command query) {
             attempts.add(query);
+            if (deadly.test(query)) {
+                return endHost();
+            }
             Object value = query.payload().is(Integer.class)
                     ? new byte[query.payload().as(Integer.class)]
                     : operated + " at " + host;
@@ -225,6 +231,9 @@ final class Substations {
         @Override
         public CompletableFuture<Result> perform(Command command) {
             attempts.add(command);
+            if (deadly.test(command)) {
+                return endHost();
+            }
             var standIn = nextAttempt;
             if (standIn != null) {
                 nextAttempt = null;
@@ -237,6 +246,12 @@ final class Substations {
                 operated.add(command.payload().as(String.class) + "@" + host);
             }
             return after(answerNanos, new Result(true, ""));
+        }
+
+        private <T> CompletableFuture<T> endHost() {
+            world.after(0, () -> kill(host));
+            world.after(World.SECOND, () -> restart(host));
+            return new CompletableFuture<>();
         }
 
         private <T> CompletableFuture<T> after(long nanos, T result) {

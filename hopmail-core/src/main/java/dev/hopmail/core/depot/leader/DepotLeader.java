@@ -783,6 +783,8 @@ public final class DepotLeader implements DepotEvents {
     @Override
     public void attemptEnded(Resident agent, long number) {
         releases.attemptEnded(agent, number);
+        // Its loss may have paused the agent.
+        inquiries.review(agent);
     }
 
     @Override

@@ -18,6 +18,19 @@ final class BlameRules {
         }
     }
 
+    /** Before the effect is tried again. Its agent would otherwise carry it to host after host. */
+    static void attemptLost(Rules rules, Resident agent, Holders before, Effects.Pending effect) {
+        Holders holders = effect.attempts().holders();
+        if (holders.mayEndHosts() && holders.open().size() > before.open().size()) {
+            agent.health = agent.health.pausedFor("its host was lost "
+                    + holders.open().size() + " times while "
+                    + effect.act().connector() + " performed " + effect.act().id(agent.name, effect.number())
+                    + " on " + effect.act().device() + "; withdraw that, or resume the agent to try it again");
+            rules.detach(agent);
+            rules.state.recount(agent);
+        }
+    }
+
     /** Its announced turn, if it has one, no longer runs. */
     static void turnStopped(DepotState state, Resident agent) {
         if (agent.health.starting() != null) {

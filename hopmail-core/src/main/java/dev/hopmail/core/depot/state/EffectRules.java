@@ -24,7 +24,7 @@ final class EffectRules {
         if (agent != null && effect != null && !effect.released()) {
             Effects.Attempts attempts =
                     rules.format < 3 ? effect.attempts() : effect.attempts().next();
-            if (rules.format >= 4 && !effect.act().read()) {
+            if (rules.format >= 4) {
                 attempts = attempts.with(attempts.holders().givenTo(new Holders.Holder(agent.host, release.boot())));
             }
             Effects.Pending released = effect.with(true, attempts);
@@ -68,7 +68,13 @@ final class EffectRules {
             case ACTED -> finish(agent, effect, Status.CONFIRMED, detail, attempt.value());
             case REFUSED -> refused(agent, answered, detail);
             case LATE -> abandon(agent, answered, Status.EXPIRED, withLastError(detail, effect));
-            case LOST -> retryOrEnd(agent, effect.with(false, before.lost(detail)), attempt);
+            case LOST -> {
+                Effects.Pending lost = effect.with(false, before.lost(detail));
+                if (attempt.repeatable() && before.withdrawnBy().isEmpty()) {
+                    BlameRules.attemptLost(rules, agent, before.holders(), lost);
+                }
+                retryOrEnd(agent, lost, attempt);
+            }
             case PUT_OFF ->
                 retryOrEnd(agent, effect.with(false, before.putOff(detail, rules.micros, end.waitMicros())), attempt);
             case FAILED -> {

@@ -117,9 +117,11 @@ public record Health(
     }
 
     Health pausedBy(String operator) {
-        return isPaused()
-                ? this
-                : new Health(ORDER + operator, attempts, failed, losses, null, strikes, suspicion, awaited);
+        return pausedFor(ORDER + operator);
+    }
+
+    Health pausedFor(String why) {
+        return isPaused() ? this : new Health(why, attempts, failed, losses, null, strikes, suspicion, awaited);
     }
 
     /** A suspected killer stays suspected, so that resuming it risks as few hosts as possible. */

@@ -314,7 +314,9 @@ public final class Releases {
         }
         boolean noRoom = effect.act().read()
                 && (progress.reading.size() >= READS_AT_ONCE || agent.mailbox().full());
-        long wait = noRoom || heldByDrain(agent, effect) ? POLL_NANOS : nanosUntilRetry(progress, effect);
+        long wait = noRoom || heldByPause(agent, effect) || heldByDrain(agent, effect)
+                ? POLL_NANOS
+                : nanosUntilRetry(progress, effect);
         if (wait > 0) {
             wakeIn(agent, progress, wait);
         } else {
@@ -324,6 +326,13 @@ public final class Releases {
             }
             context.propose(new DepotRecord.Release(agent.name, agent.incarnation, effect.number(), boot(agent)));
         }
+    }
+
+    /** A paused agent's other effects carry on. */
+    private static boolean heldByPause(Resident agent, Effects.Pending effect) {
+        return agent.health.isPaused()
+                && !effect.released()
+                && effect.attempts().holders().mayEndHosts();
     }
 
     private boolean heldByDrain(Resident agent, Effects.Pending effect) {
@@ -460,7 +469,7 @@ public final class Releases {
     public static boolean active(Resident agent, Effects.Pending effect) {
         return !effect.unknown()
                 && !Binding.awaitsOtherHost(agent, effect)
-                && (effect.attempts().failed() == 0
+                && ((effect.attempts().failed() == 0 && !heldByPause(agent, effect))
                         || effect.released()
                         || progress(agent).busy.contains(effect.number()));
     }
