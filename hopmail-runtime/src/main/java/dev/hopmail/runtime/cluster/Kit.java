@@ -79,6 +79,10 @@ public record Kit(
         Stream.concat(earlier.map().hosts().stream(), map.hosts().stream())
                 .forEach(host -> hosts.put(host.name(), host));
         removedHosts.forEach(hosts::remove);
+        // A restore may have taken a district back.
+        hosts.values()
+                .removeIf(host -> map.groups().stream()
+                        .noneMatch(group -> group.id() == host.depot() && group.kind() == ClusterMap.Kind.DEPOT));
         ClusterMap merged = new ClusterMap(
                 map.cluster(), 1, map.servers(), map.groups(), List.copyOf(hosts.values()), map.agentTypes(), 0);
         Map<String, String> connectors = new HashMap<>(file.connectors());

@@ -10,6 +10,7 @@ import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +80,22 @@ class KitTest {
     private void joinAt(long mapVersion) throws IOException {
         Kit.pack(office, new ClusterFile(office.map().numbered(mapVersion), FLEETS), List.of("host-0"))
                 .unpack(machine);
+    }
+
+    @Test
+    void aHostWhoseDistrictARestoreTookBackLeavesItsFile() throws IOException {
+        ClusterMap old = office.map();
+        ClusterMap.Host kept = old.hosts().getFirst();
+        List<ClusterMap.Group> groups = new ArrayList<>(old.groups());
+        groups.add(
+                new ClusterMap.Group(90, ClusterMap.Kind.DEPOT, groups.getLast().members()));
+        List<ClusterMap.Host> hosts =
+                List.of(kept, new ClusterMap.Host("lost", kept.region(), kept.machine(), 90, false));
+        machine.refresh(new ClusterMap(old.cluster(), 1, old.servers(), groups, hosts, List.of(), 0));
+
+        join();
+
+        assertThat(machine.map().hosts()).containsExactly(kept);
     }
 
     @Test
