@@ -10,6 +10,7 @@ import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
+import dev.hopmail.api.Turn;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.restore.Restoration;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,6 +85,52 @@ class RestoredCommandsTest {
         grid.await(grid.client.sender("ops/new").ask(CREW, 1));
         grid.runSeconds(5);
         assertThat(grid.operated).hasSize(2);
+    }
+
+    /** The breaker's command waits in the copy, and its outcome sets off the next step. Gives its id. */
+    private String restoreSequence(Consumer<Turn> nextStep) {
+        grid.await(grid.client.pause(CREW));
+        grid.run(turn -> turn.effect(trip(GATEWAY)));
+        grid.runSeconds(1);
+        Backup backup = new Backup(grid.cluster);
+        grid.await(grid.client.resume(CREW));
+        restoreOnceOperated(backup);
+        grid.await(grid.client.resume(CREW));
+        grid.runSeconds(5);
+        grid.on("breaker-7", nextStep);
+        return grid.outcomes.iterator().next().id();
+    }
+
+    private void stepTap(Turn turn) {
+        turn.effect(Effect.of(GATEWAY, "tap", "raise"));
+    }
+
+    @Test
+    void norDoesTheStepAfterACommandThatIsSaidToHaveActed() {
+        grid.await(grid.client.resolve(CREW, restoreSequence(this::stepTap), true));
+        grid.runSeconds(5);
+
+        assertThat(grid.operated).hasSize(1);
+        assertThat(grid.statuses())
+                .containsExactly(Outcome.Status.UNKNOWN, Outcome.Status.CONFIRMED, Outcome.Status.UNKNOWN);
+    }
+
+    @Test
+    void butTheStepAfterOneThatNeverActedIsNewWork() {
+        grid.await(grid.client.resolveWithHostOff(CREW, restoreSequence(this::stepTap)));
+        grid.runSeconds(5);
+
+        assertThat(grid.operated).hasSize(2);
+    }
+
+    @KnownIssue
+    void aStepThatFollowsOnATimerSendsNothingEither() {
+        grid.on("timer", this::stepTap);
+        grid.await(
+                grid.client.resolve(CREW, restoreSequence(turn -> turn.setTimer("next", Duration.ofSeconds(1))), true));
+        grid.runSeconds(5);
+
+        ExpectedFailure.rightBehaviour(() -> assertThat(grid.operated).hasSize(1));
     }
 
     /** One that was not restored knows as little as one that is founded afterwards. */

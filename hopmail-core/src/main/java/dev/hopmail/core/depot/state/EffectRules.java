@@ -211,7 +211,8 @@ final class EffectRules {
                 agent,
                 effect.act().read()
                         ? new Entry.ReadEnded(seq, new DeviceReading(id, device, ofRead(status), value, detail))
-                        : new Entry.EffectEnded(seq, new Outcome(id, device, status, detail)));
+                        : new Entry.EffectEnded(
+                                seq, new Outcome(id, device, status, RestoreRules.detailOf(effect, status, detail))));
         rules.state.recount(agent);
         rules.events.effectEnded(agent, effect.number());
     }

@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.api.Outcome;
+import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.core.parcel.Newborn;
@@ -13,6 +15,8 @@ public final class RestoreRules {
     private static final String UNFINISHED = "it may have acted after the backup that was restored";
     private static final String REPEATED =
             "it was not sent, since the same work may have sent it after the backup that was restored";
+    /** Ends an outcome's detail, which travels with its agent. */
+    private static final String OLD_WORK = " (it may have acted before the restore)";
 
     private final Rules rules;
     private final EffectRules effects;
@@ -104,6 +108,13 @@ public final class RestoreRules {
                 .toList();
     }
 
+    /** If it acted in the lost future, so may whatever its outcome sets off, however late that outcome comes. */
+    static String detailOf(Effects.Pending effect, Outcome.Status status, String detail) {
+        boolean old = status == Outcome.Status.CONFIRMED
+                && effect.attempts().holders().open().contains(Holders.UNRECORDED);
+        return old ? detail + OLD_WORK : detail;
+    }
+
     /** Whether that turn may have run in the lost future too, or follows from one that did. Before its input is consumed. */
     boolean mayRepeat(Resident agent, ParsedRecord turn) {
         DepotItem.Restore restore = rules.state.restore;
@@ -116,10 +127,16 @@ public final class RestoreRules {
             Action.SetTimer timer = agent.memory().timer(key);
             return quiet || (timer != null && timer.dueMicros() < restore.stamp());
         }
-        if (turn.inputKind() == Input.Kind.ARRIVAL || key.isEmpty()) {
+        if (turn.inputKind() == Input.Kind.ARRIVAL) {
             return quiet;
         }
         StoredEntry saved = agent.mailbox().oldestFrom(turn.key());
+        if (key.isEmpty()) {
+            return quiet
+                    || (saved != null
+                            && saved.toEntry() instanceof Entry.EffectEnded ended
+                            && ended.outcome().detail().endsWith(OLD_WORK));
+        }
         if (saved != null && saved.fromOutside()) {
             return saved.sentMicros() < restore.stamp();
         }

@@ -1,0 +1,15 @@
+# After a restore, settling a command sent the next of its sequence again
+
+**Found by** a model, as tester of the operator's tools.
+
+**How it showed.** An agent stepped a tap once its breaker was confirmed. After a restore the breaker's command was unknown, and an operator resolved it as acted 65 s later. The tap stepped a second time.
+
+**Cause.** Turns on outcomes counted as old work only in the quiet minute, though old work waits for an operator.
+
+**Fix.** A confirmed outcome of a command that may be from before the restore says so in its detail, and its turn's commands are withheld, however late. A sequence so ends at the first command that is resolved as not acted.
+Starting the quiet minute again at each such outcome was rejected: other agents' commands would then be withheld, and resolving those would start it again, without end.
+So **a later step that follows by a timer, by mail or on an arrival is still sent**. Telling it from new work needs a mark on every timer and letter, and would never end for an agent with a periodic timer. That is a known issue.
+
+**Test.** `RestoredCommandsTest.norDoesTheStepAfterACommandThatIsSaidToHaveActed`, and `butTheStepAfterOneThatNeverActedIsNewWork`, which passed before too.
+
+**Cost.** An operator resolves each step of such a sequence.
