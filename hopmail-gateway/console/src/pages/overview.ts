@@ -9,7 +9,7 @@ import { regionsOf } from "../regions";
 import { tiles } from "./tiles";
 
 const ALERTS_SHOWN = 50;
-const HOST_ALERTS = ["host-down", "clock-skew", "unseated", "parked"];
+const HOST_ALERTS = ["host-down", "clock-skew", "code-late", "duplicate-host", "went-back", "unseated", "parked"];
 const CLUSTER_ALERTS = [
   "group-stalled",
   "group-degraded",

@@ -55,6 +55,7 @@ final class DepotLinks {
     private int lonelyBeats;
     private long codeRequests;
     private boolean codePending;
+    private long codeWantedNanos;
     private boolean hasCode;
     private String complaint = "";
 
@@ -137,6 +138,7 @@ final class DepotLinks {
         district = newer;
         onDistrict.accept(newer);
         if (older == null || older.bundle() != newer.bundle()) {
+            codeWantedNanos = codePending ? codeWantedNanos : env.nanos();
             codePending = true;
             long request = ++codeRequests;
             code.require(newer.bundle(), () -> env.execute(() -> codeReady(request)));
@@ -196,7 +198,8 @@ final class DepotLinks {
                 boot,
                 clock.correctionMicros(),
                 clock.check(),
-                wantsTime ? env.nanos() : 0);
+                wantsTime ? env.nanos() : 0,
+                codePending ? (env.nanos() - codeWantedNanos) / 1_000_000_000 : 0);
     }
 
     private void hangUp(Line line) {

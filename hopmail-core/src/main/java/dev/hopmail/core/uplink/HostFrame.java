@@ -36,6 +36,7 @@ public sealed interface HostFrame extends Frame {
      * @param boot drawn at each start, which tells two processes of one name apart
      * @param correctionMicros what it adds to its clock, for turns and timers
      * @param askedNanos its monotonic clock if it wants a {@link DepotFrame.Time}, and otherwise 0
+     * @param codeLateSeconds how long it has been fetching code that it should run, and otherwise 0
      */
     @Tag(70)
     record Beat(
@@ -46,7 +47,8 @@ public sealed interface HostFrame extends Frame {
             long boot,
             long correctionMicros,
             Check check,
-            long askedNanos)
+            long askedNanos,
+            long codeLateSeconds)
             implements HostFrame, Control {
         public static final long INTERVAL_NANOS = 400_000_000;
 

@@ -26,6 +26,7 @@ public final class SimHost {
     private final SimMachine machine;
     private final List<Long> boots = new ArrayList<>();
     private boolean blockingAllowed;
+    private CompletableFuture<?> codeFetched = CompletableFuture.completedFuture(null);
     private int coreSharers = 1;
     private long heapBytes = Long.MAX_VALUE;
     private @Nullable Host host;
@@ -63,6 +64,11 @@ public final class SimHost {
     /** From now on it refuses agents that would not fit in that heap. */
     public void limitHeap(long bytes) {
         heapBytes = bytes;
+    }
+
+    /** Bundles that are deployed from now on reach it only then. */
+    public void holdCodeUntil(CompletableFuture<?> fetched) {
+        codeFetched = fetched;
     }
 
     /** What a real host does when the handler on this thread calls {@code System.exit}. */
@@ -141,7 +147,7 @@ public final class SimHost {
     private final class Types implements Code {
         @Override
         public void require(long bundle, Runnable ready) {
-            ready.run();
+            var _ = codeFetched.thenRun(ready);
         }
 
         @Override

@@ -6,6 +6,7 @@ import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class DeployOrderTest {
@@ -31,5 +32,22 @@ class DeployOrderTest {
         rig.until(() -> seen.contains("agent"));
 
         assertThat(seen).startsWith("bundle");
+    }
+
+    @Test
+    void aHostThatCannotLoadADeployHasAnAlertUntilItCan() {
+        Rig rig = new Rig();
+        CompletableFuture<Void> fetched = new CompletableFuture<>();
+        rig.runSeconds(1);
+        rig.cluster.host("host-1").holdCodeUntil(fetched);
+        new RosterDesk(rig).deploy(1, "New");
+
+        rig.runSeconds(50);
+        assertThat(rig.alerts()).isEmpty();
+        rig.runSeconds(15);
+        assertThat(rig.alerts()).containsExactly("code-late host-1");
+        fetched.complete(null);
+        rig.runSeconds(2);
+        assertThat(rig.alerts()).isEmpty();
     }
 }

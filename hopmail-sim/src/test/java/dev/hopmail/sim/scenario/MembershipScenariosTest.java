@@ -150,6 +150,7 @@ class MembershipScenariosTest {
                         boots.get(host),
                         0,
                         HostFrame.Beat.Check.NONE,
+                        0,
                         0));
                 link.send(frame);
             }

@@ -44,6 +44,7 @@ public final class Uplinks {
         public long certificateExpiry = Long.MAX_VALUE;
 
         long timersHeldMicros;
+        public long codeLateSeconds;
 
         /** It was closed for its certificate, which says nothing of the host. */
         public boolean expired;
@@ -116,6 +117,7 @@ public final class Uplinks {
             uplink.longestSilence = Math.max(0, uplink.longestSilence - 1);
             uplink.certificateExpiry = beat.certificateExpiry();
             uplink.timersHeldMicros = beat.timersHeldMicros();
+            uplink.codeLateSeconds = beat.codeLateSeconds();
             uplink.clockOffsetMicros = beat.micros() - context.env().micros();
             uplink.turnOffsetMicros = uplink.clockOffsetMicros + beat.correctionMicros();
             boolean sameMachine = sharesMachine(name);

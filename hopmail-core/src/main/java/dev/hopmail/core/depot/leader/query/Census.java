@@ -37,6 +37,8 @@ public final class Census {
     private static final int MAX_PAGE = 10_000;
     static final int MAX_ALERTS = 200;
     private static final long SKEW_MICROS = 5_000_000;
+    // Twice what the largest bundle takes to fetch.
+    private static final long CODE_LATE_SECONDS = 60;
 
     private Census() {}
 
@@ -251,6 +253,14 @@ public final class Census {
                         "parked",
                         host.name(),
                         "its parked agents (" + parked + ") wait for it to return, or to be moved"));
+            }
+            if (session.inSession() && session.uplink != null && session.uplink.codeLateSeconds >= CODE_LATE_SECONDS) {
+                alerts.add(
+                        new DepotStatus.Alert(
+                                "code-late",
+                                host.name(),
+                                "it has not loaded the deployed code in " + session.uplink.codeLateSeconds
+                                        + " s, so its agents run the old code and those that arrive wait; see its log, or drain it"));
             }
             if (session.down && others > 0) {
                 alerts.add(new DepotStatus.Alert("unseated", host.name(), others + " agents wait for a live host"));
