@@ -12,9 +12,12 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
@@ -22,6 +25,7 @@ import java.util.SortedSet;
 import java.util.Spliterator;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.function.BiPredicate;
@@ -33,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class Containers {
     private static final Class<?> STACK =
             Collections.asLifoQueue(new ArrayDeque<>()).getClass();
+    private static final Class<?> IMMUTABLES = Set.of().getClass().getNestHost();
 
     private static final ClassValue<Boolean> EVICTS = new ClassValue<>() {
         @Override
@@ -44,7 +49,61 @@ final class Containers {
         }
     };
 
+    private static final ClassValue<Boolean> HASHES_BY_IDENTITY = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            try {
+                Class<?> owner = type.getMethod("hashCode").getDeclaringClass();
+                return owner == Object.class || owner == Enum.class;
+            } catch (NoSuchMethodException e) {
+                throw new LinkageError(type + " has no hashCode", e);
+            }
+        }
+    };
+
     private Containers() {}
+
+    /**
+     * Whether it is a set or a map whose order differs from one JVM to the next. A hash table of strings is not: earlier
+     * releases wrote it as it iterates, and its repeat must match what they saved.
+     */
+    static boolean hasSaltedOrder(@Nullable Object container) {
+        if (!(container instanceof Set || container instanceof Map) || !Kinds.inJdk(container.getClass())) {
+            return false;
+        }
+        Set<?> keys = container instanceof Map<?, ?> map ? map.keySet() : (Set<?>) container;
+        if (keys.size() < 2) {
+            return false;
+        } else if (container.getClass().getNestHost() == IMMUTABLES) {
+            return true;
+        }
+        Spliterator<?> order = keys.spliterator();
+        Class<?> table = order.getClass().getNestHost();
+        if (table == HashMap.class || table == ConcurrentHashMap.class) {
+            return hashVaries(keys, Collections.newSetFromMap(new IdentityHashMap<>(2)));
+        }
+        // What a view wraps is handed over in its serial form.
+        return isJdkView(container, "")
+                && !order.hasCharacteristics(Spliterator.ORDERED)
+                && parts(container, part -> !isJdkView(part, ""), OutputStream.nullOutputStream()).stream()
+                        .anyMatch(part -> part.getClass().getName().equals("java.util.CollSer"));
+    }
+
+    /** Whether its hash may rest on an enum's, or on another that comes from an object's identity. */
+    private static boolean hashVaries(@Nullable Object key, Set<Object> seen) {
+        return switch (key) {
+            case null -> false;
+            case Collection<?> all -> all.stream().anyMatch(each -> hashVaries(each, seen));
+            case Map<?, ?> map -> hashVaries(map.keySet(), seen) || hashVaries(map.values(), seen);
+            case Optional<?> optional -> hashVaries(optional.orElse(null), seen);
+            default ->
+                HASHES_BY_IDENTITY.get(key.getClass())
+                        || (!Kinds.inJdk(key.getClass())
+                                && seen.add(key)
+                                && Difference.fields(key.getClass()).stream()
+                                        .anyMatch(field -> hashVaries(Difference.valueOf(field, key), seen)));
+        };
+    }
 
     /** Whether the default class of its interface behaves as it does. */
     static boolean isPlain(Object container) {

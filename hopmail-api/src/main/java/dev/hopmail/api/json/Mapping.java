@@ -54,6 +54,7 @@ final class Mapping extends JacksonAnnotationIntrospector {
                         .maxStringLength(Integer.MAX_VALUE)
                         .build())
                 .disable(TokenStreamFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+                .addDecorator((_, out) -> SaltedOrder.watched(out))
                 .build();
         return JsonMapper.builder(json)
                 // The default one is shared, and its cache would keep old bundles' classes.

@@ -90,15 +90,22 @@ public final class Values {
     private static byte[] write(Object value, Type type, String name, Use use) {
         Values values = current();
         Codec codec;
+        SaltedOrder message = use == Use.MESSAGE ? new SaltedOrder() : null;
         byte[] json;
         try {
             codec = values.codec(type);
             // First, since it refuses a cycle, which the checks would follow for ever.
-            json = (use == Use.STATE ? codec.stateWriter() : codec.writer()).writeValueAsBytes(value);
+            if (message == null) {
+                json = (use == Use.STATE ? codec.stateWriter() : codec.writer()).writeValueAsBytes(value);
+            } else {
+                codec.writer().writeValue(message, value);
+                json = message.toByteArray();
+            }
         } catch (JacksonException e) {
             throw new IllegalArgumentException(name + path(e) + " could not be written: " + e.getOriginalMessage(), e);
         }
-        if (!codec.exact().test(value)) {
+        boolean exact = codec.exact().test(value);
+        if (!exact) {
             SpareValues reading = new SpareValues(values.mapper, json);
             String difference = new Difference(use == Use.OUTSIDE).between(value, readBack(reading, codec, name));
             if (difference != null) {
@@ -108,7 +115,20 @@ public final class Values {
                 return json;
             }
         }
+        byte[] sorted = message == null ? null : message.sorted();
+        if (sorted != null && (exact || values.readsAs(value, sorted, codec))) {
+            return sorted;
+        }
         return use == Use.STATE ? GetterMarks.sealed(json) : json;
+    }
+
+    /** A class's own writer, or an object's id, may give the order a meaning. */
+    private boolean readsAs(Object value, byte[] sorted, Codec codec) {
+        try {
+            return new Difference(false).between(value, new SpareValues(mapper, sorted).read(codec.reader())) == null;
+        } catch (JacksonException _) {
+            return false;
+        }
     }
 
     private static Object readBack(SpareValues reading, Codec codec, String name) {
