@@ -56,6 +56,7 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
     private static final EventLoop LOOP = new MultiThreadIoEventLoopGroup(
                     1, new DefaultThreadFactory("webhook", true), NioIoHandler.newFactory())
             .next();
+    private static final AnswerRoom ROOM = new AnswerRoom(Runtime.getRuntime().maxMemory() / 16);
 
     private final URI url;
     private final Duration timeout;
@@ -183,6 +184,7 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
         }
         if (part instanceof HttpContent content) {
             answer.add(content.content());
+            ROOM.holds(context.channel(), answer.bytes());
         }
         if (part instanceof LastHttpContent && !answer.interim()) {
             end(null);
@@ -219,6 +221,9 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
             return;
         }
         ended = true;
+        if (channel != null) {
+            ROOM.ended(channel);
+        }
         Runnable tell = failure == null ? () -> result.complete(answer) : () -> result.completeExceptionally(failure);
         if (channel == null || !channel.isOpen()) {
             tell.run();

@@ -61,6 +61,10 @@ final class WebhookAnswer {
         body.writeBytes(ByteBufUtil.getBytes(content, content.readerIndex(), taken));
     }
 
+    int bytes() {
+        return body.size();
+    }
+
     /** Whether another answer follows, as after 100 Continue. */
     boolean interim() {
         return status / 100 == 1;
