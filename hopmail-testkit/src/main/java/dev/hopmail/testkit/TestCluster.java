@@ -169,6 +169,7 @@ public final class TestCluster {
     public void skip(Duration time) {
         skippedMicros += time.toNanos() / 1_000;
         cluster.machines().forEach(machine -> machine.skewClock(skippedMicros));
+        cluster.hosts().forEach(SimHost::allClocksWereSet);
         advance(Duration.ofSeconds(1));
     }
 

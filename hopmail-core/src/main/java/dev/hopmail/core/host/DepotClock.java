@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time of a host's turns and timers: its own wall clock, kept within a second of those of most of its depot's members.
@@ -36,6 +37,7 @@ final class DepotClock {
     private final Set<String> onThisMachine = new HashSet<>();
     private List<String> members = List.of();
     private long askedNanos;
+    private @Nullable Long forgotNanos;
     private boolean settled;
     private volatile Lead agreed = new Lead(-UNBOUNDED, UNBOUNDED, 0);
     /** The most that any other machine's clock leads by, once a majority is known. */
@@ -89,6 +91,13 @@ final class DepotClock {
         review();
     }
 
+    /** Goes by its own clock until the members have answered again. */
+    void forget() {
+        leads.clear();
+        forgotNanos = env.nanos();
+        review();
+    }
+
     /** Called at each beat. Says whether the members should be asked for the time. */
     boolean wantsTime() {
         long now = env.nanos();
@@ -106,7 +115,8 @@ final class DepotClock {
 
     void heard(String member, DepotFrame.Time time) {
         long now = env.nanos();
-        if (members.contains(member) && now - time.askedNanos() >= 0) {
+        boolean outdated = forgotNanos != null && time.askedNanos() - forgotNanos <= 0;
+        if (members.contains(member) && !outdated && now - time.askedNanos() >= 0) {
             if (time.sameMachine()) {
                 onThisMachine.add(member);
             }

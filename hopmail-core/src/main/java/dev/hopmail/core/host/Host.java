@@ -144,6 +144,11 @@ public final class Host implements Node {
         return agents;
     }
 
+    /** For a simulation, which alone can know that every machine's clock was set at one moment. */
+    public void allClocksWereSet() {
+        depotLinks.clock().forget();
+    }
+
     /** Whether an attempt at a device is under way. From any thread. */
     public boolean performing() {
         return performing;

@@ -66,6 +66,13 @@ public final class SimHost {
         heapBytes = bytes;
     }
 
+    /** Spares it the moment in which it would take its own clock for wrong. */
+    public void allClocksWereSet() {
+        if (host != null) {
+            host.allClocksWereSet();
+        }
+    }
+
     /** Bundles that are deployed from now on reach it only then. */
     public void holdCodeUntil(CompletableFuture<?> fetched) {
         codeFetched = fetched;
