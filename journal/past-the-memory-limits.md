@@ -1,0 +1,36 @@
+# Five ways past the limits on memory
+
+Each was a lead from reading the code, or was seen once. A model tried them, on two cores. Four showed, and are open. Their fixes would change flow control, where earlier fixes bred jams.
+
+## Long keys are not paced
+
+`faults/long-keys-are-not-paced`. Three agents each wrote 100,000 keys of 200 characters in one turn, on servers of 512 MiB. The depot's leader ran out of heap in 2 runs of 2, and another server took over.
+One value of the same size passed. So did six agents with 60,000 keys, in one depot and in six.
+
+A turn's weight leaves out its keys, so these turns of 20 MB weigh 100 KB and do not wait for the room of large turns.
+
+Adding a `Put`'s key to its weight passed the script. That was not kept. It changes every small turn's share of its windows, and was not run against the scenarios of overload.
+A whole fix must count `Patch` and `Remove` too. `Action`, `Actions.Draft` and `ActionReader` must agree on keys that are not ASCII, or a host's credit would drift from its depot's.
+
+## A rewrite ends a host of 64 MiB
+
+`faults/rewrite-ends-tiny-host`. An agent of 14 MiB, in values of about 1 MiB, rewrote them all. Its host ran out of heap in 3 runs of 3. With values of 32 KiB, or one of 14 MiB, it was refused with a `no-room` alert.
+Agents of 8 and 10 MiB did not end it.
+
+By reading, turns leave a sixteenth of the heap, which here is 4 MiB, while loads allow 8 MiB for the host itself. No heap dump was taken, and no fix was tried.
+
+## Depots that grow at once
+
+`MemoryLimitsTest.soDoDepotsThatGrowAtOnce`. An agent in each of six depots added 7 MiB at the same moment, and a simulated server came to hold 56 MiB of a budget of 32. A second apart they stayed within it.
+Each leader takes the same spare room before it hears of the others. [Real servers have not shown it](bugs/depots-fill-a-server-that-is-down.md). A fix would have depots reserve room on every member before they commit.
+
+## An agent that only passes mail on
+
+`MemoryLimitsTest.anAgentThatOnlyPassesMailOnStaysWithinTheLimitForOneAgent`. An agent passed each message to another name that does not exist, and its outbox came to count 270 MiB, where the limit is 256.
+
+A turn that adds no more than it consumes never waits, and new mail refills the mailbox. Holding such turns, or that mail, could stop the rings that depend on them, so neither was tried.
+
+## A mesh at 192 MiB
+
+It did not show. The three members of `faults/mesh-of-four-jams members=3` were first given 140 MiB each of mail for names that do not exist, and in another run 180 MiB. Both times they finished all 1,024 tokens.
+[The model's case](rings-model.md), with `agent-cap=6` in `models/cases.txt`, is still the only test.
