@@ -148,9 +148,10 @@ final class Lodging {
         return fits(invitedBytes + bytes) ? fitsBesideTurns(invitedBytes + bytes) : invitedBytes + loadingBytes == 0;
     }
 
-    /** A copy that was asked for may never come, since its agent may have moved. */
+    /** A copy that was asked for may never come, since its agent may have moved. One that is coming has yet to get its keys' room. */
     void beat() {
-        invitedForNanos += HostFrame.Beat.INTERVAL_NANOS;
+        boolean coming = incoming.values().stream().anyMatch(copy -> copy.joined != null);
+        invitedForNanos = coming ? 0 : invitedForNanos + HostFrame.Beat.INTERVAL_NANOS;
         if (invitedForNanos > INVITATION_NANOS) {
             invitedBytes = 0;
         }

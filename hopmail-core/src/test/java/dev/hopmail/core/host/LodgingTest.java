@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LodgingTest {
@@ -39,6 +40,10 @@ class LodgingTest {
             () -> heapOfTurns);
 
     private void load(long attachment, int keys) {
+        piecesOf(attachment, keys).forEach(lodging::take);
+    }
+
+    private static List<DepotFrame.Load> piecesOf(long attachment, int keys) {
         Map<String, Slice> values = new HashMap<>();
         for (int i = 0; i < keys; i++) {
             values.put("meter-" + i, Slice.of(new byte[1]));
@@ -47,9 +52,9 @@ class LodgingTest {
         WorkingCopy copy =
                 new WorkingCopy("a", "A", 1, 0, memory, null, 0, 0, false, Caution.NONE, "host", false, false);
         Pieces pieces = new Pieces(WorkingCopy.class, copy, 0, 128 << 10);
-        for (int i = 0; i < pieces.count(); i++) {
-            lodging.take(new DepotFrame.Load(attachment, pieces.bytes(), pieces.slice(i)));
-        }
+        return IntStream.range(0, pieces.count())
+                .mapToObj(i -> new DepotFrame.Load(attachment, pieces.bytes(), pieces.slice(i)))
+                .toList();
     }
 
     @Test
@@ -116,6 +121,25 @@ class LodgingTest {
 
         load(4, 15_000);
         assertThat(sent).endsWith(new HostFrame.NoRoom(4));
+    }
+
+    @Test
+    void roomForItsKeysIsKeptHoweverSlowlyACopyComesButNotForOneThatIsEvicted() {
+        heapOfTurns = 14 << 20;
+        load(1, 20_000);
+        heapOfTurns = 0;
+        lodging.proceed();
+        lodging.evict(1);
+        lodging.take(piecesOf(2, 20_000).getFirst());
+
+        IntStream.range(0, 20).forEach(_ -> lodging.beat());
+        lodging.proceed();
+        assertThat(lodging.awaitedBytes()).isPositive();
+
+        lodging.evict(2);
+        IntStream.range(0, 20).forEach(_ -> lodging.beat());
+        lodging.proceed();
+        assertThat(lodging.awaitedBytes()).isZero();
     }
 
     @Test
