@@ -90,6 +90,8 @@ final class RosterState {
             case RosterRecord.HostAudited audited -> audit.add(audited.entry(), true);
             case RosterRecord.Ordered decided -> orders.add(decided);
             case RosterRecord.Resumed resumed -> {
+                // Any of them may have been used since the copy.
+                tokens.clear();
                 restoreStamp = resumed.stamp();
                 map = map == null ? null : map.numbered(Math.max(map.version() + 1, restoreStamp));
             }
@@ -165,7 +167,6 @@ final class RosterState {
     /** Records that rebuild this state from nothing, when applied at time 0. */
     List<RosterRecord> asRecords() {
         List<RosterRecord> records = new ArrayList<>(shelf.asRecords());
-        records.addAll(tokens.values());
         records.add(new RosterRecord.Stopping(List.copyOf(stopping), true));
         owed.forEach(server -> records.add(new RosterRecord.Owed(server, true)));
         directory.asRecords().forEach(records::add);
@@ -174,6 +175,7 @@ final class RosterState {
         if (restoreStamp > 0) {
             records.add(new RosterRecord.Resumed(restoreStamp));
         }
+        records.addAll(tokens.values());
         if (map != null) {
             records.add(new RosterRecord.Restored(map, builtInTypes, previousBundle));
         }

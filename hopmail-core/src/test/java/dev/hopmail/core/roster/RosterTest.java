@@ -339,6 +339,19 @@ class RosterTest {
                 .contains("expired");
     }
 
+    @Test
+    void aRestoreEndsEarlierTokensButNotLaterOnes() {
+        leader.ask(new RosterRequest.PutToken("join-1", "host-0", new byte[] {7}, 10));
+        leader.roster.restored(1, 0);
+        leader.ask(new RosterRequest.PutToken("join-2", "host-1", new byte[] {8}, 10));
+        Iterator<byte[]> chunks = leader.roster.snapshot(1);
+        leader.roster.clear();
+        chunks.forEachRemaining(leader.roster::restore);
+
+        assertThat(leader.relay("join-1", new SupervisorRequest.Redeem(5))).isNotInstanceOf(RosterAnswer.Joined.class);
+        assertThat(leader.relay("join-2", new SupervisorRequest.Redeem(5))).isInstanceOf(RosterAnswer.Joined.class);
+    }
+
     private Answer deploy(int number, int piecesToSend) throws NoSuchAlgorithmException {
         byte[] jar = jar(number);
         String sha256 =
