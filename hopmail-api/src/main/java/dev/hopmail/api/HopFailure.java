@@ -1,4 +1,4 @@
 package dev.hopmail.api;
 
-/** A hop that did not happen, because its destination is unknown, down, draining or out of reach. */
+/** A hop that did not happen, because its destination is unknown, down, draining, out of reach or without memory for it. */
 public record HopFailure(String host, String reason) {}

@@ -39,6 +39,7 @@ public final class HopDelay {
     private @Nullable Long heldNanos;
     private @Nullable Long wakeNanos;
     private boolean overdue;
+    private @Nullable String awaited;
 
     /** Its host has just been sent it. A reload does not release a hop that is waiting. */
     public void count(Resident agent, long now) {
@@ -119,14 +120,11 @@ public final class HopDelay {
 
     /** The hop is waiting for the agent's own work. Gives how soon time alone may change that, once for each such time. */
     public OptionalLong held(long now, long handlerNanos) {
-        if (heldNanos == null) {
-            heldNanos = now;
-        }
-        overdue = now - heldNanos > OVERDUE_NANOS;
+        long since = waitsFor(null, now);
         OptionalLong next = LongStream.of(
                         loadedNanos + PATIENCE_NANOS,
                         begunNanos + handlerNanos + 2 * PATIENCE_NANOS,
-                        heldNanos + OVERDUE_NANOS)
+                        since + OVERDUE_NANOS)
                 .map(time -> time - now + 1)
                 .filter(nanos -> nanos > 0)
                 .min();
@@ -135,6 +133,21 @@ public final class HopDelay {
         }
         wakeNanos = now + next.getAsLong();
         return next;
+    }
+
+    /** The hop is waiting for that, or for the agent's own work if it is null. Gives when it began to wait. */
+    public long waitsFor(@Nullable String what, long now) {
+        if (heldNanos == null) {
+            heldNanos = now;
+        }
+        overdue = now - heldNanos > OVERDUE_NANOS;
+        awaited = what;
+        return heldNanos;
+    }
+
+    /** What an overdue hop waits for, or null if that is the agent's own work. */
+    public @Nullable String awaited() {
+        return awaited;
     }
 
     /** No hop waits any longer. */

@@ -100,11 +100,13 @@ public final class MemoryGuard {
                 : attempt.failed("its value must wait: " + headroom.shortage());
     }
 
-    /** The footprint of the largest agent that may hop in. A power of two, since each change is announced. */
+    /** The footprint of the largest agent that may hop in. In steps, since each change is announced. */
     long largestParcel() {
         // On its way it is here three times: in pieces, joined, and decoded.
         long largest = Math.max(headroom.spare() / 3, headroom.left() > headroom.budget() / 8 ? allowance() : 0);
-        return Long.highestOneBit(Math.min(largest, Integer.MAX_VALUE));
+        // Rounded up, by an eighth at most, so that no agent which fits is turned away.
+        long step = Math.max(1, Long.highestOneBit(largest) / 8);
+        return Math.min(Math.ceilDiv(largest, step) * step, 1 << 30);
     }
 
     public ServerAnswer.Refused refusal(String what) {

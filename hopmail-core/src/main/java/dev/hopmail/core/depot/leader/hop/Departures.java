@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides each hop that was asked for: go now, wait for unfinished work, credit or the home, or fail. */
 public final class Departures {
+    private static final String NO_MEMORY = "its depot has no memory for an agent of this size";
+
     private final GroupContext<DepotRecord> context;
     private final HostSessions hosts;
     private final Reports reports;
@@ -125,6 +127,11 @@ public final class Departures {
             delay.held(now, handlerNanos).ifPresent(nanos -> wakeIn(nanos, agent));
             return new Reason(Kind.OWN_WORK, context.group());
         }
+        // An agent that stands still cannot shrink, and its mail makes it larger, so it might never fit.
+        if (agent.awaitsHop() && delay.overdue() && !fitsInMemory(agent, host)) {
+            fail(agent, hostName, NO_MEMORY);
+            return null;
+        }
         if (!shipper.welcomesHop(host.depot()) || !hasCredit(agent, host)) {
             return forRoom(agent, host);
         }
@@ -188,6 +195,9 @@ public final class Departures {
     public @Nullable String goBack(Resident agent, String hostName) {
         ClusterMap.Host host = context.topology().host(hostName);
         String obstacle = host == null ? "its depot knows of no such host" : obstacle(host);
+        if (host != null && obstacle == null && !fitsInMemory(agent, host)) {
+            return NO_MEMORY;
+        }
         if (host != null
                 && obstacle == null
                 && !AgentSession.of(agent).leaving
@@ -270,14 +280,26 @@ public final class Departures {
     private void reconsider(Resident agent) {
         AgentSession stay = (AgentSession) agent.session;
         Reason reason = stay == null || stay.leaving ? null : decide(agent);
-        if (reason != null) {
+        if (stay != null && reason != null) {
             waiting.put(agent, reason);
+            // The queues come round to every hop, so none needs a timer to become overdue.
+            var _ = stay.hopDelay.waitsFor(awaited(reason), context.env().nanos());
             return;
         }
         waiting.remove(agent);
         if (stay != null) {
             stay.hopDelay.over();
         }
+    }
+
+    private static @Nullable String awaited(Reason reason) {
+        return switch (reason.kind()) {
+            case OWN_WORK -> null;
+            case CREDIT, BULKY_CREDIT -> "that host's depot to take more agents";
+            case MEMORY -> "memory: that host's depot has none for an agent of this size";
+            case HOME -> "its home to record where it is";
+            case MAP -> "a map that has that host";
+        };
     }
 
     /** Tells the observer of a step at the target, if the agent is here by a hop that was asked for. */

@@ -2,13 +2,15 @@ package dev.hopmail.core.depot.leader.query;
 
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.HopDelay;
 import dev.hopmail.core.depot.leader.host.Releases;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Resident;
 import java.util.List;
+import java.util.Objects;
 
-/** What an operator must know about an agent's effects, and about a hop that its work holds up. */
+/** What an operator must know about an agent's effects, and about a hop that is held up. */
 final class EffectAlerts {
     // The back-off is this long after the third failure, or when the device has asked for it.
     private static final long FAILING_WAIT_MICROS = 600_000;
@@ -44,12 +46,13 @@ final class EffectAlerts {
             }
         }
 
-        if (!agent.wantedHost.isEmpty()
-                && agent.session != null
-                && AgentSession.of(agent).hopDelay.overdue()) {
-            String cause = heads.isEmpty() ? "a slow handler" : "its effects";
-            alerts.add(new DepotStatus.Alert(
-                    "hop-held", agent.name, "its hop to " + agent.wantedHost + " waits for " + cause));
+        HopDelay delay = agent.session == null ? null : AgentSession.of(agent).hopDelay;
+        String destination = Binding.destination(agent);
+        if (delay != null && delay.overdue() && !destination.isEmpty()) {
+            String cause =
+                    Objects.requireNonNullElse(delay.awaited(), heads.isEmpty() ? "a slow handler" : "its effects");
+            alerts.add(
+                    new DepotStatus.Alert("hop-held", agent.name, "its hop to " + destination + " waits for " + cause));
         }
     }
 }
