@@ -52,7 +52,8 @@ public record AgentImage(
         @Since(4) long parkedAtVersion,
         @Since(4) long ordersJudged,
         @Since(4) boolean retryOvertaken,
-        @Since(4) @Nullable Ring ring)
+        @Since(4) @Nullable Ring ring,
+        @Since(4) boolean firstWaits)
         implements Cargo {
 
     static AgentImage of(Newborn newborn, long micros) {
@@ -96,7 +97,8 @@ public record AgentImage(
                 0,
                 0,
                 false,
-                null);
+                null,
+                false);
     }
 
     /** Without all that {@link AgentParts} writes apart. */
@@ -134,7 +136,8 @@ public record AgentImage(
                 parkedAtVersion,
                 ordersJudged,
                 retryOvertaken,
-                ring);
+                ring,
+                firstWaits);
     }
 
     /** Its weight leaves out what follows. */

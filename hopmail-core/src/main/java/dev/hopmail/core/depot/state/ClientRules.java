@@ -313,6 +313,7 @@ public final class ClientRules {
                     return agent.name + " is running; pause it first, and look at what would be dropped";
                 }
                 agent.mailbox().purge(rules.format < 4);
+                agent.firstWaits = false;
                 agent.outside.values().forEach(OutsideLane::skipAllWaiting);
             }
             case RETIRE -> {

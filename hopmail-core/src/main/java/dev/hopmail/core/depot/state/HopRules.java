@@ -141,6 +141,7 @@ final class HopRules {
                                 : (AgentImage) cargo);
         if (agent != null) {
             if (cargo instanceof Newborn) {
+                agent.firstWaits = rules.format >= 4 && agent.mailbox().size() > 0;
                 rules.placed(agent);
             }
             rules.events.landed(agent);

@@ -227,8 +227,11 @@ public final class Deliveries {
         return isChoosy(agent) && takesFrom(agent, sender) && stay.loaded && stay.delivered == 0 && next(agent) == null;
     }
 
-    /** Whether the message that created it is surely handled, which nothing may pass. Each incarnation may have an arrival. */
+    /**
+     * Whether the message that created it is handled, which nothing may pass. Of an agent from before format 4 only the
+     * turns tell, and each incarnation may have had an arrival.
+     */
     public static boolean mayReorder(Resident agent) {
-        return agent.turns > agent.incarnation;
+        return !agent.firstWaits && agent.turns > agent.incarnation;
     }
 }

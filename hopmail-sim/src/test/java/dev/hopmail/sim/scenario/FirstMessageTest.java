@@ -1,0 +1,65 @@
+package dev.hopmail.sim.scenario;
+
+import static dev.hopmail.sim.scenario.WaitsEndTest.limitMemory;
+import static dev.hopmail.sim.scenario.WaitsEndTest.padded;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.StateKey;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Nothing passes a creation's message that waits for memory, though its agent has had other turns. */
+class FirstMessageTest {
+    private final Rig rig = new Rig();
+
+    /** Its timers fire while its first message is on the link. */
+    private void createHeldNewborn() {
+        limitMemory(rig, 16 << 20);
+        rig.create("creator", "host-3");
+        rig.on("create", (turn, _) -> turn.create("newborn", Rig.TYPE, "host-1", padded("first", 1_000_000)));
+        rig.on("arrival", (turn, _) -> {
+            if (turn.self().equals("newborn") && turn.get(Rig.COUNT, 0) == 0) {
+                turn.setTimer("a", Duration.ZERO);
+                turn.setTimer("b", Duration.ZERO);
+            }
+        });
+        rig.on("first", (turn, _) -> turn.set(StateKey.bytes("ballast"), new byte[20 << 20]));
+        rig.send("creator", "create");
+        rig.until(() -> rig.alerts().contains("memory-held newborn"));
+    }
+
+    @Test
+    void anotherSendersMailDoesNotPassIt() {
+        createHeldNewborn();
+        rig.move("newborn", "host-5");
+        rig.send("newborn", "other");
+        rig.runSeconds(3);
+        limitMemory(rig, 128 << 20);
+
+        assertThat(rig.awaitDiary("newborn", 4)).containsExactly("timer a", "timer b", "first", "other");
+    }
+
+    @Test
+    void returnedMailDoesNotPassIt() {
+        rig.create("archive", "host-3");
+        rig.await(rig.client.retire("archive"));
+        rig.on("timer a", (turn, _) -> turn.send("archive", "hello"));
+        createHeldNewborn();
+        rig.runSeconds(3);
+
+        assertThat(rig.diary("newborn")).contains("timer a").doesNotContain("returned hello");
+        assertThat(rig.inspect("newborn").mailbox()).isEqualTo(2);
+    }
+
+    @Test
+    void mailPassesALaterOneOnceItHasBeenPurged() {
+        createHeldNewborn();
+        rig.await(rig.client.pause("newborn"));
+        rig.await(rig.client.purge("newborn"));
+        rig.await(rig.client.resume("newborn"));
+        rig.send("newborn", "first");
+        rig.await(rig.client.sender("ops/other").send("newborn", "other"));
+
+        assertThat(rig.awaitDiary("newborn", 3)).containsExactly("timer a", "timer b", "other");
+    }
+}

@@ -1,0 +1,16 @@
+# Others' mail overtook a creation's message
+
+**Found by** a model, as tester of the core.
+
+**How it showed.** With no fault, a new agent's timer fired while its first message, of 1 MiB, was still on the link. That message's turn then waited for memory, and another agent's mail was handled before it, in 4 agents of 5.
+Twin, which the tester suspected and the simulator showed: returned mail passed it too.
+
+**Cause.** `Deliveries.mayReorder` took more turns than incarnations as proof that the first message was handled. A timer's turn counts too. Rings and an agent crowded with returned mail ask the same method.
+
+**Fix.** An agent records that its first message waits, until that is consumed, skipped or purged. The flag travels in parcels and snapshots.
+An agent that an earlier release created has no flag, so the count of turns still decides for it. Its first message can be passed if it has waited through the upgrade and a timer has fired.
+Holding every such agent to strict order until it next handles a message was considered, and would leave those that memory or a ring has jammed as they are.
+
+**Test.** `FirstMessageTest`, whose two cases of passing failed first, and `faults/mail-overtakes-first-message`.
+
+**Cost.** One more component of an agent in format 4.
