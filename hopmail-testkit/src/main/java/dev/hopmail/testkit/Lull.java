@@ -33,6 +33,10 @@ final class Lull {
         if (agent.session == null || agent.health.isPaused() || Parking.parked(agent)) {
             return false;
         }
+        if (agent.arrival != null) {
+            // A large agent loads for longer than the quiet that ends a wait.
+            return true;
+        }
         return Census.hasAlerts(agent)
                 ? agent.effects
                         .headStream()
