@@ -6,7 +6,7 @@
 
 **Cause.** Each urgent retry that had last failed within a second was spared the lull, and together they overlapped.
 
-**Fix.** [Only a first retry is](lull-starves-device-again.md).
+**Fix.** [Only a first retry was](lull-starves-device-again.md), and now both kinds are, [out of a budget](first-retries-hold-hop.md).
 
 **Test.** `DrainSafetyTest.manyRetriesThatFailQuicklyDoNotHoldAnAgent`. With the script's 180 devices it passed without the fix, so it has 450.
 

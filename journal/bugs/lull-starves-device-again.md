@@ -6,8 +6,8 @@
 
 **Cause.** [Urgent retries were spared](staggered-deadlines-hold-hop.md) only for a lull's first 10 s.
 
-**Fix.** A command's first retry is always spared. Sparing each that had failed within a second was tried first, and [held hops again](brief-failures-hold-hop.md).
+**Fix.** A command's first retry is spared, now [out of a budget](first-retries-hold-hop.md). Sparing each that had failed within a second was tried first, and [held hops again](brief-failures-hold-hop.md).
 
 **Test.** `DrainSafetyTest.anUrgentCommandHasOneRetryHoweverLongTheLull`.
 
-**Cost.** After a lull's first 10 s, a command that has failed twice can expire without a third attempt.
+**Cost.** After a lull's first 10 s, a command that has failed twice could expire without a third attempt, [and one did](lull-starves-second-retry.md).

@@ -14,8 +14,10 @@ import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -259,6 +261,66 @@ class DrainSafetyTest {
         grid.runSeconds(20);
 
         assertThat(grid.host()).isEqualTo("host-5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"hop", "drain"})
+    void firstRetriesThatBecomeUrgentInTurnDoNotHoldAnAgent(String how) {
+        grid.shared = true;
+        grid.nextAttempt = this::timeOut;
+        grid.run(turn -> turn.effect(Effect.of(GATEWAY, "silent", "reset")));
+        grid.runSeconds(2);
+        grid.run(turn -> {
+            for (int i = 0; i < 40; i++) {
+                turn.effect(Effect.of(GATEWAY, "meter-" + i, "reset")
+                        .before(turn.now().plusSeconds(34 + 4 * i)));
+            }
+            if (how.equals("hop")) {
+                turn.hop("host-5");
+            }
+        });
+        if (how.equals("drain")) {
+            drain(true);
+        }
+        grid.runSeconds(27);
+
+        assertThat(grid.host()).isNotEqualTo("host-1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 12})
+    void aPromptDeviceIsRetriedAgainWhileSilentOnesKeepALullGoing(int secondWait) {
+        grid.shared = true;
+        answerAsPump(new ArrayDeque<>(List.of(1, secondWait)));
+        for (int i = 0; i < 4; i++) {
+            String device = "silent-" + i;
+            grid.run(turn -> turn.effect(
+                    Effect.of(GATEWAY, device, "reset").before(turn.now().plusSeconds(29))));
+            grid.runSeconds(1.3);
+        }
+        grid.run(turn -> {
+            turn.effect(Effect.of(GATEWAY, "pump", "open")
+                    .before(turn.now().plusSeconds(secondWait + 1).plusMillis(500)));
+            turn.hop("host-5");
+        });
+        grid.runSeconds(20);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
+        assertThat(grid.host()).isEqualTo("host-5");
+    }
+
+    /** The pump asks for each of these waits, in seconds, and is then well. Other devices are silent. */
+    private void answerAsPump(Queue<Integer> waits) {
+        grid.nextAttempt = command -> {
+            answerAsPump(waits);
+            if (!command.device().equals("pump")) {
+                return failAfter(5 * World.SECOND, command);
+            }
+            return waits.isEmpty()
+                    ? CompletableFuture.completedFuture(new Connector.Result(true, ""))
+                    : CompletableFuture.failedFuture(
+                            AttemptException.uncertain("busy").retryAfter(Duration.ofSeconds(waits.remove())));
+        };
     }
 
     private CompletableFuture<Connector.Result> failSoon(Connector.Command command) {

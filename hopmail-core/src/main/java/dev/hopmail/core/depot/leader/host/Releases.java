@@ -38,6 +38,7 @@ public final class Releases {
     // Long enough for a host that was wrongly suspected, or only restarted, to be back.
     private static final long AWAY_NANOS = 5_000_000_000L;
 
+    private static final long SLOW_ATTEMPT_NANOS = 1_000_000_000;
     private static final long ASK_AGAIN_NANOS = 1_000_000_000;
     // A connector's own timeout normally ends an attempt within these.
     private static final long OVERDUE_AFTER_DEADLINE_MICROS = 5_000_000;
@@ -64,6 +65,10 @@ public final class Releases {
         private final Map<Long, Long> retryNanos = new HashMap<>();
         /** When each attempt that its host has been told of becomes overdue. */
         private final Map<Long, Long> dueMicros = new HashMap<>();
+
+        private final Map<Long, Long> startedNanos = new HashMap<>();
+        /** The effects whose last attempt was slow. */
+        private final Set<Long> slow = new HashSet<>();
 
         private final Set<Long> overdue = new HashSet<>();
         private @Nullable Long wakeNanos;
@@ -167,14 +172,14 @@ public final class Releases {
         return progress.lull != null && progress.lull.holds(underWay, now);
     }
 
-    /** A lull could outlast its deadline. A first retry is always spared, since there is only one. */
+    /** A lull could outlast its deadline. One slow attempt is not yet held against it. */
     private boolean isUrgent(Resident agent, Progress progress, Effects.Pending effect) {
         long deadline = effect.act().deadlineMicros();
+        boolean likelySlow = effect.attempts().failed() > 1 && progress.slow.contains(effect.number());
         return deadline != 0
                 && deadline - micros(agent, effect) < LONGEST_WAIT_MICROS
-                && (effect.attempts().failed() == 1
-                        || Objects.requireNonNull(progress.lull)
-                                .sparesUrgent(context.env().nanos()));
+                && Objects.requireNonNull(progress.lull)
+                        .sparesUrgent(likelySlow, context.env().nanos());
     }
 
     /** Whether its agent is to leave, and waits for this failing effect only while an attempt is under way. */
@@ -324,6 +329,11 @@ public final class Releases {
             if (effect.act().read()) {
                 progress.reading.add(effect.number());
             }
+            long now = context.env().nanos();
+            progress.startedNanos.put(effect.number(), now);
+            if (progress.lull != null && retryHoldsDeparture(agent, effect)) {
+                progress.lull.retryStarted(effect.number(), now);
+            }
             context.propose(new DepotRecord.Release(agent.name, agent.incarnation, effect.number(), boot(agent)));
         }
     }
@@ -452,6 +462,7 @@ public final class Releases {
         progress.retryNanos.remove(number);
         progress.dueMicros.remove(number);
         progress.overdue.remove(number);
+        timeAttempt(progress, number);
         if (progress.awayNanos != null
                 && agent.effects.all().noneMatch(effect -> Binding.awaitsOtherHost(agent, effect))) {
             progress.awayNanos = null;
@@ -459,9 +470,23 @@ public final class Releases {
         review(agent);
     }
 
+    private void timeAttempt(Progress progress, long number) {
+        long now = context.env().nanos();
+        Long started = progress.startedNanos.remove(number);
+        if (started != null && now - started >= SLOW_ATTEMPT_NANOS) {
+            progress.slow.add(number);
+        } else {
+            progress.slow.remove(number);
+        }
+        if (progress.lull != null) {
+            progress.lull.attemptEnded(number, now);
+        }
+    }
+
     public void ended(Resident agent, long number) {
         context.count(Counter.EFFECTS_FINISHED);
         progress(agent).ages.forget(number);
+        progress(agent).startedNanos.remove(number);
         attemptEnded(agent, number);
     }
 
