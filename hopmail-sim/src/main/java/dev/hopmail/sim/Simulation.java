@@ -87,9 +87,11 @@ public final class Simulation {
         progress.awaitWork();
         load.audit();
         progress.awaitRest();
-        progress.checkReplicasAgree();
         load.census();
         world.runFor(World.MILLI);
+        progress.awaitRest();
+        // Last, since its snapshots spoil any that a member is still writing.
+        progress.checkReplicasAgree();
         cluster.servers().forEach(SimServer::tally);
     }
 }
