@@ -91,6 +91,7 @@ public final class GetterMarks {
             properties.replaceAll(property -> caches.containsKey(property.getName())
                             && !property.isUnwrapping()
                             && !(property instanceof TransientGetters.SettableProperty)
+                            && !(property instanceof TransientGetters.UnclearProperty)
                     ? new MarkedProperty(property, property.getFullName(), caches.get(property.getName()))
                     : property);
             return properties;

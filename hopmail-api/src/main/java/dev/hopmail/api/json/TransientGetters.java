@@ -24,7 +24,8 @@ import tools.jackson.databind.util.ClassUtil;
 
 /**
  * Judges the getters of transient fields, by their classes alone. One that fills its field from the others is a helper
- * with a cache, which is sent but not stored. Any other shows data that its class has left out, such as a password, so it must not be written.
+ * with a cache, which is sent but not stored. One that only shows data that its class has left out, such as a
+ * password, is never written. One that may be either is not stored, and refuses to be sent.
  */
 final class TransientGetters extends ValueSerializerModifier {
     private static final long serialVersionUID = 1;
@@ -40,7 +41,13 @@ final class TransientGetters extends ValueSerializerModifier {
                 continue;
             }
             if (!property.couldDeserialize() && !builderTakes(config, bean, property)) {
-                writers.removeIf(writer -> writer.getName().equals(property.getName()));
+                if (judge(bean.getBeanClass(), property, field) == GetterCode.Verdict.SHOWS) {
+                    writers.removeIf(writer -> writer.getName().equals(property.getName()));
+                } else {
+                    writers.replaceAll(writer -> writer.getName().equals(property.getName())
+                            ? new UnclearProperty(writer, writer.getFullName())
+                            : writer);
+                }
             } else if (areAlike(field.getType(), property.getGetter().getRawType())) {
                 // Accessors of another type are the class's way to store the field.
                 writers.replaceAll(writer -> writer.getName().equals(property.getName())
@@ -72,12 +79,17 @@ final class TransientGetters extends ValueSerializerModifier {
 
     static boolean isCache(Class<?> type, BeanPropertyDefinition property) {
         return fieldOf(type, property)
-                .filter(field -> (Supplier.class.isAssignableFrom(field.getType())
-                                && Modifier.isFinal(field.getModifiers())
-                                && !areAlike(
-                                        field.getType(), property.getGetter().getRawType()))
-                        || ClassCode.fillsFromOthers(type, property.getGetter().getAnnotated(), field))
+                .filter(field -> judge(type, property, field) == GetterCode.Verdict.FILLS)
                 .isPresent();
+    }
+
+    private static GetterCode.Verdict judge(Class<?> type, BeanPropertyDefinition property, Field field) {
+        boolean memoized = Supplier.class.isAssignableFrom(field.getType())
+                && Modifier.isFinal(field.getModifiers())
+                && !areAlike(field.getType(), property.getGetter().getRawType());
+        return memoized
+                ? GetterCode.Verdict.FILLS
+                : GetterCode.judge(type, property.getGetter().getAnnotated(), field);
     }
 
     private static boolean builderTakes(
@@ -93,6 +105,35 @@ final class TransientGetters extends ValueSerializerModifier {
 
     private static boolean areAlike(Class<?> one, Class<?> other) {
         return one.isAssignableFrom(other) || other.isAssignableFrom(one);
+    }
+
+    /** State has no need of it, whichever it is. */
+    static final class UnclearProperty extends BeanPropertyWriter {
+        UnclearProperty(BeanPropertyWriter property, PropertyName name) {
+            super(property, name);
+        }
+
+        @Override
+        protected BeanPropertyWriter _new(PropertyName name) {
+            return new UnclearProperty(this, name);
+        }
+
+        @Override
+        public void serializeAsProperty(Object bean, JsonGenerator out, SerializationContext context) {
+            requireState(context);
+        }
+
+        @Override
+        public void serializeAsElement(Object bean, JsonGenerator out, SerializationContext context) {
+            requireState(context);
+        }
+
+        private static void requireState(SerializationContext context) {
+            if (context.getAttribute(Values.Use.STATE) == null) {
+                throw new IllegalArgumentException("it is transient, but its getter may fill it as a cache. To send it,"
+                        + " put @JsonProperty on its getter. To leave it out, put @JsonIgnore there");
+            }
+        }
     }
 
     /** It would be read back, so some programs count on keeping it, and others on hiding it. */
