@@ -71,6 +71,11 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Deadlines that no clock can keep](undecidable-clocks.md) |
 | | [Group numbers after a restore](reused-group-numbers.md) |
 | | [An HTTP order whose caller left unheard](unheard-hang-ups.md) |
+| | [A home that has lost creations](home-that-lost-creations.md) |
+| | [The order of hash tables](order-of-hash-tables.md) |
+| | [Past the memory limits](past-the-memory-limits.md) |
+| | [A second upgrade after an older backup](second-upgrade-after-older-backup.md) |
+| | [A hopping agent's missing alert](hopper-hides-unknown-receiver.md) |
 | | [Replies that fill a small server](replies-that-fill-memory.md) |
 | | [Two seeds that read an agent too soon](recalled-creations.md) |
 | | [Stuck, or only slow?](stuck-or-slow.md) |

@@ -2,24 +2,22 @@ package dev.hopmail.connectors;
 
 import dev.hopmail.api.Limits;
 import io.netty.channel.Channel;
+import java.net.URI;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SequencedSet;
-import java.util.Set;
 
 /**
  * Bounds the answers that are still arriving. Past the budget only a few large ones are read on, since if all waited none
- * would end. The others wait in their sockets. For one thread.
+ * would end, and one of each endpoint, since another's may have stalled. The others wait in their sockets. For one thread.
  */
 final class AnswerRoom {
     private static final int SMALL_BYTES = 64 << 10;
 
     private final long budgetBytes;
     private final Map<Channel, Integer> held = new HashMap<>();
-    private final Set<Channel> readOn = new HashSet<>();
-    private final SequencedSet<Channel> waiting = new LinkedHashSet<>();
+    private final Map<Channel, URI> readOn = new HashMap<>();
+    private final Map<Channel, URI> waiting = new LinkedHashMap<>();
     private long usedBytes;
 
     AnswerRoom(long budgetBytes) {
@@ -27,13 +25,15 @@ final class AnswerRoom {
     }
 
     /** That many bytes of its answer are kept by now. */
-    void holds(Channel channel, int bytes) {
+    void holds(Channel channel, URI endpoint, int bytes) {
         usedBytes += bytes - held.getOrDefault(channel, 0);
         held.put(channel, bytes);
-        if (usedBytes > budgetBytes && bytes > SMALL_BYTES && !readOn.contains(channel)) {
+        if (usedBytes > budgetBytes
+                && bytes > SMALL_BYTES
+                && !readOn.containsKey(channel)
+                && !resume(channel, endpoint)) {
             channel.config().setAutoRead(false);
-            waiting.add(channel);
-            admit();
+            waiting.put(channel, endpoint);
         }
     }
 
@@ -42,14 +42,17 @@ final class AnswerRoom {
         held.remove(channel);
         readOn.remove(channel);
         waiting.remove(channel);
-        admit();
+        waiting.entrySet().removeIf(next -> resume(next.getKey(), next.getValue()));
     }
 
-    private void admit() {
-        while (!waiting.isEmpty() && readOn.size() < Math.max(2, budgetBytes / Limits.MESSAGE_BYTES)) {
-            Channel next = waiting.removeFirst();
-            readOn.add(next);
-            next.config().setAutoRead(true);
+    /** Reads it on if it may go on, and says whether it may. */
+    private boolean resume(Channel channel, URI endpoint) {
+        if (readOn.size() < Math.max(2, budgetBytes / Limits.MESSAGE_BYTES) || !readOn.containsValue(endpoint)) {
+            readOn.put(channel, endpoint);
+        } else if (usedBytes > budgetBytes) {
+            return false;
         }
+        channel.config().setAutoRead(true);
+        return true;
     }
 }

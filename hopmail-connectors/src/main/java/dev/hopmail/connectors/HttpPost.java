@@ -184,7 +184,7 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
         }
         if (part instanceof HttpContent content) {
             answer.add(content.content());
-            ROOM.holds(context.channel(), answer.bytes());
+            ROOM.holds(context.channel(), url, answer.bytes());
         }
         if (part instanceof LastHttpContent && !answer.interim()) {
             end(null);

@@ -6,25 +6,30 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Connector;
+import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.component.AbstractLifeCycle;
 
 /**
  * Knows which connections were open while this process stood still. A request may have lain in one of them until its
- * caller gave up. No request can have lain in a later one, since a handshake needs both sides.
+ * caller gave up. Under TLS none can have lain in a later one, since a handshake needs both sides. Without it,
+ * the kernel may have accepted a connection that this process sees only afterwards.
  */
 final class FreezeWatch extends AbstractLifeCycle {
     static final Duration FREEZE = Duration.ofSeconds(3);
     private static final Duration TICK = Duration.ofMillis(250);
+    private static final Duration ACCEPTING = Duration.ofSeconds(2);
 
     private final Connector connector;
     private final LongSupplier nanos;
     private final Set<EndPoint> frozen = new HashSet<>();
     private long lookedAt;
+    private long suspectUntil;
 
     FreezeWatch(Connector connector, LongSupplier nanos) {
         this.connector = connector;
         this.nanos = nanos;
         this.lookedAt = nanos.getAsLong();
+        this.suspectUntil = lookedAt - 1;
     }
 
     @Override
@@ -40,6 +45,10 @@ final class FreezeWatch extends AbstractLifeCycle {
     private synchronized void look() {
         long now = nanos.getAsLong();
         if (now - lookedAt >= FREEZE.toNanos()) {
+            boolean tls = connector.getConnectionFactory(SslConnectionFactory.class) != null;
+            suspectUntil = now + (tls ? 0 : ACCEPTING.toNanos());
+        }
+        if (suspectUntil - now >= 0) {
             frozen.addAll(connector.getConnectedEndPoints());
         }
         lookedAt = now;

@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.eclipse.jetty.io.ByteArrayEndPoint;
 import org.eclipse.jetty.server.Connector;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,24 @@ class CallerConnectionTest {
             assertThat(waitedAtLast.join()).isFalse();
             assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
                     .contains("Connection: close");
+        }
+    }
+
+    @Test
+    void withoutTlsSoMayOneThatIsAcceptedJustAfterIt() throws IOException {
+        AtomicLong nanos = clock();
+        nanos.addAndGet(FreezeWatch.FREEZE.toNanos());
+        site.jettyServer()
+                .server()
+                .getConnectors()[0]
+                .getBean(FreezeWatch.class)
+                .wasFrozen(new ByteArrayEndPoint());
+
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), site.port())) {
+            socket.getOutputStream().write(ORDER);
+            assertThat(waitedAtFirst.join()).isFalse();
+        } finally {
+            goOn.complete(null);
         }
     }
 

@@ -291,7 +291,7 @@ class DrainSafetyTest {
     @ValueSource(ints = {10, 12})
     void aPromptDeviceIsRetriedAgainWhileSilentOnesKeepALullGoing(int secondWait) {
         grid.shared = true;
-        answerAsPump(new ArrayDeque<>(List.of(1, secondWait)));
+        answerAsPump(new ArrayDeque<>(List.of(1, secondWait)), 0);
         for (int i = 0; i < 4; i++) {
             String device = "silent-" + i;
             grid.run(turn -> turn.effect(
@@ -309,17 +309,42 @@ class DrainSafetyTest {
         assertThat(grid.host()).isEqualTo("host-5");
     }
 
+    @KnownIssue
+    void soIsOneWhoseFailuresTakeOverASecond() {
+        grid.shared = true;
+        Queue<Integer> waits = new ArrayDeque<>(List.of(1, 9));
+        answerAsPump(waits, 1_500 * World.MILLI);
+        for (int i = 0; i < 4; i++) {
+            String device = "silent-" + i;
+            grid.run(turn -> turn.effect(
+                    Effect.of(GATEWAY, device, "reset").before(turn.now().plusSeconds(29))));
+            grid.runSeconds(1.3);
+        }
+        grid.run(turn -> {
+            turn.effect(Effect.of(GATEWAY, "pump", "open")
+                    .before(turn.now().plusSeconds(13).plusMillis(500)));
+            turn.hop("host-5");
+        });
+        grid.runSeconds(25);
+
+        assertThat(waits).isEmpty();
+        ExpectedFailure.rightBehaviour(() -> assertThat(grid.statuses()).contains(CONFIRMED));
+    }
+
     /** The pump asks for each of these waits, in seconds, and is then well. Other devices are silent. */
-    private void answerAsPump(Queue<Integer> waits) {
+    private void answerAsPump(Queue<Integer> waits, long failureNanos) {
         grid.nextAttempt = command -> {
-            answerAsPump(waits);
+            answerAsPump(waits, failureNanos);
             if (!command.device().equals("pump")) {
                 return failAfter(5 * World.SECOND, command);
             }
-            return waits.isEmpty()
-                    ? CompletableFuture.completedFuture(new Connector.Result(true, ""))
-                    : CompletableFuture.failedFuture(
-                            AttemptException.uncertain("busy").retryAfter(Duration.ofSeconds(waits.remove())));
+            if (waits.isEmpty()) {
+                return CompletableFuture.completedFuture(new Connector.Result(true, ""));
+            }
+            AttemptException busy = AttemptException.uncertain("busy").retryAfter(Duration.ofSeconds(waits.remove()));
+            return failureNanos == 0
+                    ? CompletableFuture.failedFuture(busy)
+                    : failAfter(failureNanos, command).exceptionallyCompose(_ -> CompletableFuture.failedFuture(busy));
         };
     }
 

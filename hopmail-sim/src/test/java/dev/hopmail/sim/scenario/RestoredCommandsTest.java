@@ -16,6 +16,7 @@ import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.restore.Restoration;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.world.Network;
+import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,6 +122,45 @@ class RestoredCommandsTest {
         grid.runSeconds(5);
 
         assertThat(grid.operated).hasSize(2);
+    }
+
+    @Test
+    void norTheStepAfterOneThatWasUnknownInTheCopy() {
+        grid.failure = AttemptException.uncertain("no answer");
+        grid.run(turn -> turn.effect(trip(UNIT)));
+        grid.runSeconds(1);
+        grid.failure = null;
+        String id = grid.outcomes.iterator().next().id();
+        Backup backup = new Backup(grid.cluster);
+        grid.on("breaker-7", this::stepTap);
+        grid.await(grid.client.resolve(CREW, id, true));
+        restoreOnceOperated(backup);
+        grid.await(grid.client.resolve(CREW, id, true));
+        grid.runSeconds(5);
+
+        assertThat(grid.operated).hasSize(1);
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.CONFIRMED, Outcome.Status.UNKNOWN);
+    }
+
+    @Test
+    void aCommandForAFailedHopIsRefusedThoughAWithheldOneIsBehindIt() {
+        new Backup(grid.cluster).restore();
+        grid.runSeconds(1);
+        grid.answerNanos = 2 * World.SECOND;
+        grid.on("timer", turn -> turn.effect(trip(GATEWAY).at("host-3")));
+        int script = grid.script(turn -> {
+            turn.effect(Effect.of(GATEWAY, "slow", "open"));
+            turn.effect(trip(GATEWAY).at("host-3"));
+            turn.hop("host-3");
+            turn.setTimer("again", Duration.ofMillis(300));
+        });
+        grid.await(grid.client.sender("ops/new").ask(CREW, script));
+        grid.runSeconds(1);
+        grid.cluster.administrator().drain(List.of("host-3"), true);
+        grid.runSeconds(10);
+
+        assertThat(grid.statuses())
+                .containsExactlyInAnyOrder(Outcome.Status.UNKNOWN, Outcome.Status.CONFIRMED, Outcome.Status.REFUSED);
     }
 
     @KnownIssue

@@ -212,7 +212,7 @@ final class EffectRules {
                 effect.act().read()
                         ? new Entry.ReadEnded(seq, new DeviceReading(id, device, ofRead(status), value, detail))
                         : new Entry.EffectEnded(
-                                seq, new Outcome(id, device, status, RestoreRules.detailOf(effect, status, detail))));
+                                seq, new Outcome(id, device, status, rules.restores.detailOf(effect, status, detail))));
         rules.state.recount(agent);
         rules.events.effectEnded(agent, effect.number());
     }

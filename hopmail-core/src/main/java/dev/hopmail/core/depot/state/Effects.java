@@ -229,13 +229,15 @@ public final class Effects {
                                 && Objects.requireNonNull(get(command)).unknown()));
     }
 
-    /** From each device's newest back to the first that fails the test, so that a long queue costs nothing. In order. */
+    /** From each device's newest back to the first that fails the test, so that a long queue costs nothing. In order, and without unknown ones. */
     public List<Pending> newestWhile(Predicate<Pending> test) {
         List<Pending> found = new ArrayList<>();
         for (SequencedSet<Long> queue : queues.values()) {
             for (long number : queue.reversed()) {
                 Pending effect = Objects.requireNonNull(get(number));
-                if (!test.test(effect)) {
+                if (effect.unknown()) {
+                    continue;
+                } else if (!test.test(effect)) {
                     break;
                 }
                 found.add(effect);

@@ -109,9 +109,12 @@ public final class RestoreRules {
     }
 
     /** If it acted in the lost future, so may whatever its outcome sets off, however late that outcome comes. */
-    static String detailOf(Effects.Pending effect, Outcome.Status status, String detail) {
-        boolean old = status == Outcome.Status.CONFIRMED
-                && effect.attempts().holders().open().contains(Holders.UNRECORDED);
+    String detailOf(Effects.Pending effect, Outcome.Status status, String detail) {
+        DepotItem.Restore restore = rules.state.restore;
+        boolean old = restore != null
+                && status == Outcome.Status.CONFIRMED
+                && (effect.act().recordedMicros() < restore.stamp()
+                        || effect.attempts().holders().open().contains(Holders.UNRECORDED));
         return old ? detail + OLD_WORK : detail;
     }
 

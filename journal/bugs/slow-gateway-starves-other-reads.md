@@ -1,0 +1,13 @@
+# One stalled gateway made another's reads expire
+
+**Found by** a model, as tester of [the fix that caused it](large-readings-end-host.md).
+
+**How it showed.** Twenty large answers stalled near their end. A healthy gateway's answer of 300 KiB waited behind them until it expired.
+
+**Cause.** All endpoints shared the places of those that are read on past the budget.
+
+**Fix.** Each endpoint always has one place, and all go on once the answers are within the budget again.
+
+**Test.** The script of this name, which failed without the fix, and `AnswerRoomTest.anotherEndpointsAnswerDoesNotWaitBehindThem`.
+
+**Cost.** Up to 4 MiB more for each endpoint. One endpoint's answers can still wait behind its own stalled ones.
