@@ -142,7 +142,7 @@ final class TurnWindow {
         return heavy.weight;
     }
 
-    /** Of heavy turns that may still be on this host. One that is mostly keys weighs little, and shows only in the backlog. */
+    /** Of heavy turns that may still be on this host. Up to 64 KiB of each turn's keys show only in the backlog. */
     long heavyBytes(long backlogBytes) {
         return unsent.getAsLong() + Math.max(heavy.weight, backlogBytes - Math.max(turnWindow, FIRST_WINDOW));
     }

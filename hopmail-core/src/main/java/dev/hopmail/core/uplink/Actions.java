@@ -21,6 +21,9 @@ public abstract sealed class Actions {
     /** Far below every limit on the size of a message or a turn, and on the messages that a turn may send. */
     private static final int SMALL_BYTES = 64 << 10;
 
+    /** So much of a turn's encoding is not weighed, which covers the keys and other names of any ordinary turn. */
+    private static final int UNWEIGHED_BYTES = 64 << 10;
+
     private Actions() {}
 
     /** The list must not change afterwards. */
@@ -39,8 +42,13 @@ public abstract sealed class Actions {
     /** On a depot this is itself. */
     public abstract Encoded encoded();
 
-    /** The sum of their {@link Action#weight}s. */
+    /** The sum of their {@link Action#weight}s, or nearly their encoded size if that is more. A host and its depot agree on it. */
     public abstract long weight();
+
+    /** {@code encodedBytes} leaves out the count. */
+    private static long weigh(long sum, int encodedBytes) {
+        return Math.max(sum, encodedBytes - UNWEIGHED_BYTES);
+    }
 
     abstract void write(Out out);
 
@@ -77,11 +85,7 @@ public abstract sealed class Actions {
 
         @Override
         public long weight() {
-            long weight = 0;
-            for (int i = 0; i < actions.size(); i++) {
-                weight += actions.get(i).weight();
-            }
-            return weight;
+            return encoded().weight();
         }
 
         @Override
@@ -199,7 +203,7 @@ public abstract sealed class Actions {
 
         @Override
         public long weight() {
-            return weight;
+            return weigh(weight, size);
         }
 
         @Override
@@ -236,11 +240,13 @@ public abstract sealed class Actions {
             plain = true;
             hops = false;
             action.open(bytes, from, in.remaining());
+            int first = action.position();
             for (; action.next(); count++) {
                 weight += action.weight();
                 plain &= action.plain();
                 hops = action.hops();
             }
+            weight = weigh(weight, action.position() - first);
             in.seek(action.position());
             length = in.position() - from;
             return this;

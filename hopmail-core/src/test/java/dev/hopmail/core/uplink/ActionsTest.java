@@ -15,6 +15,7 @@ import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.store.Name;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -113,9 +114,43 @@ public class ActionsTest {
         assertThat(Actions.of(List.of(large)).encoded().plainAndSmall()).isFalse();
     }
 
+    @Test
+    void aTurnThatIsMostlyNamesIsLargeToItsHostAndItsDepotAlike() {
+        for (String name : List.of("k".repeat(200), "\u00e9\u20ac".repeat(40))) {
+            for (Action action : List.of(
+                    new Action.Put(name, new byte[1]),
+                    new Action.Patch(name, 0, new byte[1]),
+                    new Action.Remove(name),
+                    new Action.SetTimer(name, 0, Payload.EMPTY),
+                    new Action.CancelTimer(name))) {
+                List<Action> actions = Collections.nCopies(6_000, action);
+                Actions.Draft draft = new Actions.Draft(4);
+                actions.forEach(draft::add);
+                HostFrame.Turned sent = new HostFrame.Turned(1, 1, new Input(Input.Kind.TIMER, "t", 0), draft);
+                byte[] frame = Codec.of(Frame.class).encode(sent);
+                TurnBytes received = new TurnBytes(reader);
+                received.copy(new FrameBytes().at(frame, 0, frame.length));
+
+                assertThat(sent.isLarge()).isTrue();
+                assertThat(List.of(received.weight(), received.decode().weight()))
+                        .containsOnly(sent.weight());
+                assertThat(List.of(draft.encoded().weight(), Actions.of(actions).weight()))
+                        .containsOnly(draft.weight());
+            }
+        }
+    }
+
+    @Test
+    void anOrdinaryTurnsKeysWeighNothing() {
+        for (int valueBytes : List.of(8, 4_096)) {
+            Actions actions = Actions.of(Collections.nCopies(1_000, new Action.Put("k".repeat(40), new byte[valueBytes])));
+            assertThat(actions.encoded().weight()).isEqualTo(1_000L * valueBytes);
+        }
+    }
+
     private void compare(Actions.Encoded actual, List<Action> expected) {
         assertThat(actual.count()).isEqualTo(expected.size());
-        assertThat(actual.weight()).isEqualTo(Actions.of(expected).weight());
+        assertThat(actual.weight()).isEqualTo(expected.stream().mapToLong(Action::weight).sum());
         assertThat(actual.hops()).isEqualTo(!expected.isEmpty() && expected.getLast() instanceof Action.Hop);
         if (actual.plainAndSmall()) {
             plain++;
