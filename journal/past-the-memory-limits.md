@@ -1,16 +1,10 @@
 # Five ways past the limits on memory
 
-Each was a lead from reading the code, or was seen once. A model tried them, on two cores. Four showed, and are open. Their fixes would change flow control, where earlier fixes bred jams.
+Each was a lead from reading the code, or was seen once. A model tried them, on two cores. Four showed, and three of those are open. Their fixes would change flow control, where earlier fixes bred jams.
 
-## Long keys are not paced
+## Long keys were not paced
 
-`faults/long-keys-are-not-paced`. Three agents each wrote 100,000 keys of 200 characters in one turn, on servers of 512 MiB. The depot's leader ran out of heap in 2 runs of 2, and another server took over.
-One value of the same size passed. So did six agents with 60,000 keys, in one depot and in six.
-
-A turn's weight leaves out its keys, so these turns of 20 MB weigh 100 KB and do not wait for the room of large turns.
-
-Adding a `Put`'s key to its weight passed the script. That was not kept. It changes every small turn's share of its windows, and was not run against the scenarios of overload.
-A whole fix must count `Patch` and `Remove` too. `Action`, `Actions.Draft` and `ActionReader` must agree on keys that are not ASCII, or a host's credit would drift from its depot's.
+It is [fixed](bugs/long-keys-are-not-paced.md).
 
 ## A rewrite ends a host of 64 MiB
 

@@ -143,14 +143,16 @@ public class ActionsTest {
     @Test
     void anOrdinaryTurnsKeysWeighNothing() {
         for (int valueBytes : List.of(8, 4_096)) {
-            Actions actions = Actions.of(Collections.nCopies(1_000, new Action.Put("k".repeat(40), new byte[valueBytes])));
+            Actions actions =
+                    Actions.of(Collections.nCopies(1_000, new Action.Put("k".repeat(40), new byte[valueBytes])));
             assertThat(actions.encoded().weight()).isEqualTo(1_000L * valueBytes);
         }
     }
 
     private void compare(Actions.Encoded actual, List<Action> expected) {
         assertThat(actual.count()).isEqualTo(expected.size());
-        assertThat(actual.weight()).isEqualTo(expected.stream().mapToLong(Action::weight).sum());
+        assertThat(actual.weight())
+                .isEqualTo(expected.stream().mapToLong(Action::weight).sum());
         assertThat(actual.hops()).isEqualTo(!expected.isEmpty() && expected.getLast() instanceof Action.Hop);
         if (actual.plainAndSmall()) {
             plain++;

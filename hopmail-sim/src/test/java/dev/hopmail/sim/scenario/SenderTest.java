@@ -14,6 +14,8 @@ import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -219,6 +222,28 @@ class SenderTest {
             assertThat(rig.await(rig.sender.send("b", text.repeat(3))).status()).isEqualTo(Receipt.Status.SAVED);
         }
         assertThat(rig.diary("b")).hasSize(5);
+    }
+
+    @Test
+    void creationsThatWaitForSlowLinksAreNotAllCopiedIntoThem() {
+        SimMachine machine = rig.cluster.addClientMachine();
+        ClientNode client = rig.cluster.connect(machine, Duration.ofSeconds(30));
+        client.limitWaitingMail(8 << 20);
+        rig.await(client.topology());
+        rig.network.bandwidth(List.of(machine), 20_000_000);
+        List<String> names = Rig.numbered("new", 70);
+        String text = "x".repeat(100_000);
+        var all = CompletableFuture.allOf(names.stream()
+                .map(name -> client.create(name, Rig.TYPE, "host-1", text))
+                .toArray(CompletableFuture<?>[]::new));
+
+        SimProcess process = Objects.requireNonNull(machine.process());
+        rig.until(() -> {
+            assertThat(process.queuedBytes()).isLessThan(2 << 20);
+            return all.isDone();
+        });
+        rig.await(all);
+        names.forEach(name -> assertThat(rig.awaitDiary(name, 1)).containsExactly(text));
     }
 
     @Test
