@@ -10,6 +10,7 @@ One value of the same size passed. So did six agents with 60,000 keys, in one de
 **Fix.** A turn weighs at least its encoded size, less 64 KiB (`Actions.weigh`). That covers every kind of action. A host and its depot measure the same bytes, so they agree whatever the keys' alphabet, and their counts cannot drift apart.
 Adding each key to its action's weight would have changed every small turn's share of its windows.
 
-**Test.** `ActionsTest.aTurnThatIsMostlyNamesIsLargeToItsHostAndItsDepotAlike`, which failed without the fix, and the script. `anOrdinaryTurnsKeysWeighNothing` pins the weight of other turns.
+**Test.** `ActionsTest.aTurnThatIsMostlyNamesIsLargeToItsHostAndItsDepotAlike`, which failed without the fix. The script shows a race: it failed in 1 of 2 more runs without the fix, and passed 3 of 3 with it.
+`anOrdinaryTurnsKeysWeighNothing` pins the weight of other turns.
 
 **Cost.** A turn with over 64 KiB of keys and framing takes more of its windows, and from about 1 MiB waits for room as other large turns do. Other turns weigh what they did.
