@@ -5,7 +5,9 @@ import static dev.hopmail.sim.scenario.WaitsEndTest.padded;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.StateKey;
+import dev.hopmail.core.uplink.DepotFrame;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Nothing passes a creation's message that waits for memory, though its agent has had other turns. */
@@ -24,7 +26,17 @@ class FirstMessageTest {
             }
         });
         rig.on("first", (turn, _) -> turn.set(StateKey.bytes("ballast"), new byte[20 << 20]));
+        AtomicBoolean sent = new AtomicBoolean();
+        // A link keeps one agent's mail in order, so what follows it waits too.
+        Runnable deliver = rig.network.hold(frame -> {
+            if (frame instanceof DepotFrame.Deliver mail && mail.entry().bytes() > 100_000) {
+                sent.set(true);
+            }
+            return sent.get() && frame instanceof DepotFrame.Deliver;
+        });
         rig.send("creator", "create");
+        rig.runSeconds(0.3);
+        deliver.run();
         rig.until(() -> rig.alerts().contains("memory-held newborn"));
     }
 

@@ -10,6 +10,7 @@ import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Turn;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,22 @@ class HopsWithoutRoomTest {
         assertThat(grid.statuses()).containsExactly(Outcome.Status.REFUSED);
         assertThat(grid.attempts).isEmpty();
         assertThat(grid.inspect().problem()).isEmpty();
+    }
+
+    @Test
+    void aWaitForItsOwnCommandDoesNotCountAsOneForMemory() {
+        growTo(TOO_LARGE);
+        grid.answerNanos = 12 * World.SECOND;
+        grid.run(turn -> {
+            open(turn);
+            turn.hop("host-2");
+        });
+        grid.run(HopsWithoutRoomTest::open);
+        grid.runSeconds(20);
+        assertThat(grid.statuses()).doesNotContain(Outcome.Status.REFUSED);
+
+        grid.runSeconds(5);
+        assertThat(grid.statuses()).containsExactlyInAnyOrder(Outcome.Status.CONFIRMED, Outcome.Status.REFUSED);
     }
 
     @Test

@@ -9,6 +9,7 @@ import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Input;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class HopDelay {
 
     private @Nullable Long heldNanos;
     private @Nullable Long wakeNanos;
+    private @Nullable Long unfitNanos;
     private boolean overdue;
     private @Nullable String awaited;
 
@@ -120,6 +122,7 @@ public final class HopDelay {
 
     /** The hop is waiting for the agent's own work. Gives how soon time alone may change that, once for each such time. */
     public OptionalLong held(long now, long handlerNanos) {
+        unfitNanos = null;
         long since = waitsFor(null, now);
         OptionalLong next = LongStream.of(
                         loadedNanos + PATIENCE_NANOS,
@@ -145,6 +148,18 @@ public final class HopDelay {
         return heldNanos;
     }
 
+    /** Whether the agent has been too large for its destination for long. If that begins now, {@code wake} is told how long. */
+    public boolean longUnfit(boolean fits, long now, LongConsumer wake) {
+        if (fits) {
+            unfitNanos = null;
+            return false;
+        } else if (unfitNanos == null) {
+            unfitNanos = now;
+            wake.accept(OVERDUE_NANOS + 1);
+        }
+        return now - unfitNanos > OVERDUE_NANOS;
+    }
+
     /** What an overdue hop waits for, or null if that is the agent's own work. */
     public @Nullable String awaited() {
         return awaited;
@@ -153,6 +168,7 @@ public final class HopDelay {
     /** No hop waits any longer. */
     public void over() {
         heldNanos = null;
+        unfitNanos = null;
         overdue = false;
     }
 

@@ -128,7 +128,7 @@ public final class Departures {
             return new Reason(Kind.OWN_WORK, context.group());
         }
         // An agent that stands still cannot shrink, and its mail makes it larger, so it might never fit.
-        if (agent.awaitsHop() && delay.overdue() && !fitsInMemory(agent, host)) {
+        if (delay.longUnfit(fitsInMemory(agent, host), now, nanos -> wakeIn(nanos, agent)) && agent.awaitsHop()) {
             fail(agent, hostName, NO_MEMORY);
             return null;
         }
