@@ -92,6 +92,26 @@ class SaltedOrderTest {
                 .allSatisfy(value -> assertThat(json(Payload.of(value))).isEqualTo(plain(value)));
     }
 
+    record Breaker(String id, Month serviced) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Breaker breaker && breaker.id.equals(id);
+        }
+
+        @Override
+        public int hashCode() {
+            return id.hashCode();
+        }
+    }
+
+    @Test
+    void soIsATableWhoseKeysLeaveTheirEnumOutOfTheirHash() {
+        Set<Breaker> breakers = new HashSet<>();
+        NAMES.forEach(name -> breakers.add(new Breaker(name, Month.MAY)));
+
+        assertThat(json(Payload.of(breakers, new ValueType<Set<Breaker>>() {}))).isEqualTo(plain(breakers));
+    }
+
     static final class Bay {
         Set<String> breakers = Set.copyOf(NAMES);
         int number;

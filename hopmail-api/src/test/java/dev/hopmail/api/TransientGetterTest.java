@@ -72,6 +72,8 @@ class TransientGetterTest {
                     "final Set<String> x = new TreeSet<>()",
                     "return loads.stream().collect(Collectors.toCollection(() -> x));"),
             new Form(LIST, "List<String> held = x; if (held.isEmpty()) held.addAll(loads); return held;"),
+            new Form("final List<List<String>> x = List.of(new ArrayList<>())", "x.get(0).addAll(loads); return x;"),
+            new Form(LIST, "synchronized (lock) { if (x.isEmpty()) x.add(greet(\"ada\")); return x; }"),
             new Form("int x", "if (x == 0) loads.forEach(load -> x += load.length()); return x;"),
             new Form("final Lazy x = new Lazy(() -> loads.size())", "return x.get();"),
             new Form("final int[] x = new int[1]", "x[0] = loads.size(); return x;"),

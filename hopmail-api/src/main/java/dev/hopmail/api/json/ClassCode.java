@@ -8,6 +8,8 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Executable;
@@ -53,6 +55,18 @@ final class ClassCode {
                 .flatMap(MethodModel::code)
                 .map(code -> code.elementList())
                 .orElse(List.of());
+    }
+
+    /** False only if the method's code is known, does not name the field, and calls nothing but the JDK. */
+    static boolean mayRead(Method method, Field field) {
+        List<CodeElement> steps = stepsOf(method);
+        return steps.isEmpty()
+                || steps.stream().anyMatch(step -> switch (step) {
+                    case FieldInstruction access -> access.name().equalsString(field.getName());
+                    case InvokeInstruction call ->
+                        !call.owner().asInternalName().startsWith("java/");
+                    default -> step instanceof InvokeDynamicInstruction;
+                });
     }
 
     /** Whether a getter does nothing but return that field of its object. */

@@ -6,6 +6,8 @@ import java.io.ObjectOutputStream;
 import java.io.OutputStream;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,16 +54,29 @@ final class Containers {
     private static final ClassValue<Boolean> HASHES_BY_IDENTITY = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-            try {
-                Class<?> owner = type.getMethod("hashCode").getDeclaringClass();
-                return owner == Object.class || owner == Enum.class;
-            } catch (NoSuchMethodException e) {
-                throw new LinkageError(type + " has no hashCode", e);
-            }
+            Class<?> owner = hashCodeOf(type).getDeclaringClass();
+            return owner == Object.class || owner == Enum.class;
+        }
+    };
+
+    private static final ClassValue<List<Field>> HASHED_FIELDS = new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+            return Difference.fields(type).stream()
+                    .filter(field -> ClassCode.mayRead(hashCodeOf(type), field))
+                    .toList();
         }
     };
 
     private Containers() {}
+
+    private static Method hashCodeOf(Class<?> type) {
+        try {
+            return type.getMethod("hashCode");
+        } catch (NoSuchMethodException e) {
+            throw new LinkageError(type + " has no hashCode", e);
+        }
+    }
 
     /**
      * Whether it is a set or a map whose order differs from one JVM to the next. A hash table of strings is not: earlier
@@ -100,7 +115,7 @@ final class Containers {
                 HASHES_BY_IDENTITY.get(key.getClass())
                         || (!Kinds.inJdk(key.getClass())
                                 && seen.add(key)
-                                && Difference.fields(key.getClass()).stream()
+                                && HASHED_FIELDS.get(key.getClass()).stream()
                                         .anyMatch(field -> hashVaries(Difference.valueOf(field, key), seen)));
         };
     }

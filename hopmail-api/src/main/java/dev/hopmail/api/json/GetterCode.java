@@ -37,8 +37,8 @@ final class GetterCode {
 
     private static final Pattern FILLING =
             Pattern.compile("(add|put|offer|push|compute|merge|set|compareAndSet|update).*");
-    private static final Pattern READING =
-            Pattern.compile("isEmpty|size|get|getOrDefault|contains.*|stream|toArray|toString|clone");
+    // Not get, since what it gives may be a part of the field, and be filled.
+    private static final Pattern READING = Pattern.compile("isEmpty|size|contains.*|stream|toArray|toString|clone");
     private static final Pattern COPYING = Pattern.compile("copyOf|unmodifiable.*|of|ofNullable|addAll|putAll|<init>");
     private static final Set<Class<?>> CONSTANTS = Set.of(String.class, BigDecimal.class, BigInteger.class, UUID.class);
 
@@ -47,6 +47,7 @@ final class GetterCode {
     private final Set<String> called = new HashSet<>();
     private boolean fills;
     private boolean readsOthers;
+    private boolean readsStored;
     // To a lambda, or to any other code that is not read.
     private boolean handsOutObject;
     private boolean handsOutField;
@@ -75,7 +76,8 @@ final class GetterCode {
                     && !field.getType().isEnum();
             return mayBeLazy ? Verdict.UNCLEAR : Verdict.SHOWS;
         } else if (fills) {
-            return Verdict.FILLS;
+            // Another transient field may be only a lock, and this one a secret that is loaded late.
+            return readsStored || handsOutObject ? Verdict.FILLS : Verdict.UNCLEAR;
         }
         boolean mayChange = isConstant(field.getType())
                 ? handsOutObject && !Modifier.isFinal(field.getModifiers())
@@ -86,8 +88,7 @@ final class GetterCode {
     private void read(List<CodeElement> steps, boolean hasObject, boolean isGetter) {
         for (int at = 0; at < steps.size(); at++) {
             switch (steps.get(at)) {
-                case FieldInstruction access
-                when !access.name().equalsString(field.getName()) -> readsOthers |= access.opcode() == Opcode.GETFIELD;
+                case FieldInstruction access when !access.name().equalsString(field.getName()) -> noteOther(access);
                 case FieldInstruction access
                 when access.opcode() == Opcode.GETFIELD -> noteField(ValueUse.of(steps, at), isGetter);
                 case FieldInstruction access -> fills |= access.opcode() == Opcode.PUTFIELD;
@@ -101,6 +102,15 @@ final class GetterCode {
                     };
                 default -> {}
             }
+        }
+    }
+
+    private void noteOther(FieldInstruction access) {
+        if (access.opcode() == Opcode.GETFIELD) {
+            readsOthers = true;
+            readsStored |= Helpers.fieldsOf(lineage.getFirst())
+                    .noneMatch(other ->
+                            access.name().equalsString(other.getName()) && Modifier.isTransient(other.getModifiers()));
         }
     }
 
