@@ -72,6 +72,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Group numbers after a restore](reused-group-numbers.md) |
 | | [An HTTP order whose caller left unheard](unheard-hang-ups.md) |
 | | [A home that has lost creations](home-that-lost-creations.md) |
+| | [Getters of transient fields](transient-getters.md) |
 | | [The order of hash tables](order-of-hash-tables.md) |
 | | [Past the memory limits](past-the-memory-limits.md) |
 | | [A second upgrade after an older backup](second-upgrade-after-older-backup.md) |
