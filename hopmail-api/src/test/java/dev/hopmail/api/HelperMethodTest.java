@@ -315,6 +315,48 @@ class HelperMethodTest {
                 .isEqualTo("old");
     }
 
+    static final class KeptPrefixed {
+        @JsonProperty
+        private transient int mLimit = 400;
+
+        public int getLimit() {
+            return mLimit;
+        }
+
+        public void setLimit(int amps) {
+            mLimit = amps;
+        }
+    }
+
+    @Test
+    void butKeptIfItHasJsonProperty() {
+        KeptPrefixed feeder = new KeptPrefixed();
+        feeder.setLimit(250);
+
+        assertThat(Payload.of(feeder).as(KeptPrefixed.class).getLimit()).isEqualTo(250);
+    }
+
+    static final class UnclearlyCached {
+        List<String> loads = new ArrayList<>();
+        private final transient List<String> copy = new ArrayList<>();
+
+        public List<String> getCopy() {
+            loads.forEach(copy::add);
+            return copy;
+        }
+
+        @JsonFormat(shape = JsonFormat.Shape.STRING)
+        public int getCount() {
+            return loads.size();
+        }
+    }
+
+    @Test
+    void aGetterThatCannotBeSentFailsNoRead() {
+        assertThat(stored("{'loads':['pump'],'count':'1'}", UnclearlyCached.class).loads)
+                .containsExactly("pump");
+    }
+
     static final class Login {
         private String password = "";
         private ArrayList<String> tokens = new ArrayList<>();

@@ -159,7 +159,9 @@ final class SpareValues {
     }
 
     private JsonNode tree(@Nullable Object value) {
-        return mapper.readTree(mapper.writeValueAsBytes(value));
+        return mapper.readTree(mapper.writer()
+                .withAttribute(TransientGetters.UnclearProperty.class, true)
+                .writeValueAsBytes(value));
     }
 
     private static @Nullable Object call(Method helper, Object value) {

@@ -1,5 +1,6 @@
 package dev.hopmail.api.json;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -74,6 +75,7 @@ final class TransientGetters extends ValueSerializerModifier {
         return field.getName().equalsIgnoreCase(name)
                 || (AFFIX.matcher(field.getName()).replaceAll("").equalsIgnoreCase(name)
                         && !property.hasField()
+                        && !field.isAnnotationPresent(JsonProperty.class)
                         && ClassCode.onlyReturns(property.getGetter().getAnnotated(), field));
     }
 
@@ -100,14 +102,14 @@ final class TransientGetters extends ValueSerializerModifier {
                 && Helpers.lineage(builder)
                         .flatMap(owner -> Arrays.stream(owner.getDeclaredMethods()))
                         .anyMatch(method -> method.getParameterCount() == 1
-                                && method.getName().toLowerCase(Locale.ROOT).matches("(with|set)?" + name));
+                                && method.getName().toLowerCase(Locale.ROOT).matches("(with|set)?(is)?" + name));
     }
 
     private static boolean areAlike(Class<?> one, Class<?> other) {
         return one.isAssignableFrom(other) || other.isAssignableFrom(one);
     }
 
-    /** State has no need of it, whichever it is. */
+    /** State has no need of it, whichever it is. Nor has a writer with this class as an attribute, which only compares. */
     static final class UnclearProperty extends BeanPropertyWriter {
         UnclearProperty(BeanPropertyWriter property, PropertyName name) {
             super(property, name);
@@ -129,7 +131,7 @@ final class TransientGetters extends ValueSerializerModifier {
         }
 
         private static void requireState(SerializationContext context) {
-            if (context.getAttribute(Values.Use.STATE) == null) {
+            if (context.getAttribute(Values.Use.STATE) == null && context.getAttribute(UnclearProperty.class) == null) {
                 throw new IllegalArgumentException("it is transient, but its getter may fill it as a cache. To send it,"
                         + " put @JsonProperty on its getter. To leave it out, put @JsonIgnore there");
             }
