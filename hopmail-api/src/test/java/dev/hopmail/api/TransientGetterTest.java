@@ -32,7 +32,7 @@ class TransientGetterTest {
                 ANNOTATION public Object getX() { BODY }
                 static String greet(String name) { return "hello " + name; }
                 record Lazy(java.util.function.IntSupplier source) { int get() { return source.getAsInt(); } }
-                static class Other { static int count(NAME plan, int each) { return each * plan.loads.size(); } }
+                static class Other { String key = "s3cret"; static int count(NAME plan, int each) { return each * plan.loads.size(); } }
             }""";
 
     private record Form(String field, String body) {}
@@ -74,6 +74,7 @@ class TransientGetterTest {
             new Form(LIST, "List<String> held = x; if (held.isEmpty()) held.addAll(loads); return held;"),
             new Form("final List<List<String>> x = List.of(new ArrayList<>())", "x.get(0).addAll(loads); return x;"),
             new Form(LIST, "synchronized (lock) { if (x.isEmpty()) x.add(greet(\"ada\")); return x; }"),
+            new Form(LIST, "if (x.isEmpty()) x.add(new Other().key); return x;"),
             new Form("int x", "if (x == 0) loads.forEach(load -> x += load.length()); return x;"),
             new Form("final Lazy x = new Lazy(() -> loads.size())", "return x.get();"),
             new Form("final int[] x = new int[1]", "x[0] = loads.size(); return x;"),

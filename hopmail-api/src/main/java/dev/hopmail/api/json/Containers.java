@@ -62,8 +62,11 @@ final class Containers {
     private static final ClassValue<List<Field>> HASHED_FIELDS = new ClassValue<>() {
         @Override
         protected List<Field> computeValue(Class<?> type) {
+            Method hashCode = hashCodeOf(type);
+            // A hash that is kept in a field may have been made from any other.
+            boolean kept = Helpers.fieldsOf(type).anyMatch(field -> ClassCode.onlyReturns(hashCode, field));
             return Difference.fields(type).stream()
-                    .filter(field -> ClassCode.mayRead(hashCodeOf(type), field))
+                    .filter(field -> kept || ClassCode.mayRead(hashCode, field))
                     .toList();
         }
     };

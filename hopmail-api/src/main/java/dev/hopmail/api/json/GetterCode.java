@@ -2,6 +2,7 @@ package dev.hopmail.api.json;
 
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
@@ -92,11 +93,11 @@ final class GetterCode {
                 case FieldInstruction access
                 when access.opcode() == Opcode.GETFIELD -> noteField(ValueUse.of(steps, at), isGetter);
                 case FieldInstruction access -> fills |= access.opcode() == Opcode.PUTFIELD;
-                case InvokeInstruction call when isOwn(call) -> follow(call);
+                case InvokeInstruction call when isOwn(call.owner()) -> follow(call);
                 case LoadInstruction load
                 when hasObject && load.slot() == 0 ->
                     handsOutObject |= switch (ValueUse.of(steps, at)) {
-                        case ValueUse.Receiver use -> !isOwn(use.call());
+                        case ValueUse.Receiver use -> !isOwn(use.call().owner());
                         case ValueUse.Argument _, ValueUse.Captured _ -> true;
                         case ValueUse.Tested _, ValueUse.Returned _, ValueUse.Other _ -> false;
                     };
@@ -108,9 +109,10 @@ final class GetterCode {
     private void noteOther(FieldInstruction access) {
         if (access.opcode() == Opcode.GETFIELD) {
             readsOthers = true;
-            readsStored |= Helpers.fieldsOf(lineage.getFirst())
-                    .noneMatch(other ->
-                            access.name().equalsString(other.getName()) && Modifier.isTransient(other.getModifiers()));
+            readsStored |= isOwn(access.owner())
+                    && Helpers.fieldsOf(lineage.getFirst())
+                            .anyMatch(
+                                    other -> access.name().equalsString(other.getName()) && !Helpers.isLeftOut(other));
         }
     }
 
@@ -145,9 +147,8 @@ final class GetterCode {
         };
     }
 
-    private boolean isOwn(InvokeInstruction call) {
-        return lineage.stream()
-                .anyMatch(owner -> call.owner().matches(ClassDesc.ofDescriptor(owner.descriptorString())));
+    private boolean isOwn(ClassEntry type) {
+        return lineage.stream().anyMatch(owner -> type.matches(ClassDesc.ofDescriptor(owner.descriptorString())));
     }
 
     private static boolean isNamed(InvokeInstruction call, Pattern names) {

@@ -81,7 +81,7 @@ final class Calls {
         onMap = listener;
     }
 
-    /** Sets how many bytes may wait in its links before creations stop joining them. */
+    /** Sets how many bytes may wait in its links before creations' repeats stop joining them. */
     void limitBacklog(long bytes) {
         lines.limitBacklog(bytes);
     }
@@ -215,7 +215,10 @@ final class Calls {
         call.line = line;
         call.sentAt = now;
         call.askedSerial = ++transmissions;
-        if (call.request instanceof AgentRequest.Create create && create.first() != null && lines.clogged(line)) {
+        if (call.asking
+                && call.request instanceof AgentRequest.Create create
+                && create.first() != null
+                && lines.clogged(line)) {
             // Each repeat carries the first message, and no window counts it. This one is as if lost, so that it
             // still finds a dead leader out.
             retryAt(call, now + backstop.patienceNanos(call));

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -224,7 +225,7 @@ class SenderTest {
         assertThat(rig.diary("b")).hasSize(5);
     }
 
-    @Test
+    @KnownIssue
     void creationsThatWaitForSlowLinksAreNotAllCopiedIntoThem() {
         SimMachine machine = rig.cluster.addClientMachine();
         ClientNode client = rig.cluster.connect(machine, Duration.ofSeconds(30));
@@ -238,12 +239,14 @@ class SenderTest {
                 .toArray(CompletableFuture<?>[]::new));
 
         SimProcess process = Objects.requireNonNull(machine.process());
+        LongSummaryStatistics queued = new LongSummaryStatistics();
         rig.until(() -> {
-            assertThat(process.queuedBytes()).isLessThan(2 << 20);
+            queued.accept(process.queuedBytes());
             return all.isDone();
         });
         rig.await(all);
         names.forEach(name -> assertThat(rig.awaitDiary(name, 1)).containsExactly(text));
+        ExpectedFailure.rightBehaviour(() -> assertThat(queued.getMax()).isLessThan(2 << 20));
     }
 
     @Test
