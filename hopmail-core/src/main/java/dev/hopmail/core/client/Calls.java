@@ -81,11 +81,6 @@ final class Calls {
         onMap = listener;
     }
 
-    /** Sets how many bytes may wait in its links before creations' repeats stop joining them. */
-    void limitBacklog(long bytes) {
-        lines.limitBacklog(bytes);
-    }
-
     Attempt to(Attempt.Target target, Request request) {
         return new Attempt(target, request, timeoutNanos);
     }
@@ -215,15 +210,6 @@ final class Calls {
         call.line = line;
         call.sentAt = now;
         call.askedSerial = ++transmissions;
-        if (call.asking
-                && call.request instanceof AgentRequest.Create create
-                && create.first() != null
-                && lines.clogged(line)) {
-            // Each repeat carries the first message, and no window counts it. This one is as if lost, so that it
-            // still finds a dead leader out.
-            retryAt(call, now + backstop.patienceNanos(call));
-            return false;
-        }
         call.sentSerial = call.asking ? call.sentSerial : call.askedSerial;
         call.copies += copy ? 1 : 0;
         Frame frame = new CallFrame.Call(call.asking ? -call.id : call.id, request(call, hint), onBehalfOf);

@@ -83,7 +83,6 @@ public final class ClientNode implements Node, Client {
     /** Sets how many bytes of messages it may hold. Before it is used. */
     public void limitWaitingMail(long bytes) {
         waitingMail = new WaitingMail(bytes);
-        calls.limitBacklog(bytes / 8);
     }
 
     @Override

@@ -20,9 +20,6 @@ final class Lines {
     private static final int STEP_BYTES = 64 << 10;
     private static final long STEP_NANOS = 64_000_000;
 
-    /** A line may always hold this much, so that servers that do not read hold up no calls to others. */
-    private static final int OWN_BACKLOG_BYTES = 256 << 10;
-
     /** A link to one node. */
     static final class Line {
         final String server;
@@ -65,7 +62,6 @@ final class Lines {
     private final Map<Integer, Line> serving = new HashMap<>();
     private @Nullable Topology topology;
     private int seed;
-    private long mostBacklogBytes = Long.MAX_VALUE;
 
     Lines(Env env, List<String> seeds) {
         this.env = env;
@@ -125,19 +121,6 @@ final class Lines {
             byLink.put(line.link, line);
         }
         return line;
-    }
-
-    void limitBacklog(long bytes) {
-        mostBacklogBytes = bytes;
-    }
-
-    /** Whether too much waits to leave, on this line and on all together. */
-    boolean clogged(Line line) {
-        return line.link.backlogBytes() > OWN_BACKLOG_BYTES
-                && byKey.values().stream()
-                                .mapToLong(each -> each.link.backlogBytes())
-                                .sum()
-                        > mostBacklogBytes;
     }
 
     /** Returns when the frame will have crossed even a slow link. A repeat before then would only compete with it. */
