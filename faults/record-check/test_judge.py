@@ -104,6 +104,15 @@ def late_purge(excused):
             + order("pg-0", "pause", 54_000 if excused else 10_000) + opening("pg-0") + send("pg-0", 53_000, "lost"))
 
 
+@breaks(judge.FOLLOWS, "had not reached by choice")
+def rescue_after_a_failed_hop(excused):
+    """The notice is an earlier hop's only if mail behind it was saved before the last request."""
+    turns = agent("a", hop("host-1"), hop("host-2"), arrive("host-0", "host-2"), hop("host-1"), fx("k", "lplain"), arrive("host-2", "host-1", "RECOVERED"),
+                  dict(kind="hopfail", id="", src="host-1", info="it is down"), dict(id="queued", src="@scada/w"), end("k", "CONFIRMED"))
+    return (turns + opening("a") + send("a", 4500 if excused else 5500, "queued")
+            + call("k", 7500, connector="lplain", site="host-1", host="host-1", inc=3, acted=True, status=200))
+
+
 def left_behind(*before, after=()):
     """A hop leaves a command behind, the hop back fails, and the command is refused."""
     return agent("crew-0", fx("old", "lids"), end("old", "UNKNOWN"), *before, dict(fx("new", "lids"), at=600_000), hop("host-1"), arrive("host-0", "host-1"),
