@@ -108,7 +108,7 @@ def late_purge(excused):
 def rescue_after_a_failed_hop(excused):
     """The notice is an earlier hop's only if mail behind it was saved before the last request."""
     turns = agent("a", hop("host-1"), hop("host-2"), arrive("host-0", "host-2"), hop("host-1"), fx("k", "lplain"), arrive("host-2", "host-1", "RECOVERED"),
-                  dict(kind="hopfail", id="", src="host-1", info="it is down"), dict(id="queued", src="@scada/w"), end("k", "CONFIRMED"))
+                  dict(kind="hopfail", id="", src="host-1", info="it is down"), dict(id="queued", src="@w"), end("k", "CONFIRMED"))
     return (turns + opening("a") + send("a", 4500 if excused else 5500, "queued")
             + call("k", 7500, connector="lplain", site="host-1", host="host-1", inc=3, acted=True, status=200))
 
