@@ -6,7 +6,7 @@
 
 **Cause.** The notice of a failed hop had waited 9 s in a backlog, and the judge paired it with a later request for that host. The product was not at fault.
 
-**Fix.** A notice is an earlier hop's if mail behind it was saved before the request. The record was judged again, and not run again.
+**Fix.** A notice is an earlier hop's if mail behind it was saved before the request, and the agent had asked for that host earlier. A second reader asked for that last condition. The record was judged again, and not run again.
 
 **Test.** `rescue_after_a_failed_hop` in `test_judge.py`, with its near miss.
 

@@ -6,8 +6,8 @@
 
 **Cause.** `hashCode` named only the kept number, so the enum in it was not seen.
 
-**Fix.** If `hashCode` only returns a field, every field counts.
+**Fix.** If `hashCode` only returns a field that is not stored, every field counts.
 
 **Test.** The script of this name, which failed without the fix.
 
-**Cost.** Keys that hash by a number of their own and hold an enum are sorted, so their repeat may not match across the upgrade.
+**Cost.** Such keys are sorted if they hold any enum, so their repeat may not match across the upgrade.

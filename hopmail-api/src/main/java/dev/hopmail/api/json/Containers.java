@@ -63,8 +63,10 @@ final class Containers {
         @Override
         protected List<Field> computeValue(Class<?> type) {
             Method hashCode = hashCodeOf(type);
-            // A hash that is kept in a field may have been made from any other.
-            boolean kept = Helpers.fieldsOf(type).anyMatch(field -> ClassCode.onlyReturns(hashCode, field));
+            // A hash that is kept in a field that is not stored may have been made from any other. A stored one is an
+            // id.
+            boolean kept = Helpers.fieldsOf(type)
+                    .anyMatch(field -> Helpers.isLeftOut(field) && ClassCode.onlyReturns(hashCode, field));
             return Difference.fields(type).stream()
                     .filter(field -> kept || ClassCode.mayRead(hashCode, field))
                     .toList();

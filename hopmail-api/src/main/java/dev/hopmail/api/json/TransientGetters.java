@@ -1,5 +1,6 @@
 package dev.hopmail.api.json;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -75,8 +76,15 @@ final class TransientGetters extends ValueSerializerModifier {
         return field.getName().equalsIgnoreCase(name)
                 || (AFFIX.matcher(field.getName()).replaceAll("").equalsIgnoreCase(name)
                         && !property.hasField()
-                        && !field.isAnnotationPresent(JsonProperty.class)
+                        && !asksToBeWritten(field)
                         && ClassCode.onlyReturns(property.getGetter().getAnnotated(), field));
+    }
+
+    private static boolean asksToBeWritten(Field field) {
+        JsonProperty wish = field.getAnnotation(JsonProperty.class);
+        return wish != null
+                && wish.access() != JsonProperty.Access.WRITE_ONLY
+                && !field.isAnnotationPresent(JsonIgnore.class);
     }
 
     static boolean isCache(Class<?> type, BeanPropertyDefinition property) {
