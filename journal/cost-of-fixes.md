@@ -27,3 +27,13 @@ The same comparison with `619bae3f` met a busier guest in its first runs, so its
 | CPU a message, µs | 33.2 (29.1–39.4) | 31.1 (30.2–42.1) |
 | Servers' allocation a message, bytes | 622 (590–679) | 785 (758–830) |
 | Hosts' allocation a message, bytes | 1,078 (1,076–1,081) | 1,441 (1,438–1,442) |
+
+With `a7c85160`, on a guest that ran nothing else, CPU is about 8% higher and p99 about 12%.
+
+| Median and range | 0.3.0 | `a7c85160` |
+|---|---|---|
+| Applied, thousands a second | 268.4 (268.4–268.6) | 268.5 (268.4–268.5) |
+| CPU a message, µs | 28.7 (27.9–29.6) | 31.1 (31.0–32.3) |
+| Servers' allocation a message, bytes | 631 (629–646) | 825 (787–873) |
+| Hosts' allocation a message, bytes | 1,078 (1,077–1,078) | 1,462 (1,461–1,464) |
+| p99, ms | 13.6 (12.8–13.9) | 15.2 (14.4–15.4) |

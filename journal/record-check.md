@@ -19,3 +19,15 @@ Seed 1701, which had [stalled in four layouts](bugs/record-check-passes-broken-r
 | `default`, `district1`, `wide` | Passed |
 | `five` | **Stalled.** An agent of 1.1 MB was hopping about once a second, with 233 messages waiting. It was not traced further, and loss could not be judged |
 | `short` | **Failed.** A sound agent was paused, since two of its hosts were killed while it handled an arrival. That is [the known limit of blame](whom-to-blame.md) |
+
+The same run on `a8ef242f`, again on eight cores of a busy machine, stalled nowhere. A model that had written none of the code made it.
+
+| Layout | Result | Acknowledged | Agents' mail | Commands | Faults | Slowest recovery |
+|---|---|---|---|---|---|---|
+| `default` | Passed | 75,234 | 110,701 | 8,476 | 60 | 15 s |
+| `district1` | **Failed** through [a mistake of the judge](bugs/judge-takes-old-hop-failure.md). The mended judge passes that record | 71,008 | 64,447 | 7,831 | 58 | 41 s |
+| `five` | Passed | 89,815 | 77,876 | 9,260 | 66 | 86 s |
+| `short` | Passed | 82,841 | 120,980 | 9,769 | 56 | 27 s |
+| `wide` | Passed | 86,995 | 82,979 | 10,535 | 47 | 44 s |
+
+Five of the 35 episodes were not dealt. The judge passed three made-up wrong records: a hop that neither happens nor fails, a failure that is told twice, and a shared command that is refused without cause.
