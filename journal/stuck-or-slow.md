@@ -84,3 +84,17 @@ of `servers.toml` and `storm.toml` were all that these cores could make, or more
 - **Links.** The flood that had cut ten links cut none. In the two runs with no fault that cut some, a depot had changed its leader. A member closes a link that stays
   unanswered for 4 s, as one to a former leader may, and dials again when it needs it. The cuts were not traced one by one. No run ended with a host down or mail waiting.
 - **Dormant agents.** The fifth check needs every agent to reach the end of its schedule. It held after backlogs of up to 2.4 million messages.
+
+## On the last code of 0.4.0
+
+Of `3ca453e9`, on 12 cores each, `hopmail verify` held every promise in both layouts (seed 205102). With `--overload` (seed 100534) its first layout **failed** "Faults cost only time" twice, and
+every other line held. Its second layout was stopped for lack of time.
+
+The bench ran at `a7c85160` on 8 cores of a busy machine. The five checks held in every run, and each missed a bound.
+
+| Workload | `--rate-scale` | Missed |
+|---|---|---|
+| `crash.toml` | 0.5 | Bystanders' p99, at 34.8 ms |
+| `chase.toml` | 0.5 | p99, at 128 ms for hot agents and 96 for the others |
+| `servers.toml` | 0.2 | A recovery, at 1,062 ms, and p99 at the end, at 3,250 ms |
+| `storm.toml` | 0.1 | The drain, which was unfinished; a slowdown of 2.06; the surge's p99, at 1,349 ms |
