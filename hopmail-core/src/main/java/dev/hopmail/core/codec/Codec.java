@@ -17,7 +17,7 @@ package dev.hopmail.core.codec;
  */
 public abstract class Codec<T> {
     /** The format that this release writes, in log entries, snapshots and parcels. It reads all earlier ones. */
-    public static final int FORMAT = 4;
+    public static final int FORMAT = 5;
 
     private static final ClassValue<Codec<?>> BY_TYPE = new ClassValue<>() {
         @Override

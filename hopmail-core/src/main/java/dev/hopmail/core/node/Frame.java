@@ -3,7 +3,7 @@ package dev.hopmail.core.node;
 /** Anything sent over a {@link Link}. Its kinds are listed in {@code wire/WireTypes}. */
 public interface Frame {
     /** Exchanged when a link starts. */
-    int VERSION = 5;
+    int VERSION = 6;
 
     int MAX_BYTES = 80 << 20;
 

@@ -12,7 +12,6 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
-import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.group.Service;
@@ -37,7 +36,6 @@ import java.util.stream.Stream;
  * each safe can never add up to an unsafe one.
  */
 public final class Roster implements Service<RosterRecord> {
-    private static final Codec<RosterRecord> CODEC = Codec.of(RosterRecord.class);
     private static final Answer DONE = new ServerAnswer.Done();
     private static final String SELF = "roster";
     private static final int MOST_QUEUED = 10_000;
@@ -74,7 +72,7 @@ public final class Roster implements Service<RosterRecord> {
 
     @Override
     public Iterator<byte[]> snapshot(int stepBytes) {
-        return state.asRecords().stream().map(CODEC::encode).iterator();
+        return state.asRecords().stream().map(RosterChunks::encode).iterator();
     }
 
     @Override
@@ -89,7 +87,7 @@ public final class Roster implements Service<RosterRecord> {
 
     @Override
     public void restore(byte[] chunk) {
-        state.apply(CODEC.decode(chunk), 0);
+        state.apply(RosterChunks.decode(chunk), 0);
     }
 
     @Override

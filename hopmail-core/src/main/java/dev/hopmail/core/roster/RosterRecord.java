@@ -73,7 +73,7 @@ public sealed interface RosterRecord {
     @Tag(10)
     record Owed(String server, boolean owed) implements RosterRecord {}
 
-    /** What a host did to itself. A tag of its own, since the roster's snapshots name no format. */
+    /** What a host did to itself. */
     @Tag(11)
     record HostAudited(AuditEntry entry) implements RosterRecord {}
 

@@ -2,6 +2,7 @@ package dev.hopmail.runtime.server;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.roster.MapStore;
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
@@ -19,12 +20,11 @@ import org.slf4j.LoggerFactory;
  * A server's last cluster map, in its data folder.
  *
  * <pre>
- * format (4 bytes) | CRC32C of the rest (4 bytes) | a {@link Saved}
+ * record format (4 bytes) | CRC32C of the rest (4 bytes) | a {@link Saved}
  * </pre>
  */
 final class MapFile implements MapStore {
     private static final Logger LOG = LoggerFactory.getLogger(MapFile.class);
-    private static final int FORMAT = 1;
     private static final int HEADER_BYTES = 8;
 
     private final Path file;
@@ -66,10 +66,11 @@ final class MapFile implements MapStore {
             LOG.warn("{} is damaged, so the map will be fetched again", file);
             return null;
         }
-        if (header.getInt(0) != FORMAT) {
-            throw new IOException(file + " has format " + header.getInt(0) + ", and this release reads only " + FORMAT);
+        int format = header.getInt(0);
+        if (format > Codec.FORMAT) {
+            throw new IOException(file + " has format " + format + ", and this release reads 1 to " + Codec.FORMAT);
         }
-        return Codec.of(Saved.class).decode(body);
+        return Codec.of(Saved.class).decode(Slice.of(body), format);
     }
 
     private static int checksum(int format, byte[] body) {
@@ -94,8 +95,8 @@ final class MapFile implements MapStore {
             PrivateFiles.replace(
                     file,
                     ByteBuffer.allocate(HEADER_BYTES + body.length)
-                            .putInt(FORMAT)
-                            .putInt(checksum(FORMAT, body))
+                            .putInt(Codec.FORMAT)
+                            .putInt(checksum(Codec.FORMAT, body))
                             .put(body)
                             .array());
         } catch (IOException e) {
