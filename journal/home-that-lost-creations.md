@@ -9,8 +9,8 @@ A new agent travels to its depot as a numbered parcel, and the depot takes each 
 
 | Then | Result | Test |
 |---|---|---|
-| An agent is created in that district | It is acknowledged, but the depot takes its parcel for a repeat, so it never exists. One is lost for each that the home forgot | [`home-that-went-back-loses-new-agents`](../faults/home-that-went-back-loses-new-agents), `LostCreationTest` |
-| A backup is made before those numbers are used up | Its restore is refused with every option, since the depot is later than the home | [`home-that-lost-a-creation-spoils-backups`](../faults/home-that-lost-a-creation-spoils-backups) |
+| An agent is created in that district | It is acknowledged, but the depot takes its parcel for a repeat, so it never exists. One is lost for each that the home forgot | [`home-that-went-back-loses-new-agents`](../faults/restore/home-that-went-back-loses-new-agents), `LostCreationTest` |
+| A backup is made before those numbers are used up | Its restore is refused with every option, since the depot is later than the home | [`home-that-lost-a-creation-spoils-backups`](../faults/restore/home-that-lost-a-creation-spoils-backups) |
 | After that, a forgotten name is created again where its agent lives | The depot stops on a broken invariant. Seen only in the simulator | `LostCreationTest` |
 
 ## What was tried

@@ -2,8 +2,8 @@
 
 A lane knows a Java caller's repeat by its bytes. [Collections that each JVM orders anew are sorted](bugs/repeat-after-restart-is-called-reuse.md). These are not, so their repeat can get `NUMBER_REUSED` though the message is saved:
 
-- A `HashMap` or `HashSet` of strings or numbers that was filled in another order, as from a `Map.of`, or has another capacity. [`refilled-hash-map-is-called-reuse`](../faults/refilled-hash-map-is-called-reuse) shows it.
-- A `Map.of` that the caller logs as JSON, and repeats from that log as a `LinkedHashMap`. [`repeat-from-own-log-is-called-reuse`](../faults/repeat-from-own-log-is-called-reuse) shows it. **The sorting caused this**, and was kept since the plain repeat that it mends is the likelier.
+- A `HashMap` or `HashSet` of strings or numbers that was filled in another order, as from a `Map.of`, or has another capacity. [`refilled-hash-map-is-called-reuse`](../faults/values/refilled-hash-map-is-called-reuse) shows it.
+- A `Map.of` that the caller logs as JSON, and repeats from that log as a `LinkedHashMap`. [`repeat-from-own-log-is-called-reuse`](../faults/values/repeat-from-own-log-is-called-reuse) shows it. **The sorting caused this**, and was kept since the plain repeat that it mends is the likelier.
 - By reading, the `keySet()` of a `Map.of`, which cannot be told from that of a map with an order of its own.
 - By reading, a set of keys that keep an enum's hash in a stored field.
 - By reading, a set of objects without `equals`, whose sorted form cannot be compared with it.

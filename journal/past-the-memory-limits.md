@@ -8,7 +8,7 @@ It is [fixed](bugs/long-keys-are-not-paced.md).
 
 ## A rewrite ends a host of 64 MiB
 
-`faults/rewrite-ends-tiny-host`. An agent of 14 MiB, in values of about 1 MiB, rewrote them all. Its host ran out of heap in 3 runs of 3. With values of 32 KiB, or one of 14 MiB, it was refused with a `no-room` alert.
+`faults/memory/rewrite-ends-tiny-host`. An agent of 14 MiB, in values of about 1 MiB, rewrote them all. Its host ran out of heap in 3 runs of 3. With values of 32 KiB, or one of 14 MiB, it was refused with a `no-room` alert.
 Agents of 8 and 10 MiB did not end it.
 
 By reading, turns leave a sixteenth of the heap, which here is 4 MiB, while loads allow 8 MiB for the host itself. No heap dump was taken, and no fix was tried.
@@ -26,5 +26,5 @@ A turn that adds no more than it consumes never waits, and new mail refills the 
 
 ## A mesh at 192 MiB
 
-It did not show. The three members of `faults/mesh-of-four-jams members=3` were first given 140 MiB each of mail for names that do not exist, and in another run 180 MiB. Both times they finished all 1,024 tokens.
+It did not show. The three members of `faults/memory/mesh-of-four-jams members=3` were first given 140 MiB each of mail for names that do not exist, and in another run 180 MiB. Both times they finished all 1,024 tokens.
 [The model's case](rings-model.md), with `agent-cap=6` in `models/cases.txt`, is still the only test.

@@ -2,7 +2,7 @@
 
 **Found by** a model, as tester of [the fix for a second upgrade](bugs/second-upgrade-is-held.md). It is open.
 
-**How it shows.** `faults/upgrade-after-older-backup-is-held`. An upgrade is taken back to 0.3.0 on a backup that is older than the upgrade's own copy, and 0.3.0 serves. At the next upgrade every group is held
+**How it shows.** `faults/restore/upgrade-after-older-backup-is-held`. An upgrade is taken back to 0.3.0 on a backup that is older than the upgrade's own copy, and 0.3.0 serves. At the next upgrade every group is held
 until `hopmail restored --exact`. Going back on the upgrade's own copy passes.
 
 **Cause.** A note beside the data folder has each group's term at the first upgrade. A folder of 0.3.0 with no higher term is taken for a restored backup.

@@ -7,7 +7,7 @@ that it was shown, and all but the last were then found to misjudge others that 
 
 | Script | Form | What was considered, and not built |
 |---|---|---|
-| [`cache-from-varargs-is-dropped`](../faults/cache-from-varargs-is-dropped) | A cache is filled by a call with a variable number of arguments, or by a holder that is not final. Messages and replies lack it | Taking every unknown use of the object for handing it out. `if (key == null) key = new char[8]` would then pass for a cache, and be sent |
-| [`copied-prefixed-secret-is-stored`](../faults/copied-prefixed-secret-is-stored) | A field such as `mPassword` has a getter without its prefix, which copies or wraps it. It is stored and sent | Matching by name alone. A helper such as `getWatts`, which computes from `mWatts`, would then be dropped |
+| [`cache-from-varargs-is-dropped`](../faults/values/cache-from-varargs-is-dropped) | A cache is filled by a call with a variable number of arguments, or by a holder that is not final. Messages and replies lack it | Taking every unknown use of the object for handing it out. `if (key == null) key = new char[8]` would then pass for a cache, and be sent |
+| [`copied-prefixed-secret-is-stored`](../faults/values/copied-prefixed-secret-is-stored) | A field such as `mPassword` has a getter without its prefix, which copies or wraps it. It is stored and sent | Matching by name alone. A helper such as `getWatts`, which computes from `mWatts`, would then be dropped |
 
 Refusing every such getter that has no annotation would end the guessing, and break every program with a cache or a secret.

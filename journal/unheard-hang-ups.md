@@ -1,6 +1,6 @@
 # An HTTP order whose caller left unheard
 
-Open. `faults/held-up-order-purges-later-mail` shows it.
+Open. `faults/mail/held-up-order-purges-later-mail` shows it.
 
 A server drops an order [whose caller has hung up](bugs/frozen-gateway-purges-later-mail.md), or [that may have lain in its socket during a freeze](bugs/unheard-hang-up-purges-later-mail.md),
 and gives up on any after 15 s. That leaves a caller who gives up unheard: it keeps the connection open, a proxy does, or the line loses the packet. Its order can still act late if:

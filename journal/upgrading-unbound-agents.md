@@ -1,6 +1,6 @@
 # Work that waited when 0.2.0 was upgraded
 
-**Found by** a model, as tester of operators' tools, with `faults/upgrade-changes-waiting-work`. Three of its four symptoms are fixed, and the fourth is the right answer.
+**Found by** a model, as tester of operators' tools, with `faults/operations/upgrade-changes-waiting-work`. Three of its four symptoms are fixed, and the fourth is the right answer.
 
 | Symptom | Cause | Fix |
 |---|---|---|

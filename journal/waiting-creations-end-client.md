@@ -2,7 +2,7 @@
 
 Open. **Found by** a model, while it tested [the fix for callbacks that send again](bugs/send-from-refusal-overflows.md).
 
-**How it showed.** `faults/waiting-creations-end-client`. Servers were frozen for 3 s, and a client of 160 MiB created 600 agents, each with a first message of 100 KB. It repeated those that were refused.
+**How it showed.** `faults/memory/waiting-creations-end-client`. Servers were frozen for 3 s, and a client of 160 MiB created 600 agents, each with a first message of 100 KB. It repeated those that were refused.
 The client ran out of heap and closed itself, and nearly all calls ended with `TIMEOUT` or `INVALID`. The same messages passed as sends and as questions to one agent.
 
 **Cause.** A heap dump held 52 MiB of waiting messages, which is the third that is allowed, and 68 MiB of buffers in links. Each home has its own window of 16 MiB, whatever the heap.
@@ -10,7 +10,7 @@ Also, a creation that is asked after carries its whole message again, outside an
 
 **Tried, and undone.** While an eighth of that third waited in a client's links, a creation was not copied into a link that held over 256 KiB. It was treated as lost, and repeated by the usual rules.
 
-| Held back | This script | `faults/burst-of-creations-crawls`, which has no fault |
+| Held back | This script | `faults/mail/burst-of-creations-crawls`, which has no fault |
 |---|---|---|
 | Nothing, as now | Fails | Passes |
 | Every copy | Passed once, and failed twice on a busy machine | Failed twice: up to 334 of 2,000 timed out |

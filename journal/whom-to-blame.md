@@ -21,7 +21,7 @@ so an innocent effect that was under way on the same four hosts pauses its agent
 ## A suspect's backlog is slow
 
 After two deaths, each of the 256 entries that a host was sent is announced in the log before it runs. That costs an innocent agent 256 commits
-(`faults/suspect-backlog-crawls`). It is the price of blaming the right input.
+(`faults/operations/suspect-backlog-crawls`). It is the price of blaming the right input.
 
 Turns do not wait for each other's commits, so any of those entries may have ended the host, and the depot sees the same whether one did or none. A death points at one input only if the depot
 heard of that input before it ran, and of none behind it. So whichever entry runs unannounced can end a host without being blamed.

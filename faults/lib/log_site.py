@@ -11,7 +11,6 @@ import threading
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent))
 from trial import Broken, run, until  # noqa: E402,F401
 
 CONTROL = "--control" in sys.argv[2:]

@@ -9,7 +9,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent))
 from trial import Broken, Wrong, run, until  # noqa: E402,F401
 
 CONTROL = "--control" in sys.argv[2:]

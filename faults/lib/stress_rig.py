@@ -13,7 +13,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent))
 from trial import Broken, quoted, run, until  # noqa: E402,F401
 
 CONTROL = "--control" in sys.argv
@@ -157,6 +156,12 @@ class Rig:
 
     def tell(self, agent, kind, **fields):
         return self.trial.send(agent, kind, json.dumps(fields))
+
+    def batch(self, agent, messages):
+        """Saves (kind, fields) pairs with one request."""
+        lane = self.trial.api("POST", "/v1/lanes", {"agent": agent, "sender": f"admin/{time.monotonic_ns()}"})
+        self.trial.api("POST", f"/v1/lanes/{lane['id']}/messages", {
+            "first": lane["next"], "messages": [{"kind": kind, "value": fields} for kind, fields in messages]})
 
     def create(self, agent, kind, host, first=None, **fields):
         body = {"name": agent, "type": kind, "host": host}

@@ -8,6 +8,6 @@
 
 **Fix.** It is rounded up, in steps of an eighth of a power of two. A hop that waits for memory [has an alert](hop-without-room-stops-agent.md).
 
-**Test.** `HopsWithoutRoomTest.anAgentWithinAThirdOfTheRoomHopsAndIsRescued`, and [`faults/hop-waits-with-room-and-no-alert`](../../faults/hop-waits-with-room-and-no-alert).
+**Test.** `HopsWithoutRoomTest.anAgentWithinAThirdOfTheRoomHopsAndIsRescued`, and [`faults/memory/hop-waits-with-room-and-no-alert`](../../faults/memory/hop-waits-with-room-and-no-alert).
 
 **Cost.** The limit changes eight times as often, and each change is announced. An agent up to an eighth over the limit may be taken, and its copies in transit then use up to 3/32 of the budget out of the reserve.

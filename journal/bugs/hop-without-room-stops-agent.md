@@ -9,6 +9,6 @@
 **Fix.** A hop that has waited 10 s fails if its agent stands still and does not fit. Every other wait of a hop raises `hop-held` after 10 s, with its reason, as does that of an agent that is going back to stay.
 The way back for a command had the same endless wait. Lack of memory now counts there as a host that is down does, and the command ends after 5 s.
 
-**Test.** `HopsWithoutRoomTest`, and [`faults/hop-without-room-stops-agent`](../../faults/hop-without-room-stops-agent).
+**Test.** `HopsWithoutRoomTest`, and [`faults/memory/hop-without-room-stops-agent`](../../faults/memory/hop-without-room-stops-agent).
 
 **Cost.** In a shortage that would have passed, such a hop can fail, and the commands for its host are then refused.

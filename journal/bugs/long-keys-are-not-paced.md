@@ -2,7 +2,7 @@
 
 **Found by** a model, as a lead from reading the code. Another model reproduced it.
 
-**How it showed.** `faults/long-keys-are-not-paced`. Three agents each wrote 100,000 keys of 200 characters in one turn, on servers of 512 MiB. The depot's leader ran out of heap in 2 runs of 2, and another server took over.
+**How it showed.** `faults/memory/long-keys-are-not-paced`. Three agents each wrote 100,000 keys of 200 characters in one turn, on servers of 512 MiB. The depot's leader ran out of heap in 2 runs of 2, and another server took over.
 One value of the same size passed. So did six agents with 60,000 keys, in one depot and in six.
 
 **Cause.** A turn's weight left out its keys, so these turns of 20 MB weighed 100 KB and did not wait for the room of large turns. Removed keys and timers' names were left out too.

@@ -11,6 +11,6 @@ Twin, which the tester suspected and the simulator showed: returned mail passed 
 An agent that an earlier release created has no flag, so the count of turns still decides for it. Its first message can be passed if it has waited through the upgrade and a timer has fired.
 Holding every such agent to strict order until it next handles a message was considered, and would leave those that memory or a ring has jammed as they are.
 
-**Test.** `FirstMessageTest`, whose two cases of passing failed first, and `faults/mail-overtakes-first-message`.
+**Test.** `FirstMessageTest`, whose two cases of passing failed first, and `faults/mail/mail-overtakes-first-message`.
 
 **Cost.** One more component of an agent in format 4.

@@ -9,7 +9,7 @@
 **Fix.** A confirmed outcome of a command that may be from before the restore says so in its detail, and its turn's commands are withheld, however late. A sequence so ends at the first command that is resolved as not acted.
 Starting the quiet minute again at each such outcome was rejected: other agents' commands would then be withheld, and resolving those would start it again, without end.
 So **a later step that follows by a timer, by mail or on an arrival is still sent**. Telling it from new work needs a mark on every timer and letter, and would never end for an agent with a periodic timer. That is a known issue.
-A tester of this fix showed three more ways, in `faults/old-outcome-repeats-next-command`. One is fixed: a command that was already unknown in the copy is now marked too, by when it was recorded.
+A tester of this fix showed three more ways, in `faults/restore/old-outcome-repeats-next-command`. One is fixed: a command that was already unknown in the copy is now marked too, by when it was recorded.
 Two are open. A confirmation that waits in a paused agent's mailbox in the copy bears no time. And a step that follows a read is sent, since marking reads would never end for an agent that polls.
 
 **Test.** `RestoredCommandsTest.norDoesTheStepAfterACommandThatIsSaidToHaveActed`, `norTheStepAfterOneThatWasUnknownInTheCopy`, and `butTheStepAfterOneThatNeverActedIsNewWork`, which passed before too.

@@ -12,5 +12,5 @@
 
 **Cost.** Up to 4 MiB more for each endpoint. One endpoint's answers can still wait behind its own stalled ones.
 
-**Still open.** A tester showed both costs: `faults/slow-devices-starve-their-gateways-reads`, and `faults/many-gateways-end-host`. The first is new with the bound on answers, which was kept since a read that expires
+**Still open.** A tester showed both costs: `faults/memory/slow-devices-starve-their-gateways-reads`, and `faults/memory/many-gateways-end-host`. The first is new with the bound on answers, which was kept since a read that expires
 does less harm than a host that ends. Giving a stalled answer's place to the next would let stalled ones fill the heap, and a cap on all endpoints' places would bring this bug back.

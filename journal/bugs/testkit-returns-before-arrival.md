@@ -8,6 +8,6 @@
 
 **Fix.** An owed arrival is work, also beside an alert, unless its agent is paused or parked.
 
-**Test.** `ArrivalsTest`, which failed first, and `faults/testkit-returns-before-arrival`.
+**Test.** `ArrivalsTest`, which failed first, and `faults/operations/testkit-returns-before-arrival`.
 
 **Cost.** While an arrival waits for memory, each call of the kit lets its whole ten simulated seconds pass.
