@@ -1,5 +1,7 @@
 package dev.hopmail.core.cluster;
 
+import dev.hopmail.core.codec.Since;
+import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,13 +14,15 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The roster's state, as every server and client holds it. A higher version replaces a lower.
+ * The roster's state, as every server and client holds it. Within an era, a higher version replaces a lower.
  *
  * @param agentTypes every type that can be created: those built in and those of the active bundle
  * @param bundle the active code bundle's version, or 0. A roll-back lowers it.
  * @param retiring servers that are handing their groups over, and leave the map once they have
  * @param revoked identities as {@link #revocationOf} writes them, and logs as {@link #revocationOfLogs} does
  * @param replaceAfterSeconds how long a server stays down before a spare replaces it; 0 for never
+ * @param era the {@link Era}'s number. 0 in data of an earlier release, until its roster has taken one.
+ * @param restores those that led to this era, the oldest first
  */
 public record ClusterMap(
         String cluster,
@@ -30,9 +34,38 @@ public record ClusterMap(
         long bundle,
         List<String> retiring,
         List<String> revoked,
-        int replaceAfterSeconds) {
+        int replaceAfterSeconds,
+        @Since(5) long era,
+        @Since(5) List<Restore> restores) {
     public static final int ROSTER = 0;
     public static final int DEFAULT_REPLACE_AFTER_SECONDS = 600;
+
+    /** A map of a cluster's first era. */
+    public ClusterMap(
+            String cluster,
+            long version,
+            List<Server> servers,
+            List<Group> groups,
+            List<Host> hosts,
+            List<String> agentTypes,
+            long bundle,
+            List<String> retiring,
+            List<String> revoked,
+            int replaceAfterSeconds) {
+        this(
+                cluster,
+                version,
+                servers,
+                groups,
+                hosts,
+                agentTypes,
+                bundle,
+                retiring,
+                revoked,
+                replaceAfterSeconds,
+                Era.FIRST,
+                List.of());
+    }
 
     /** A map in which nothing is retiring or revoked. */
     public ClusterMap(
@@ -135,12 +168,55 @@ public record ClusterMap(
                 bundle,
                 retiring,
                 revoked,
-                replaceAfterSeconds);
+                replaceAfterSeconds,
+                era,
+                restores);
     }
 
     /** This map with another {@link #replaceAfterSeconds}. */
     public ClusterMap replacingAfter(int seconds) {
-        return new ClusterMap(cluster, version, servers, groups, hosts, agentTypes, bundle, retiring, revoked, seconds);
+        return new ClusterMap(
+                cluster,
+                version,
+                servers,
+                groups,
+                hosts,
+                agentTypes,
+                bundle,
+                retiring,
+                revoked,
+                seconds,
+                era,
+                restores);
+    }
+
+    /** This map in another era, with the restores that led to that. */
+    public ClusterMap inEra(long newEra, List<Restore> ancestry) {
+        return new ClusterMap(
+                cluster,
+                version,
+                servers,
+                groups,
+                hosts,
+                agentTypes,
+                bundle,
+                retiring,
+                revoked,
+                replaceAfterSeconds,
+                newEra,
+                ancestry);
+    }
+
+    /** This map in the era that a restore of it begins. */
+    public ClusterMap after(Restore restore) {
+        return inEra(
+                restore.era(),
+                Stream.concat(restores.stream(), Stream.of(restore)).toList());
+    }
+
+    /** Its era, as a greeting states it. */
+    public Era statedEra() {
+        return new Era(era, !restores.isEmpty() && restores.getLast().era() == era);
     }
 
     /** The servers and hosts of each machine. */

@@ -118,7 +118,9 @@ final class RosterState {
                 version,
                 old.retiring(),
                 old.revoked(),
-                old.replaceAfterSeconds());
+                old.replaceAfterSeconds(),
+                old.era(),
+                old.restores());
         shelf.trim(version, previousBundle);
     }
 
@@ -142,7 +144,9 @@ final class RosterState {
                         .filter(serverStays)
                         .toList(),
                 union(old.revoked(), edit.revoked()),
-                old.replaceAfterSeconds());
+                old.replaceAfterSeconds(),
+                old.era(),
+                old.restores());
     }
 
     static String revocationOfServer(String name) {
