@@ -17,6 +17,7 @@ import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.Chunks;
+import dev.hopmail.core.group.EntryHeader;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.group.Service;
@@ -81,8 +82,9 @@ public final class Depot implements Service<DepotRecord> {
     }
 
     @Override
-    public void useRulesOf(int format) {
-        machine.rules.format = format;
+    public void beginEntry(EntryHeader header) {
+        machine.rules.format = header.format();
+        machine.rules.cut = header.cut();
     }
 
     @Override
@@ -219,6 +221,11 @@ public final class Depot implements Service<DepotRecord> {
             leader.tick();
             mapCheck.tick();
         }
+    }
+
+    /** For whoever has replayed a backup into it. */
+    public DepotState state() {
+        return machine.rules.state;
     }
 
     /** For simulations, which may look at all of them at once. */

@@ -1,7 +1,6 @@
 package dev.hopmail.core.group;
 
 import dev.hopmail.core.codec.Codec;
-import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.log.LogPosition;
@@ -16,7 +15,7 @@ import java.util.Map;
 /**
  * Gathers a leader's records into log entries, and applies committed entries on every member.
  *
- * <pre>entry = format version (1 byte), the leader's clock (varint), records</pre>
+ * <pre>entry = {@link EntryHeader}, records</pre>
  */
 final class Batches<R> implements OpenEntry {
     private static final int FULL_BYTES = 1 << 20;
@@ -31,12 +30,15 @@ final class Batches<R> implements OpenEntry {
     private final RecordLayout<R> layout;
     private final BatchPace pace;
     private final Positions positions;
+    private final GroupState state;
+    private final CutNumber cut;
     private final ArrayDeque<Batch> full = new ArrayDeque<>();
     private final ArrayDeque<Batch> uncommitted = new ArrayDeque<>();
     private Out open = new Out(4096);
     private int records;
     private List<Runnable> afterwards = new ArrayList<>();
     private long micros;
+    private long openCut;
     private boolean urgent;
     private boolean wakeScheduled;
     private long pendingBytes;
@@ -44,7 +46,9 @@ final class Batches<R> implements OpenEntry {
     private long proposedEntries;
     private long proposedBytes;
 
-    Batches(GroupContext<R> context, Service<R> service, Positions positions) {
+    Batches(GroupContext<R> context, Service<R> service, Positions positions, GroupState state, CutNumber cut) {
+        this.state = state;
+        this.cut = cut;
         this.positions = positions;
         this.context = context;
         this.service = service;
@@ -86,10 +90,15 @@ final class Batches<R> implements OpenEntry {
     }
 
     private void begin() {
+        if (open.size() > 0 && openCut != cut.get()) {
+            // What follows may rest on the frame that raised the number.
+            addPositions();
+            close(Slice.of(open.toBytes()));
+        }
         if (open.size() == 0) {
             micros = context.env().micros();
-            open.writeByte(Codec.FORMAT);
-            open.writeLong(micros);
+            openCut = cut.get();
+            new EntryHeader(Codec.FORMAT, micros, openCut).write(open);
         }
     }
 
@@ -148,9 +157,7 @@ final class Batches<R> implements OpenEntry {
             pendingBytes -= entry.length();
             pendingRecords -= own.records();
         }
-        In in = entry.in();
-        service.useRulesOf(in.readFormat());
-        service.applyAll(in, in.readLong());
+        state.apply(entry);
         if (own != null) {
             own.afterwards().forEach(Runnable::run);
         }

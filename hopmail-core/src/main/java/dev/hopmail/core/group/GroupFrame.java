@@ -1,5 +1,10 @@
 package dev.hopmail.core.group;
 
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.CodedBy;
+import dev.hopmail.core.codec.In;
+import dev.hopmail.core.codec.MalformedException;
+import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.log.LogPosition;
@@ -39,6 +44,55 @@ public sealed interface GroupFrame extends Frame {
             return true;
         }
     }
+
+    /** A frame to another group, with its sender's {@linkplain CutNumber cut number}. It travels as that frame would. */
+    @Tag(63)
+    @CodedBy(Marked.Coder.class)
+    record Marked(long cut, Frame frame) implements GroupFrame {
+        @Override
+        public boolean patient() {
+            return frame.patient();
+        }
+
+        @Override
+        public Priority priority() {
+            return frame.priority();
+        }
+
+        @Override
+        public boolean mayBeCopied() {
+            return frame.mayBeCopied();
+        }
+
+        @Override
+        public long orderKey() {
+            return frame.orderKey();
+        }
+
+        /** Refuses one within another, since decoding those would have no bound on its depth. */
+        public static final class Coder extends Codec<Marked> {
+            private static final int TAG = Marked.class.getAnnotation(Tag.class).value();
+
+            @Override
+            public void write(Out out, Marked marked) {
+                out.writeLong(marked.cut);
+                Codec.of(Frame.class).write(out, marked.frame);
+            }
+
+            @Override
+            public Marked read(In in) {
+                long cut = in.readLong();
+                if (in.hasMore() && in.array()[in.position()] == TAG) {
+                    throw new MalformedException("a frame is marked twice");
+                }
+                return new Marked(cut, Codec.of(Frame.class).read(in));
+            }
+        }
+    }
+
+    /** Answers {@link Marked}: further frames on this link need not carry that number. */
+    @Tag(64)
+    record MarkSeen(long cut) implements GroupFrame, Control {}
 
     /** From a group's heir to other groups, whose leaders answer with {@link Leading}. */
     @Tag(39)

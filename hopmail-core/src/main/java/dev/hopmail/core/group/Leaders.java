@@ -52,13 +52,15 @@ final class Leaders {
     private final GroupContext<?> context;
     private final Peers peers;
     private final Positions positions;
+    private final CutNumber cut;
     private final Int2ObjectHashMap<Leader> leaders = new Int2ObjectHashMap<>(8, 0.5f, false);
     private List<String> ownHostsDown = List.of();
     private Grant ownGrant = Grant.NONE;
     private long ledSince;
     private long tickedAt;
 
-    Leaders(GroupContext<?> context, Peers peers, Positions positions) {
+    Leaders(GroupContext<?> context, Peers peers, Positions positions, CutNumber cut) {
+        this.cut = cut;
         this.positions = positions;
         this.context = context;
         this.peers = peers;
@@ -118,7 +120,7 @@ final class Leaders {
         Link link = peers.linkTo(peer);
         if (link != null) {
             positions.tell(peer.group, link, frame.basis());
-            peers.send(peer, frame, waitNanos);
+            peers.send(peer, cut.mark(link, frame), waitNanos);
         }
     }
 

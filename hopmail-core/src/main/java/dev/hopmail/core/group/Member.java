@@ -51,6 +51,8 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final Succession succession = new Succession();
     private final long[] counters = new long[Counter.values().length];
     private final Service<R> service;
+    private final GroupState state;
+    private final CutNumber cut;
     private final Batches<R> batches;
     private final Headroom headroom;
     private final ReplicatedLog log;
@@ -82,11 +84,12 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.events = new EventLog(env, server);
         this.peers = new Peers(env, server, this::addressOf);
         this.positions = new Positions(this, this::appliedIndex);
-        this.leaders = new Leaders(this, peers, positions);
-        this.standbyLinks = new StandbyLinks(leaders);
         this.service = services.apply(this);
-        this.batches = new Batches<>(this, service, positions);
-
+        this.state = new GroupState(service);
+        this.cut = new CutNumber(state);
+        this.leaders = new Leaders(this, peers, positions, cut);
+        this.standbyLinks = new StandbyLinks(leaders);
+        this.batches = new Batches<>(this, service, positions, state, cut);
         this.headroom = new Headroom(this, memory, () -> service.footprint() + batches.pendingFootprint());
         this.log = logs.create(env, new Fellows(), new Machine());
         this.hold = new Hold(this, service, log);
@@ -146,6 +149,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private void tick() {
         peers.tick(this::closed);
         batches.tick();
+        cut.tick();
         headroom.tick((member, frame) -> peers.send(peers.peer(member, group), frame));
         service.tick();
         if (handover != null && !handover.tick()) {
@@ -231,6 +235,8 @@ public final class Member<R> implements Node, GroupContext<R> {
                 }
             }
             case GroupFrame.Reached reached -> positions.hear(reached);
+            case GroupFrame.Marked marked -> fromMember(peer, link, cut.take(link, marked));
+            case GroupFrame.MarkSeen seen -> cut.take(link, seen);
             case GroupFrame.MemoryUse use -> headroom.heard(peer.server, use);
             case GroupFrame.Scouting _ -> {
                 if (leading) {
@@ -329,6 +335,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (role == Identity.Role.SERVER || role == Identity.Role.HOST) {
             count(Counter.LINKS_ENDED);
         }
+        cut.closed(link);
         Peers.Peer peer = peers.closed(link);
         if (peer == null) {
             service.closed(link);
@@ -526,9 +533,8 @@ public final class Member<R> implements Node, GroupContext<R> {
 
         @Override
         public Iterator<byte[]> snapshot(int stepBytes) {
-            Iterator<byte[]> source = service.snapshot(stepBytes);
             // A server writes one snapshot of its own at a time.
-            return source instanceof Chunks<?> chunks ? chunks.keepingAtMost(() -> 2 * headroom.transit()) : source;
+            return state.snapshot(stepBytes, () -> 2 * headroom.transit());
         }
 
         @Override
@@ -543,12 +549,12 @@ public final class Member<R> implements Node, GroupContext<R> {
 
         @Override
         public void clear() {
-            service.clear();
+            state.clear();
         }
 
         @Override
         public void restore(byte[] chunk) {
-            service.restore(chunk);
+            state.restore(chunk);
         }
 
         @Override

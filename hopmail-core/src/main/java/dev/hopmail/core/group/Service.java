@@ -28,8 +28,8 @@ public interface Service<R> {
     /** Applies a committed record. {@code micros} is the proposing leader's clock. */
     void apply(R record, long micros);
 
-    /** Gives the format of the entry whose records follow. An old entry must do just what it did when it committed. */
-    default void useRulesOf(int format) {}
+    /** Gives the header of the entry whose records follow. */
+    default void beginEntry(EntryHeader header) {}
 
     /** Applies the records of a committed entry. Its bytes may be used for something else afterwards. */
     default void applyAll(In records, long micros) {

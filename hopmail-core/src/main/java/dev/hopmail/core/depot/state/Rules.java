@@ -15,6 +15,9 @@ public final class Rules {
     /** That of the record's log entry. */
     public int format;
 
+    /** The cut number of that entry. */
+    public long cut;
+
     private final GroupContext<DepotRecord> context;
 
     Rules(GroupContext<DepotRecord> context) {

@@ -1,0 +1,43 @@
+package dev.hopmail.core.backup;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One cut of a cluster, and the files that hold it.
+ *
+ * @param cut it has just those entries of that era whose cut number is at most this
+ * @param format the record format of the release that wrote it. Entries and chunks name their own, which may be older.
+ * @param beganMicros by the backup's clock. It has all that was acknowledged before then.
+ * @param prunable whether a later backup may delete it
+ * @param parts one for each group, the roster first
+ */
+public record Manifest(
+        String cluster, long era, long cut, int format, long beganMicros, boolean prunable, List<Part> parts) {
+    /**
+     * One group's share.
+     *
+     * @param snapshot its chunks, which are none if {@code snapshotIndex} is 0
+     * @param log the entries that follow the snapshot, with an empty one in place of each roll
+     * @param through the cut ends with this entry, or before the first with a higher cut number
+     */
+    public record Part(int group, ClusterMap.Kind kind, long snapshotIndex, File snapshot, File log, long through) {
+        public String label() {
+            return new ClusterMap.Group(group, kind, List.of()).label();
+        }
+    }
+
+    /** The start of a file. A log may go on, for later cuts. */
+    public record File(String name, long bytes, String sha256) {}
+
+    public List<File> files() {
+        return parts.stream()
+                .flatMap(part -> Stream.of(part.snapshot(), part.log()))
+                .toList();
+    }
+
+    public long bytes() {
+        return files().stream().mapToLong(File::bytes).sum();
+    }
+}
