@@ -2,7 +2,6 @@ package dev.hopmail.connectors;
 
 import dev.hopmail.api.Limits;
 import io.netty.channel.Channel;
-import java.net.URI;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -16,8 +15,8 @@ final class AnswerRoom {
 
     private final long budgetBytes;
     private final Map<Channel, Integer> held = new HashMap<>();
-    private final Map<Channel, URI> readOn = new HashMap<>();
-    private final Map<Channel, URI> waiting = new LinkedHashMap<>();
+    private final Map<Channel, Endpoint> readOn = new HashMap<>();
+    private final Map<Channel, Endpoint> waiting = new LinkedHashMap<>();
     private long usedBytes;
 
     AnswerRoom(long budgetBytes) {
@@ -25,7 +24,7 @@ final class AnswerRoom {
     }
 
     /** That many bytes of its answer are kept by now. */
-    void holds(Channel channel, URI endpoint, int bytes) {
+    void holds(Channel channel, Endpoint endpoint, int bytes) {
         usedBytes += bytes - held.getOrDefault(channel, 0);
         held.put(channel, bytes);
         if (usedBytes > budgetBytes
@@ -46,7 +45,7 @@ final class AnswerRoom {
     }
 
     /** Reads it on if it may go on, and says whether it may. */
-    private boolean resume(Channel channel, URI endpoint) {
+    private boolean resume(Channel channel, Endpoint endpoint) {
         if (readOn.size() < Math.max(2, budgetBytes / Limits.MESSAGE_BYTES) || !readOn.containsValue(endpoint)) {
             readOn.put(channel, endpoint);
         } else if (usedBytes > budgetBytes) {

@@ -2,10 +2,7 @@ package dev.hopmail.connectors;
 
 import dev.hopmail.api.Connector;
 import java.lang.reflect.InvocationTargetException;
-import java.net.URI;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -67,9 +64,9 @@ public final class Connectors {
         if (ownClass.isPresent()) {
             return instantiate(ownClass.get(), settings);
         }
-        URI url = settings.url("url").orElseThrow(() -> settings.wrong("url", "is missing"));
+        Endpoint url = settings.url("url").orElseThrow(() -> settings.wrong("url", "is missing"));
         Connector connector =
-                switch (Objects.requireNonNullElse(url.getScheme(), "").toLowerCase(Locale.ROOT)) {
+                switch (url.scheme()) {
                     case "http", "https" -> new Webhook(url, settings);
                     case "modbus" -> new ModbusTcp(url, settings);
                     default -> throw settings.wrong("url", "must start with http://, https:// or modbus://");

@@ -31,7 +31,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.security.NoSuchAlgorithmException;
+import java.security.cert.CertificateParsingException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -43,7 +43,7 @@ import java.util.function.Supplier;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,12 +53,12 @@ import org.jspecify.annotations.Nullable;
  * after an ordinary close, even of a killed process, the kernel would go on resending the request for a minute.
  */
 final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
-    private static final EventLoop LOOP = new MultiThreadIoEventLoopGroup(
+    static final EventLoop LOOP = new MultiThreadIoEventLoopGroup(
                     1, new DefaultThreadFactory("webhook", true), NioIoHandler.newFactory())
             .next();
     private static final AnswerRoom ROOM = new AnswerRoom(Runtime.getRuntime().maxMemory() / 16);
 
-    private final URI url;
+    private final Endpoint url;
     private final Duration timeout;
     private final BooleanSupplier late;
     private final WebhookAnswer answer;
@@ -68,67 +68,40 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
     private boolean sent;
     private boolean ended;
 
-    HttpPost(URI url, Duration timeout, BooleanSupplier late, WebhookAnswer answer) {
-        this.url = URI.create(url.toASCIIString());
+    HttpPost(Endpoint url, Duration timeout, BooleanSupplier late, WebhookAnswer answer) {
+        this.url = url;
         this.timeout = timeout;
         this.late = late;
         this.answer = answer;
     }
 
-    /** Fails only with {@link AttemptException}. The headers' supplier may block. */
-    CompletableFuture<WebhookAnswer> send(Supplier<HttpHeaders> headers, byte[] body) {
-        long millis = timeout.toMillis();
-        Future<?> timer = LOOP.schedule(() -> fail(" within " + millis + " ms"), millis, TimeUnit.MILLISECONDS);
-        Thread.startVirtualThread(() -> {
-            try {
-                FullHttpRequest request = request(headers.get(), body);
-                boolean secure = url.getScheme().equalsIgnoreCase("https");
-                int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
-                InetSocketAddress address = new InetSocketAddress(InetAddress.getByName(url.getHost()), port);
-                SslHandler tls = secure ? tls(port) : null;
-                LOOP.execute(() -> connect(address, tls, request));
-            } catch (IOException | NoSuchAlgorithmException e) {
-                LOOP.execute(() -> fail(": " + e));
-            } catch (RuntimeException e) {
-                LOOP.execute(() -> end(AttemptException.notSent("not sent: " + e.getMessage())));
-            }
-        });
-        return result.whenComplete((_, _) -> timer.cancel(false));
+    /**
+     * On the loop. Fails only with {@link AttemptException}.
+     *
+     * @param connectNanos within which the request must have been written, out of {@code leftNanos} for the answer
+     */
+    CompletableFuture<WebhookAnswer> send(
+            InetSocketAddress address,
+            @Nullable ClientTls security,
+            FullHttpRequest request,
+            long connectNanos,
+            long leftNanos) {
+        String within = " within " + timeout.toMillis() + " ms";
+        Future<?> whole = LOOP.schedule(() -> fail(within), leftNanos, TimeUnit.NANOSECONDS);
+        Future<?> unsent = LOOP.schedule(
+                () -> {
+                    if (!sent) {
+                        fail(within);
+                    }
+                },
+                connectNanos,
+                TimeUnit.NANOSECONDS);
+        connect(address, security, request);
+        return result.whenComplete((_, _) -> List.of(whole, unsent).forEach(timer -> timer.cancel(false)));
     }
 
-    private FullHttpRequest request(HttpHeaders headers, byte[] body) {
-        String target = (url.getRawPath().isEmpty() ? "/" : url.getRawPath())
-                + (url.getRawQuery() == null ? "" : "?" + url.getRawQuery());
-        FullHttpRequest request =
-                new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, target, Unpooled.wrappedBuffer(body));
-        request.headers()
-                .set("Host", url.getRawAuthority())
-                .set("User-Agent", "Hopmail")
-                .setInt("Content-Length", body.length)
-                .add(headers);
-        return request;
-    }
-
-    private SslHandler tls(int port) throws NoSuchAlgorithmException {
-        SSLEngine engine = SSLContext.getDefault().createSSLEngine(url.getHost(), port);
-        engine.setUseClientMode(true);
-        SSLParameters parameters = engine.getSSLParameters();
-        parameters.setEndpointIdentificationAlgorithm("HTTPS");
-        // The JDK would name only a host that has a dot.
-        String name = url.getHost().replaceFirst("\\.$", "");
-        if (!NetUtil.isValidIpV4Address(name) && !name.startsWith("[")) {
-            parameters.setServerNames(List.of(new SNIHostName(name)));
-        }
-        engine.setSSLParameters(parameters);
-        SslHandler tls = new SslHandler(engine);
-        tls.setHandshakeTimeoutMillis(0);
-        return tls;
-    }
-
-    private void connect(InetSocketAddress address, @Nullable SslHandler tls, FullHttpRequest request) {
-        if (ended) {
-            return;
-        }
+    private void connect(InetSocketAddress address, @Nullable ClientTls security, FullHttpRequest request) {
+        SslHandler tls = security == null ? null : security.handler(address.getPort());
         ChannelFuture connecting = new Bootstrap()
                 .group(LOOP)
                 .channel(NioSocketChannel.class)
@@ -153,7 +126,7 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
             } else {
                 var _ = tls.handshakeFuture().addListener(shaken -> {
                     if (shaken.isSuccess()) {
-                        write(request);
+                        writeIfNamed(Objects.requireNonNull(security), tls, request);
                     } else {
                         fail(": " + shaken.cause());
                     }
@@ -162,9 +135,19 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
         });
     }
 
+    private void writeIfNamed(ClientTls security, SslHandler tls, FullHttpRequest request) {
+        try {
+            security.checkName(tls);
+        } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
+            fail(": " + e);
+            return;
+        }
+        write(request);
+    }
+
     private void write(FullHttpRequest request) {
         if (late.getAsBoolean()) {
-            end(AttemptException.notSent("not sent: no connection to " + url.getAuthority() + " in time"));
+            end(AttemptException.notSent("not sent: no connection to " + url.authority() + " in time"));
         } else if (!ended) {
             sent = true;
             var _ = Objects.requireNonNull(channel).writeAndFlush(request);
@@ -212,8 +195,8 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
     private void fail(String how) {
         end(
                 sent
-                        ? AttemptException.uncertain("no answer from " + url.getAuthority() + how)
-                        : AttemptException.notSent("not sent: cannot connect to " + url.getAuthority() + how));
+                        ? AttemptException.uncertain("no answer from " + url.authority() + how)
+                        : AttemptException.notSent("not sent: cannot connect to " + url.authority() + how));
     }
 
     private void end(@Nullable AttemptException failure) {

@@ -3,17 +3,21 @@ package dev.hopmail.connectors;
 import dev.hopmail.api.AttemptException;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -26,6 +30,10 @@ final class ModbusLine {
     private static final int HEADER_BYTES = 7;
     // So that a dead unit does not cost its neighbours their commands.
     private static final int QUEUE_TIMEOUTS = 4;
+    private static final int PORT = 502;
+    // A unit with one socket refuses connections for a moment after each one closes.
+    private static final long RELISTEN_NANOS = 1_000_000_000;
+    private static final long REDIAL_NANOS = 20_000_000;
     private static final Map<InetSocketAddress, Gateway> GATEWAYS = new ConcurrentHashMap<>();
 
     private static final class Gateway {
@@ -33,35 +41,46 @@ final class ModbusLine {
         final Semaphore turn = new Semaphore(1, true);
         // Some hand a late answer to whichever connection is open, even one of a restarted host.
         short transaction = (short) ThreadLocalRandom.current().nextInt();
+        long closedNanos = System.nanoTime() - RELISTEN_NANOS;
     }
 
     private final String host;
-    private final int port;
+    private final Endpoint endpoint;
     private final int unit;
     private final Duration timeout;
 
-    ModbusLine(String host, int port, int unit, Duration timeout) {
-        this.host = host;
-        this.port = port;
+    ModbusLine(Endpoint endpoint, int unit, Duration timeout) {
+        this.host = endpoint.host();
+        this.endpoint = endpoint;
         this.unit = unit;
         this.timeout = timeout;
     }
 
     /** Gives the answer's function code and data, or throws {@link AttemptException}. {@code mayWrite} is asked just before the write. */
     byte[] exchange(byte[] request, BooleanSupplier mayWrite, long queuedNanos) {
-        InetSocketAddress address = new InetSocketAddress(host, port);
-        if (address.isUnresolved()) {
+        List<InetSocketAddress> addresses;
+        try {
+            addresses = endpoint.addresses(PORT);
+        } catch (UnknownHostException _) {
             throw AttemptException.notSent("not sent: cannot find " + host);
         }
-        Gateway gateway = GATEWAYS.computeIfAbsent(address, _ -> new Gateway());
-        if (!acquire(gateway.turn, queuedNanos + QUEUE_TIMEOUTS * timeout.toNanos() - System.nanoTime())) {
-            throw AttemptException.notSent("not sent: earlier commands kept " + host + " busy for too long");
+        // Shared out, or an address that never answers would leave no time for the next.
+        int connectMillis = (int) Math.ceilDiv(timeout.toMillis(), addresses.size());
+        String failure = "";
+        for (InetSocketAddress address : addresses) {
+            Gateway gateway = GATEWAYS.computeIfAbsent(address, _ -> new Gateway());
+            if (!acquire(gateway.turn, queuedNanos + QUEUE_TIMEOUTS * timeout.toNanos() - System.nanoTime())) {
+                throw AttemptException.notSent("not sent: earlier commands kept " + host + " busy for too long");
+            }
+            try {
+                return exchange(connect(gateway, address, connectMillis), gateway, request, mayWrite);
+            } catch (IOException e) {
+                failure = address.getPort() + ": " + e.getMessage();
+            } finally {
+                gateway.turn.release();
+            }
         }
-        try {
-            return exchange(address, ++gateway.transaction, request, mayWrite);
-        } finally {
-            gateway.turn.release();
-        }
+        throw AttemptException.notSent("not sent: cannot connect to " + host + ":" + failure);
     }
 
     private static boolean acquire(Semaphore turn, long nanos) {
@@ -73,27 +92,34 @@ final class ModbusLine {
         }
     }
 
-    private byte[] exchange(InetSocketAddress address, short transaction, byte[] request, BooleanSupplier mayWrite) {
-        Socket socket = new Socket(Proxy.NO_PROXY);
+    private byte[] exchange(Socket socket, Gateway gateway, byte[] request, BooleanSupplier mayWrite) {
         try {
-            connect(socket, address);
             // The unit cannot be told the deadline, so this is the last chance to keep it.
             if (!mayWrite.getAsBoolean()) {
                 throw AttemptException.notSent("not sent: the line to " + host + " was not free in time");
             }
-            return ask(socket, transaction, request);
+            return ask(socket, ++gateway.transaction, request);
         } finally {
             close(socket);
+            gateway.closedNanos = System.nanoTime();
         }
     }
 
-    private void connect(Socket socket, InetSocketAddress address) {
-        try {
-            // After an ordinary close, even of a killed process, the kernel would go on resending the request.
-            socket.setSoLinger(true, 0);
-            socket.connect(address, (int) timeout.toMillis());
-        } catch (IOException e) {
-            throw AttemptException.notSent("not sent: cannot connect to " + host + ":" + port + ": " + e.getMessage());
+    private static Socket connect(Gateway gateway, InetSocketAddress address, int millis) throws IOException {
+        while (true) {
+            Socket socket = new Socket(Proxy.NO_PROXY);
+            try {
+                // After an ordinary close, even of a killed process, the kernel would go on resending the request.
+                socket.setSoLinger(true, 0);
+                socket.connect(address, millis);
+                return socket;
+            } catch (IOException e) {
+                close(socket);
+                if (!(e instanceof ConnectException) || System.nanoTime() - gateway.closedNanos >= RELISTEN_NANOS) {
+                    throw e;
+                }
+                LockSupport.parkNanos(REDIAL_NANOS);
+            }
         }
     }
 

@@ -5,7 +5,6 @@ import com.digitalpetri.modbus.FunctionCode;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Payload;
-import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -38,13 +37,12 @@ final class ModbusTcp implements Connector {
     private final Executor inOrder =
             Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
 
-    ModbusTcp(URI url, Settings settings) {
-        if (!url.getRawPath().matches("/?") || url.getRawQuery() != null || url.getRawFragment() != null) {
+    ModbusTcp(Endpoint url, Settings settings) {
+        if (!url.target().equals("/")) {
             throw settings.wrong("url", "must end with the address or port; name the unit as in unit = 3");
         }
         line = new ModbusLine(
-                url.getHost(),
-                url.getPort() < 0 ? 502 : url.getPort(),
+url,
                 settings.number("unit", 0, 255, 1),
                 settings.timeout());
         Set<Point> named = new HashSet<>();

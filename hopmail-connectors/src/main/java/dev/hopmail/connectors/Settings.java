@@ -1,7 +1,5 @@
 package dev.hopmail.connectors;
 
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
@@ -26,30 +24,12 @@ final class Settings {
         return Optional.ofNullable(unread.remove(key));
     }
 
-    Optional<URI> url(String key) {
-        return text(key).map(text -> url(key, text));
-    }
-
-    private URI url(String key, String text) {
-        URI url;
+    Optional<Endpoint> url(String key) {
         try {
-            url = new URI(text);
-        } catch (URISyntaxException e) {
-            throw wrong(key, "is not a URL: " + e.getMessage());
+            return text(key).map(Endpoint::parse);
+        } catch (IllegalArgumentException e) {
+            throw wrong(key, String.valueOf(e.getMessage()));
         }
-        if (url.getPort() > 65_535) {
-            throw wrong(key, "has the port " + url.getPort() + ", which is over 65535");
-        }
-        if (url.getHost() == null && url.getRawAuthority() != null) {
-            throw wrong(key, "has a bad address or port; a DNS name has only ASCII letters, digits, dots and dashes");
-        }
-        if (url.getHost() == null) {
-            throw wrong(key, "needs a scheme and an address, as in https://gateway:8443/breakers or modbus://rtu:502");
-        }
-        if (url.getUserInfo() != null) {
-            throw wrong(key, "must not hold a password; use token_file");
-        }
-        return url;
     }
 
     Duration timeout() {

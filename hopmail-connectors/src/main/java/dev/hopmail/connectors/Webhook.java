@@ -7,7 +7,6 @@ import dev.hopmail.api.json.JsonText;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
-import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,19 +25,19 @@ import tools.jackson.databind.node.ObjectNode;
  * endpoint that knows nothing of them can never take one for a command.
  */
 final class Webhook implements Connector {
-    private final URI url;
-    private final Optional<URI> readUrl;
+    private final Endpoint url;
+    private final Optional<Endpoint> readUrl;
     private final Set<String> devices;
     private final boolean storesIds;
     private final Duration timeout;
     private final Optional<Path> tokenFile;
 
-    Webhook(URI url, Settings settings) {
+    Webhook(Endpoint url, Settings settings) {
         this.url = url;
         readUrl = settings.url("read_url");
         if (readUrl.isPresent()
                 && (readUrl.get().equals(url)
-                        || !String.valueOf(readUrl.get().getScheme()).matches("(?i)https?"))) {
+                        || !readUrl.get().isHttp())) {
             throw settings.wrong("read_url", "must start with http:// or https://, and differ from url");
         }
         devices = Arrays.stream(settings.text("devices").orElse("").split(","))
@@ -99,8 +98,8 @@ final class Webhook implements Connector {
         }
     }
 
-    private CompletableFuture<WebhookAnswer> post(URI to, Command command, byte[] json, WebhookAnswer answer) {
-        return new HttpPost(to, timeout, () -> command.late(), answer).send(() -> headers(command), json);
+    private CompletableFuture<WebhookAnswer> post(Endpoint to, Command command, byte[] json, WebhookAnswer answer) {
+        return new HttpCall(to, timeout, () -> command.late(), answer).send(() -> headers(command), json);
     }
 
     private HttpHeaders headers(Command command) {

@@ -1,7 +1,5 @@
 package dev.hopmail.connectors;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Limits;
@@ -13,6 +11,7 @@ import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -25,11 +24,18 @@ final class WebhookAnswer {
 
     // Not 202, which says only that the work is queued, nor 206 or 207, which say that part of it may be done.
     private static final Set<Integer> DONE = Set.of(200, 201, 203, 204, 205);
+    // Each says what was wrong with the request or its target, which is known before any work begins. Not 408 or 499,
+    // which frameworks send while their handler runs on, nor 406, 416 or 424, which may come after it has run, nor any
+    // status whose meaning is unknown.
+    private static final Set<Integer> NOT_BEGUN = Set.of(
+            400, 401, 402, 403, 404, 405, 407, 409, 410, 411, 412, 413, 414, 415, 417, 421, 422, 423, 425, 426, 428, 429,
+            431, 451);
     // An earlier attempt may have acted, so only the endpoint's own verdicts end the retries. A 401 or a 404 may come
     // from a proxy in front of it.
     private static final Set<Integer> VERDICTS = Set.of(400, 412, 422);
     private static final Set<Integer> NO_SUCH_VALUE = Set.of(400, 404, 405, 410, 422);
     private static final int STILL_RUNNING = 409;
+    private static final String UNREADABLE = "the answer's body cannot be read: ";
 
     private final ByteArrayOutputStream body = new ByteArrayOutputStream();
     private final int keptBytes;
@@ -53,6 +59,7 @@ final class WebhookAnswer {
         status = response.status().code();
         headers = response.headers();
         body.reset();
+        cut = false;
     }
 
     void add(ByteBuf content) {
@@ -80,11 +87,10 @@ final class WebhookAnswer {
             return new Connector.Result(true, Limits.shortenDetail(text()));
         }
         String answer = describe();
-        boolean rejected = status / 100 == 4;
+        boolean rejected = NOT_BEGUN.contains(status);
         if (storesIds ? VERDICTS.contains(status) : rejected) {
             return new Connector.Result(false, answer);
         }
-        // A server error or a redirect does not say whether the device acted.
         AttemptException failure = rejected && status != STILL_RUNNING
                 ? AttemptException.turnedAway(answer)
                 : AttemptException.uncertain(answer);
@@ -97,21 +103,34 @@ final class WebhookAnswer {
             return Connector.Value.refused(describe());
         } else if (status != 200) {
             throw AttemptException.turnedAway(describe()).retryAfter(retryAfter());
-        } else if (cut) {
-            return Connector.Value.refused("the answer is over the limit of " + Limits.MESSAGE_BYTES + " bytes");
-        } else if (!headers.get("Content-Type", "").matches("(?i)[^;]*[/+]json\\s*(;.*)?")) {
-            return Connector.Value.of(body.toByteArray());
         }
         try {
+            AnswerBody plain = unpacked();
+            if (plain.cut()) {
+                return Connector.Value.refused("the answer is over the limit of " + Limits.MESSAGE_BYTES + " bytes");
+            }
             return Connector.Value.of(
-                    new Payload("Json", JsonText.of(body.toByteArray()).bytes()));
+                    plain.isJson()
+                            ? new Payload("Json", JsonText.of(plain.value()).bytes())
+                            : plain.value());
+        } catch (IOException e) {
+            return Connector.Value.refused(UNREADABLE + e.getMessage());
         } catch (IllegalArgumentException e) {
             return Connector.Value.refused("the answer is not JSON: " + e.getMessage());
         }
     }
 
+    private AnswerBody unpacked() throws IOException {
+        return new AnswerBody(headers, body.toByteArray(), cut).unpacked(keptBytes);
+    }
+
+    /** The status stands whatever the body is. */
     private String text() {
-        return body.toString(UTF_8).strip() + (cut ? Limits.CUT : "");
+        try {
+            return unpacked().text();
+        } catch (IOException e) {
+            return "[" + UNREADABLE + e.getMessage() + "]";
+        }
     }
 
     private String describe() {

@@ -3,14 +3,13 @@ package dev.hopmail.connectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
-import java.net.URI;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AnswerRoomTest {
     private static final int MIB = 1 << 20;
-    private static final URI GATEWAY = URI.create("http://gateway/");
+    private static final Endpoint GATEWAY = Endpoint.parse("http://gateway/");
 
     private final AnswerRoom room = new AnswerRoom(MIB);
     private final List<EmbeddedChannel> channels =
@@ -33,7 +32,7 @@ class AnswerRoomTest {
     @Test
     void anotherEndpointsAnswerDoesNotWaitBehindThem() {
         channels.subList(0, 5).forEach(channel -> room.holds(channel, GATEWAY, MIB));
-        room.holds(channels.get(5), URI.create("http://other/"), MIB);
+        room.holds(channels.get(5), Endpoint.parse("http://other/"), MIB);
 
         assertThat(read()).containsExactly(true, true, true, false, false, true);
     }

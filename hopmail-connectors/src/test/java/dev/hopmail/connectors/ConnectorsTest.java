@@ -37,7 +37,9 @@ public class ConnectorsTest {
             a.stores_ids=true                                      | connector a: url is missing
             a.url=ftp://127.0.0.1                                  | http://, https:// or modbus://
             a.url=http://gateway:99999                             | has the port 99999
-            a.url=modbus://rtu_7                                   | a DNS name has only
+            a.url=modbus://10.0.0.300                              | neither a machine's name nor an address
+            a.url=modbus://rtu:five                                | bad address or port
+            a.url=http://me:secret@gate_way                        | must not hold a password
             a.url=gateway/breakers                                 | needs a scheme and an address
             a.url=http://127.0.0.1 a.store_ids=true                | store_ids is not one of its settings: class, devices, read_url, shared, stores_ids
             a.url=http://127.0.0.1 a.stores_ids=yes                | true or false

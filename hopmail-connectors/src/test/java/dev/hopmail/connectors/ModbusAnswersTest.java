@@ -2,6 +2,7 @@ package dev.hopmail.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Payload;
 import java.io.IOException;
@@ -11,7 +12,9 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.Assertions;
@@ -66,6 +69,42 @@ class ModbusAnswersTest {
             assertThat(result.handle((said, _) -> said == null ? "unknown" : said.confirmed() ? "confirmed" : "refused")
                             .join())
                     .isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void onlyAnExceptionThatRulesOutTheWriteSaysThatItDidNotAct() throws IOException {
+        List<Integer> notActed = new ArrayList<>();
+        for (int code = 0; code < 256; code++) {
+            CompletableFuture<Connector.Result> result = close(7);
+            try (Socket connection = gateway.accept()) {
+                byte[] request = connection.getInputStream().readNBytes(REQUEST_BYTES);
+                connection.getOutputStream().write(new byte[] {
+                    request[0], request[1], 0, 0, 0, 3, 7, (byte) 0x85, (byte) code
+                });
+                if (result.handle((said, failure) -> said != null
+                                ? !said.confirmed()
+                                : ((AttemptException) failure.getCause()).reach() != AttemptException.Reach.UNCERTAIN)
+                        .join()) {
+                    notActed.add(code);
+                }
+            }
+        }
+
+        assertThat(notActed).containsExactly(1, 2, 3, 6, 10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"twins", "rtu_7"})
+    void anyNameThatTheMachineResolvesIsReached(String name) throws IOException {
+        CompletableFuture<Connector.Result> result = Connectors.open(
+                        Map.of("rtu.url", "modbus://" + name + ":" + gateway.getLocalPort(), "rtu.coils.breaker", "12"))
+                .get("rtu")
+                .perform(command(true));
+        try (Socket connection = gateway.accept()) {
+            connection.getOutputStream().write(connection.getInputStream().readNBytes(REQUEST_BYTES));
+
+            assertThat(result.join().confirmed()).isTrue();
         }
     }
 

@@ -136,6 +136,28 @@ class WebhookTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {303, 406, 408, 416, 418, 424, 444, 460, 499, 501, 503, 504})
+    void aStatusThatCanFollowTheWorkLeavesItInDoubt(int status) {
+        behaviour = answer(status, "");
+
+        assertThat(failure(open(Map.of()), TRIP).reach()).isEqualTo(Reach.UNCERTAIN);
+        assertThat(failure(open(Map.of("hook.stores_ids", "true")), TRIP).reach())
+                .isEqualTo(Reach.UNCERTAIN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"twins", "rtu_7", "rtu.7east", "Umspannwerk-Süd.test"})
+    void anyNameThatTheMachineResolvesIsReachedOnce(String name) {
+        String url = "http://" + name + ":" + endpoint.getAddress().getPort();
+
+        Connector.Result result =
+                Connectors.open(Map.of("hook.url", url)).get("hook").perform(TRIP).join();
+
+        assertThat(result.confirmed()).isTrue();
+        assertThat(posts).hasSize(1);
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void nothingIsSentToAnEndpointThatIsDown(boolean storesIds) {
         Connector connector = open(Map.of("hook.stores_ids", Boolean.toString(storesIds)));

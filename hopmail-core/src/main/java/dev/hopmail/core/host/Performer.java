@@ -277,20 +277,22 @@ final class Performer {
         }
     }
 
-    private boolean repeatable(DepotFrame.Perform order) {
+    private boolean repeatable(DepotFrame.Perform order, Ending ending) {
         Action.Act effect = order.effect();
         Connector connector = connectors.get(effect.connector());
-        if (effect.atMostOnce()) {
+        if (connector != null && suits(connector, order)) {
+            // Without ids too, as long as nothing has left any host.
+            boolean untouched = ending.reach() == Reach.NOT_SENT && !order.uncertain();
+            return untouched || (!effect.atMostOnce() && (effect.read() || connector.storesIds()));
+        } else if (effect.atMostOnce()) {
             return false;
-        } else if (connector != null && suits(connector, order)) {
-            return effect.read() || connector.storesIds();
         }
         // An effect that names no host may find its connector on the agent's next one.
         return order.host().isEmpty() && !effect.predatesBinding();
     }
 
     private void report(DepotFrame.Perform order, Ended known) {
-        boolean repeatable = known.ending().result() == Result.PUT_OFF || repeatable(order);
+        boolean repeatable = known.ending().result() == Result.PUT_OFF || repeatable(order, known.ending());
         Ending ending = known.ending();
         if (repeatable && ending.result() == Result.REFUSED && known.incarnation() != order.incarnation()) {
             // The device may have rejected that attempt only for its old incarnation.

@@ -1,7 +1,10 @@
 package dev.hopmail.runtime.net;
 
 import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.Arrays;
 import java.util.List;
 
 /** Addresses as people write them. */
@@ -24,12 +27,19 @@ public final class Addresses {
 
     /** As {@link #parse}, then looks the host up, which may block. */
     public static InetSocketAddress resolve(String address) {
+        return resolveAll(address).getFirst();
+    }
+
+    /** The same, with every address that the host has. */
+    static List<InetSocketAddress> resolveAll(String address) {
         InetSocketAddress parsed = parse(address);
-        InetSocketAddress resolved = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
-        if (resolved.isUnresolved()) {
+        try {
+            return Arrays.stream(InetAddress.getAllByName(parsed.getHostString()))
+                    .map(one -> new InetSocketAddress(one, parsed.getPort()))
+                    .toList();
+        } catch (UnknownHostException _) {
             throw new IllegalArgumentException("no machine is known by the name " + parsed.getHostString());
         }
-        return resolved;
     }
 
     /** Checks the servers' addresses that a host or a client starts from. */

@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 final class Dialler {
     // Room for one repeat of a lost SYN.
     private static final int CONNECT_MILLIS = 2_500;
+    private static final AddressChoice CHOICE = new AddressChoice();
 
     private Dialler() {}
 
@@ -28,7 +29,7 @@ final class Dialler {
                                     if (failure != null) {
                                         link.refuse(Sockets.describe(failure));
                                     } else {
-                                        connect(channel, remote, link);
+                                        connect(channel, address, remote, link);
                                     }
                                 },
                                 loop);
@@ -43,10 +44,16 @@ final class Dialler {
         Executor where = literal
                 ? Runnable::run
                 : task -> Thread.ofPlatform().daemon().name("look-up").start(task);
-        return CompletableFuture.supplyAsync(() -> Addresses.resolve(address), where);
+        return CompletableFuture.supplyAsync(() -> CHOICE.among(address, Addresses.resolveAll(address)), where);
     }
 
-    private static void connect(Channel channel, InetSocketAddress remote, SocketLink link) {
+    private static void connect(Channel channel, String address, InetSocketAddress remote, SocketLink link) {
+        // Whatever ended the dial: a refusal, silence, a node that gave up, or another program at that address.
+        channel.closeFuture().addListener(_ -> {
+            if (!link.welcomed()) {
+                CHOICE.failed(address, remote);
+            }
+        });
         channel.connect(remote).addListener(done -> {
             if (!done.isSuccess()) {
                 link.lost(Sockets.describe(done.cause()));

@@ -47,6 +47,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     private Instant firstExpiry = Instant.MAX;
     private Phase phase;
     private Conduit conduit;
+    private boolean welcomed;
     private boolean closedByNode;
     private boolean dirty;
     // Counted in ticks, not by a clock, so that a process waking from a pause does not blame its peers.
@@ -110,6 +111,11 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     @Override
     public boolean ended() {
         return phase == Phase.ENDED;
+    }
+
+    /** Whether it was dialled and has been open. */
+    boolean welcomed() {
+        return welcomed;
     }
 
     @Override
@@ -279,6 +285,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         }
         if (welcome.refusal().isEmpty()) {
             phase = Phase.OPEN;
+            welcomed = true;
             markDirty();
         } else if (welcome.routine()) {
             ended(welcome.refusal());

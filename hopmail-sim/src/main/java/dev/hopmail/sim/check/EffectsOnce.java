@@ -75,11 +75,6 @@ public final class EffectsOnce extends Checker implements Observer {
                                     .anyMatch(other -> other.recordedAway || other.outcome == Outcome.Status.UNKNOWN));
         }
 
-        /** A device without ids gets one attempt, even if that found no connection. */
-        boolean usedItsAttempt() {
-            return !recorded.kind().storesIds && place != null;
-        }
-
         Key device() {
             return new Key(agent, place, recorded.device());
         }
@@ -156,7 +151,7 @@ public final class EffectsOnce extends Checker implements Observer {
         entry.outcome = status;
         boolean truthful = switch (status) {
             case CONFIRMED -> entry.acted;
-            case REFUSED -> !entry.acted && (entry.handedOver || entry.usedItsAttempt() || entry.mayBeGivenUp());
+            case REFUSED -> !entry.acted && (entry.handedOver || entry.mayBeGivenUp());
             case EXPIRED -> entry.recorded.mayExpire() && !entry.handedOver;
             case UNKNOWN -> !entry.recorded.kind().storesIds || entry.recorded.mayExpire() || entry.mayBeGivenUp();
         };

@@ -158,14 +158,31 @@ class EffectScenariosTest {
         assertThat(grid.attempts).hasSizeGreaterThan(2).allMatch(attempt -> attempt.deadline() != null);
     }
 
-    @Test
-    void aCommandThatFoundNoConnectionToADeviceWithoutIdsIsRefusedAndNotRetried() {
+    @ParameterizedTest
+    @CsvSource({"NOT_SENT, CONFIRMED, 1", "TURNED_AWAY, REFUSED, 0", "UNCERTAIN, UNKNOWN, 0"})
+    void aCommandWithoutIdsIsTriedAgainOnlyWhileNothingWasSent(
+            AttemptException.Reach later, Outcome.Status expected, int actions) {
         grid.failure = AttemptException.notSent("no connection");
         grid.run(turn -> turn.effect(command(UNIT, "close")));
-        grid.runSeconds(5);
+        grid.runSeconds(1);
+        assertThat(grid.statuses()).isEmpty();
 
-        assertThat(grid.statuses()).containsExactly(REFUSED);
-        assertThat(grid.attempts).hasSize(1);
+        grid.failure = failure(later);
+        grid.runSeconds(4);
+        grid.failure = null;
+        grid.runSeconds(60);
+
+        assertThat(grid.statuses()).containsExactly(expected);
+        assertThat(grid.operated).hasSize(actions);
+    }
+
+    @Test
+    void aCommandWithoutIdsThatNeverFindsAConnectionExpires() {
+        grid.failure = AttemptException.notSent("no connection");
+        grid.run(turn -> turn.effect(command(UNIT, "close")));
+        grid.runSeconds(61);
+
+        assertThat(grid.statuses()).containsExactly(EXPIRED);
     }
 
     private static AttemptException failure(AttemptException.Reach reach) {

@@ -1,0 +1,79 @@
+package dev.hopmail.connectors;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
+import java.net.IDN;
+import java.security.NoSuchAlgorithmException;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Objects;
+import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/**
+ * TLS to one webhook, whose certificate must come from the JVM's trust store and name its host. The JDK matches no
+ * certificate to a name with an underscore or an outer dash, so only such a name is matched here.
+ */
+final class ClientTls {
+    private static final Integer DNS_NAME = 2;
+
+    private final SSLContext context;
+    private final String name;
+    private final boolean literal;
+    private final boolean matchedByJdk;
+
+    /** May block, to read the trust store. */
+    ClientTls(Endpoint endpoint) throws NoSuchAlgorithmException {
+        context = SSLContext.getDefault();
+        name = endpoint.host().replaceFirst("\\.$", "");
+        literal = NetUtil.isValidIpV4Address(name) || name.startsWith("[");
+        matchedByJdk = literal || isStrict(name);
+    }
+
+    private static boolean isStrict(String name) {
+        try {
+            return !IDN.toASCII(name, IDN.USE_STD3_ASCII_RULES).isEmpty();
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
+
+    SslHandler handler(int port) {
+        SSLEngine engine = context.createSSLEngine(name, port);
+        engine.setUseClientMode(true);
+        SSLParameters parameters = engine.getSSLParameters();
+        if (matchedByJdk) {
+            parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        }
+        // The JDK would name only a host that has a dot.
+        if (!literal) {
+            parameters.setServerNames(List.of(new SNIHostName(name.getBytes(US_ASCII))));
+        }
+        engine.setSSLParameters(parameters);
+        SslHandler handler = new SslHandler(engine);
+        handler.setHandshakeTimeoutMillis(0);
+        return handler;
+    }
+
+    /** After the handshake, and before anything is sent. */
+    void checkName(SslHandler handler) throws SSLPeerUnverifiedException, CertificateParsingException {
+        if (matchedByJdk) {
+            return;
+        }
+        X509Certificate certificate =
+                (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
+        String wildcard = name.replaceFirst("^[^.]+(?=\\.[^.]+\\.)", "*");
+        if (Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of()).stream()
+                .filter(entry -> DNS_NAME.equals(entry.get(0)))
+                .map(entry -> String.valueOf(entry.get(1)))
+                .noneMatch(given -> given.equalsIgnoreCase(name) || given.equalsIgnoreCase(wildcard))) {
+            throw new SSLPeerUnverifiedException("its certificate does not name " + name);
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package dev.hopmail.runtime.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AddressChoiceTest {
+    private static final InetSocketAddress FIRST = new InetSocketAddress("127.0.0.1", 7400);
+    private static final InetSocketAddress SECOND = new InetSocketAddress("127.0.0.2", 7400);
+
+    @Test
+    void anAddressIsKeptUntilItFailsInWhateverOrderTheNameGivesThem() {
+        AddressChoice choice = new AddressChoice();
+        assertThat(choice.among("server", List.of(FIRST, SECOND))).isEqualTo(FIRST);
+
+        choice.failed("server", FIRST);
+        choice.failed("server", FIRST);
+        assertThat(choice.among("server", List.of(FIRST, SECOND))).isEqualTo(SECOND);
+        assertThat(choice.among("server", List.of(SECOND, FIRST))).isEqualTo(SECOND);
+
+        choice.failed("server", SECOND);
+        assertThat(choice.among("server", List.of(SECOND, FIRST))).isEqualTo(FIRST);
+    }
+}
