@@ -63,7 +63,8 @@ record AnswerBody(HttpHeaders headers, byte[] bytes, boolean cut) {
         }
         ByteArrayOutputStream plain = new ByteArrayOutputStream();
         InputStream packed = new ByteArrayInputStream(bytes);
-        try (InputStream in = coding.equals("deflate") ? new InflaterInputStream(packed) : new GZIPInputStream(packed)) {
+        try (InputStream in =
+                coding.equals("deflate") ? new InflaterInputStream(packed) : new GZIPInputStream(packed)) {
             byte[] piece = new byte[8192];
             for (int read = in.read(piece); read >= 0; read = in.read(piece)) {
                 int room = mostBytes - plain.size();

@@ -65,12 +65,11 @@ public final class Connectors {
             return instantiate(ownClass.get(), settings);
         }
         Endpoint url = settings.url("url").orElseThrow(() -> settings.wrong("url", "is missing"));
-        Connector connector =
-                switch (url.scheme()) {
-                    case "http", "https" -> new Webhook(url, settings);
-                    case "modbus" -> new ModbusTcp(url, settings);
-                    default -> throw settings.wrong("url", "must start with http://, https:// or modbus://");
-                };
+        Connector connector = switch (url.scheme()) {
+            case "http", "https" -> new Webhook(url, settings);
+            case "modbus" -> new ModbusTcp(url, settings);
+            default -> throw settings.wrong("url", "must start with http://, https:// or modbus://");
+        };
         settings.rejectUnread();
         return connector;
     }

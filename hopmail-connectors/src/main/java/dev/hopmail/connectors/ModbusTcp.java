@@ -41,10 +41,7 @@ final class ModbusTcp implements Connector {
         if (!url.target().equals("/")) {
             throw settings.wrong("url", "must end with the address or port; name the unit as in unit = 3");
         }
-        line = new ModbusLine(
-url,
-                settings.number("unit", 0, 255, 1),
-                settings.timeout());
+        line = new ModbusLine(url, settings.number("unit", 0, 255, 1), settings.timeout());
         Set<Point> named = new HashSet<>();
         for (ModbusTable table : ModbusTable.values()) {
             settings.addresses(table.setting()).forEach((device, address) -> {

@@ -35,9 +35,7 @@ final class Webhook implements Connector {
     Webhook(Endpoint url, Settings settings) {
         this.url = url;
         readUrl = settings.url("read_url");
-        if (readUrl.isPresent()
-                && (readUrl.get().equals(url)
-                        || !readUrl.get().isHttp())) {
+        if (readUrl.isPresent() && (readUrl.get().equals(url) || !readUrl.get().isHttp())) {
             throw settings.wrong("read_url", "must start with http:// or https://, and differ from url");
         }
         devices = Arrays.stream(settings.text("devices").orElse("").split(","))

@@ -28,8 +28,8 @@ final class WebhookAnswer {
     // which frameworks send while their handler runs on, nor 406, 416 or 424, which may come after it has run, nor any
     // status whose meaning is unknown.
     private static final Set<Integer> NOT_BEGUN = Set.of(
-            400, 401, 402, 403, 404, 405, 407, 409, 410, 411, 412, 413, 414, 415, 417, 421, 422, 423, 425, 426, 428, 429,
-            431, 451);
+            400, 401, 402, 403, 404, 405, 407, 409, 410, 411, 412, 413, 414, 415, 417, 421, 422, 423, 425, 426, 428,
+            429, 431, 451);
     // An earlier attempt may have acted, so only the endpoint's own verdicts end the retries. A 401 or a 404 may come
     // from a proxy in front of it.
     private static final Set<Integer> VERDICTS = Set.of(400, 412, 422);

@@ -79,9 +79,9 @@ class ModbusAnswersTest {
             CompletableFuture<Connector.Result> result = close(7);
             try (Socket connection = gateway.accept()) {
                 byte[] request = connection.getInputStream().readNBytes(REQUEST_BYTES);
-                connection.getOutputStream().write(new byte[] {
-                    request[0], request[1], 0, 0, 0, 3, 7, (byte) 0x85, (byte) code
-                });
+                connection
+                        .getOutputStream()
+                        .write(new byte[] {request[0], request[1], 0, 0, 0, 3, 7, (byte) 0x85, (byte) code});
                 if (result.handle((said, failure) -> said != null
                                 ? !said.confirmed()
                                 : ((AttemptException) failure.getCause()).reach() != AttemptException.Reach.UNCERTAIN)

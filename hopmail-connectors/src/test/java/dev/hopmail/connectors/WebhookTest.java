@@ -150,8 +150,10 @@ class WebhookTest {
     void anyNameThatTheMachineResolvesIsReachedOnce(String name) {
         String url = "http://" + name + ":" + endpoint.getAddress().getPort();
 
-        Connector.Result result =
-                Connectors.open(Map.of("hook.url", url)).get("hook").perform(TRIP).join();
+        Connector.Result result = Connectors.open(Map.of("hook.url", url))
+                .get("hook")
+                .perform(TRIP)
+                .join();
 
         assertThat(result.confirmed()).isTrue();
         assertThat(posts).hasSize(1);

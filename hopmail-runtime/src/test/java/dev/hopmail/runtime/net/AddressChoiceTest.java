@@ -2,13 +2,14 @@ package dev.hopmail.runtime.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AddressChoiceTest {
-    private static final InetSocketAddress FIRST = new InetSocketAddress("127.0.0.1", 7400);
-    private static final InetSocketAddress SECOND = new InetSocketAddress("127.0.0.2", 7400);
+    private static final InetSocketAddress FIRST = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 7400);
+    private static final InetSocketAddress SECOND = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.2"), 7400);
 
     @Test
     void anAddressIsKeptUntilItFailsInWhateverOrderTheNameGivesThem() {
