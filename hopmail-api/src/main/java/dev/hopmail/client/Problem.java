@@ -17,7 +17,10 @@ public enum Problem {
     FENCED,
     /** An earlier number has not been saved yet. */
     OUT_OF_ORDER,
-    /** That number was saved with other content. */
+    /**
+     * That number was saved with other content. With the status {@code UNKNOWN}, a release before 0.5.0 saved it, and
+     * it may be the same message in another spelling.
+     */
     NUMBER_REUSED,
     /** That number has left the lane's window, so its content and reply are forgotten. */
     TOO_OLD,

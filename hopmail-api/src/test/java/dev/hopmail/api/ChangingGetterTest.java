@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashSet;
@@ -16,7 +18,7 @@ import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonSerialize;
 
-/** A getter's value is compared only as far as the stored fields decide it. */
+/** Getters that give another value each time, as a clock's does. */
 class ChangingGetterTest {
     static final class Status {
         private static final AtomicInteger SERIAL = new AtomicInteger();
@@ -24,14 +26,17 @@ class ChangingGetterTest {
         Instant since = Instant.EPOCH;
         transient int cached;
 
+        @JsonProperty
         public Duration getAge() {
             return Duration.between(since, Instant.now());
         }
 
+        @JsonProperty
         public int getHits() {
             return cached;
         }
 
+        @JsonProperty
         public int getSerial() {
             return SERIAL.incrementAndGet();
         }
@@ -80,6 +85,35 @@ class ChangingGetterTest {
         assertThat(key.decode(key.encode(new Status())).since).isEqualTo(Instant.EPOCH);
     }
 
+    static class Aged {
+        Instant since = Instant.EPOCH;
+
+        public Duration getAge() {
+            return Duration.between(since, Instant.now());
+        }
+    }
+
+    @JsonIgnoreProperties(value = "age", allowGetters = true)
+    static final class Declared extends Aged {}
+
+    @Test
+    void norIsAFieldOfAMessage() {
+        Payload former = Payload.of(new Former(Instant.EPOCH, Duration.ofDays(1)));
+
+        assertThatThrownBy(() -> new Payload("Aged", former.bytes()).as(Aged.class))
+                .hasMessageContainingAll("'age'", "@JsonIgnoreProperties");
+        assertThat(new Payload("Declared", former.bytes()).as(Declared.class).since).isEqualTo(Instant.EPOCH);
+        assertThat(Payload.of(new Declared()).toString()).contains("\"age\"");
+    }
+
+    @Test
+    void whatTheLastReleaseWroteForAClockOpens() {
+        String written = "{\"age\"\t:\"PT499836H33M54S\",\"since\":\"1970-01-01T00:00:00Z\"}";
+
+        assertThat(new Payload("Aged", written.getBytes(UTF_8)).as(Aged.class).since).isEqualTo(Instant.EPOCH);
+        assertThat(StateKey.of("key", Aged.class).decode((written + "\t").getBytes(UTF_8)).since).isEqualTo(Instant.EPOCH);
+    }
+
     @JsonSerialize(using = Stamped.Writer.class)
     static final class Stamped {
         public long getAt() {
@@ -95,10 +129,9 @@ class ChangingGetterTest {
     }
 
     @Test
-    void aClassMayWriteSuchAGetterItself() {
-        StateKey<Stamped> key = StateKey.of("stamped", Stamped.class);
-
-        assertThat(key.decode(key.encode(new Stamped()))).isNotNull();
+    void aClassThatWritesSuchAGetterItselfMustSaySo() {
+        assertThatThrownBy(() -> StateKey.of("stamped", Stamped.class).encode(new Stamped()))
+                .hasMessageContaining("@JsonIgnoreProperties(\"at\")");
     }
 
     @Test

@@ -160,6 +160,7 @@ class HelperMethodTest {
             return scratch;
         }
 
+        @JsonIgnore
         public int getCached() {
             return cached;
         }
@@ -180,11 +181,13 @@ class HelperMethodTest {
         transient Integer watts;
         transient String secret;
 
+        @JsonProperty
         public Integer getWatts() {
             watts = watts == null ? amps * 230 : watts;
             return watts;
         }
 
+        @JsonIgnore
         public String getSecret() {
             return secret;
         }
@@ -199,14 +202,8 @@ class HelperMethodTest {
         assertThat(Payload.forOutside(List.of(load))).hasToString("List [{\"amps\":2,\"watts\":460}]");
     }
 
-    static final class Account {
-        private transient String password;
-        private transient List<String> cache = new ArrayList<>();
-        private transient int tries;
-        private transient Pattern filter = Pattern.compile("");
-
-        @JsonProperty
-        private transient int kept;
+    static class Account {
+        transient String password;
 
         public String getPassword() {
             return password;
@@ -215,23 +212,23 @@ class HelperMethodTest {
         public void setPassword(String password) {
             this.password = password;
         }
+    }
 
-        public List<String> getCache() {
-            return cache;
-        }
+    @Test
+    void aTransientFieldWithASetterIsNeitherShownNorDroppedEvenInState() {
+        Account account = stored("{'password':'s3cret'}", Account.class);
 
-        public void setCache(List<String> cache) {
-            this.cache = cache;
-        }
+        assertThatThrownBy(() -> Payload.of(account))
+                .hasMessageContainingAll("Account.password", "transient", "@JsonIgnore", "@JsonProperty")
+                .hasMessageNotContaining("s3cret");
+        assertThatThrownBy(() -> StateKey.of("key", Account.class).encode(account))
+                .hasMessageContaining("password");
+    }
 
-        public int getTries() {
-            return tries;
-        }
+    static final class Filtered {
+        private transient Pattern filter = Pattern.compile("");
 
-        public void setTries(int tries) {
-            this.tries = tries;
-        }
-
+        @JsonProperty
         public String getFilter() {
             return filter.pattern();
         }
@@ -239,101 +236,26 @@ class HelperMethodTest {
         public void setFilter(String filter) {
             this.filter = Pattern.compile(filter);
         }
-
-        public int getKept() {
-            return kept;
-        }
-
-        public void setKept(int kept) {
-            this.kept = kept;
-        }
     }
 
     @Test
-    void aTransientFieldWithASetterIsNeitherShownNorDropped() {
-        Account account = stored("{'password':'s3cret','tries':2,'kept':0}", Account.class);
+    void butItIsKeptIfItsGetterAsks() {
+        Filtered filtered = new Filtered();
+        filtered.setFilter("b-.*");
+        StateKey<Filtered> key = StateKey.of("key", Filtered.class);
 
-        assertThatThrownBy(() -> Payload.of(account))
-                .hasMessageContainingAll("Account.password", "transient", "@JsonIgnore", "@JsonProperty")
-                .hasMessageNotContaining("s3cret");
-        account.password = null;
-        assertThatThrownBy(() -> Payload.forOutside(List.of(account))).hasMessageContaining("tries");
+        assertThat(Payload.of(filtered).as(Filtered.class).getFilter()).isEqualTo("b-.*");
+        assertThat(key.decode(key.encode(filtered)).getFilter()).isEqualTo("b-.*");
     }
 
     @Test
-    void butItIsWrittenIfItHoldsNothingOrTheClassAsksForIt() {
-        Account account = new Account();
-        account.setFilter("b-.*");
-        account.setKept(7);
-
-        assertThat(Payload.of(account).as(Account.class))
-                .matches(copy -> copy.getFilter().equals("b-.*") && copy.kept == 7);
-    }
-
-    static class Prefixed {
-        String user = "ann";
-        transient boolean isAdmin = true;
-        transient String mPassword = "s3cret";
-        transient String _token = "t";
-        transient int mWatts = 2_000;
-
-        public boolean isAdmin() {
-            return isAdmin;
-        }
-
-        public String getPassword() {
-            return mPassword;
-        }
-
-        public int getWatts() {
-            return mWatts / 1_000;
-        }
-
-        public String getToken() {
-            return _token;
-        }
-
-        public int getStrength() {
-            return mPassword.length();
-        }
-    }
-
-    static final class SettablePrefixed extends Prefixed {
-        public void setPassword(String password) {
-            mPassword = password;
-        }
-    }
-
-    @Test
-    void aTransientFieldIsLeftOutThoughItsNameHasAPrefix() {
-        assertThat(Payload.of(new Prefixed()).as(Map.class))
-                .isEqualTo(Map.of("user", "ann", "watts", 2, "strength", 6));
-        assertThat(stored("{'user':'bo','admin':false,'password':'old'}", Prefixed.class).user)
-                .isEqualTo("bo");
-        assertThatThrownBy(() -> Payload.of(new SettablePrefixed())).hasMessageContainingAll("password", "transient");
-        assertThat(stored("{'password':'old'}", SettablePrefixed.class).mPassword)
-                .isEqualTo("old");
-    }
-
-    static final class KeptPrefixed {
-        @JsonProperty
-        private transient int mLimit = 400;
-
-        public int getLimit() {
-            return mLimit;
-        }
-
-        public void setLimit(int amps) {
-            mLimit = amps;
-        }
-    }
-
-    @Test
-    void butKeptIfItHasJsonProperty() {
-        KeptPrefixed feeder = new KeptPrefixed();
-        feeder.setLimit(250);
-
-        assertThat(Payload.of(feeder).as(KeptPrefixed.class).getLimit()).isEqualTo(250);
+    void stateHoldsFieldsAndOnlyTheGettersThatAsk() {
+        assertThat(StateKey.of("key", InClass.class).encode(new InClass()))
+                .asString(UTF_8)
+                .isEqualTo("{\"holder\":null}");
+        assertThat(StateKey.of("key", Shown.class).encode(new Shown(1)))
+                .asString(UTF_8)
+                .isEqualTo("{\"id\":1,\"next\"\t:\"2\"}");
     }
 
     static final class UnclearlyCached {
@@ -407,64 +329,6 @@ class HelperMethodTest {
         assertThatThrownBy(() -> stored("{'members':['ada']}", Crew.class)).hasMessageContaining("members");
     }
 
-    static final class Trip {
-        String breaker = "b-7";
-        private transient int tries;
-
-        public int getTries() {
-            return tries;
-        }
-    }
-
-    @Test
-    void aTransientFieldsOwnGetterIsLeftOutWhateverItHolds() {
-        Trip trip = new Trip();
-        Payload first = Payload.of(trip);
-        trip.tries++;
-
-        assertThat(Payload.of(trip)).isEqualTo(first).hasToString("Trip {\"breaker\":\"b-7\"}");
-    }
-
-    static final class Setpoint {
-        final int kilowatts;
-        private transient Integer watts;
-
-        Setpoint(int kilowatts, String unit) {
-            this.kilowatts = kilowatts;
-        }
-
-        public int getWatts() {
-            if (watts == null) {
-                watts = 1_000 * kilowatts;
-            }
-            return watts;
-        }
-    }
-
-    static final class Vault {
-        int doors = 2;
-        private final transient String secret = "s3cret";
-        private transient List<String> tokens;
-
-        public Optional<String> getSecret() {
-            return Optional.ofNullable(doors > 0 ? secret : null);
-        }
-
-        public List<String> getTokens() {
-            if (tokens == null) {
-                tokens = new ArrayList<>();
-            }
-            return tokens;
-        }
-    }
-
-    @Test
-    void aCacheIsWrittenWhereNoCopyCanBeReadAndWhatIsOnlyWrappedOrCreatedIsNot() {
-        assertThat(Payload.forOutside(List.of(new Setpoint(5, "kW"))))
-                .hasToString("List [{\"kilowatts\":5,\"watts\":5000}]");
-        assertThat(Payload.of(new Vault())).hasToString("Vault {\"doors\":2}");
-    }
-
     static final class Counted {
         static int reads;
         int amps = 2;
@@ -474,6 +338,7 @@ class HelperMethodTest {
             reads++;
         }
 
+        @JsonProperty
         public int getWatts() {
             if (watts == null) {
                 fill();
@@ -495,82 +360,4 @@ class HelperMethodTest {
         assertThat(Counted.reads).isOne();
     }
 
-    static class Metered {
-        int kilowatts = 5;
-        transient Integer watts;
-
-        void compute() {
-            watts = 1_000 * kilowatts;
-        }
-    }
-
-    static final class Memoized extends Metered {
-        private final transient Supplier<Integer> amps = new AtomicInteger(20)::get;
-        private final transient List<Integer> steps = new ArrayList<>();
-
-        public int getWatts() {
-            if (watts == null) {
-                compute();
-            }
-            return watts;
-        }
-
-        public int getAmps() {
-            return amps.get();
-        }
-
-        public List<Integer> getSteps() {
-            if (steps.isEmpty()) {
-                steps.add(kilowatts);
-            }
-            return steps;
-        }
-    }
-
-    @Test
-    void aCacheOfAnyFormIsSentButNeverStored() {
-        assertThat(Payload.of(new Memoized()))
-                .hasToString("Memoized {\"amps\":20,\"kilowatts\":5,\"steps\":[5],\"watts\":5000}");
-        assertThat(StateKey.of("key", Memoized.class).encode(new Memoized()))
-                .asString(UTF_8)
-                .isEqualToIgnoringWhitespace("{\"kilowatts\":5}");
-    }
-
-    static final class Ring {
-        boolean active = true;
-        transient Supplier<String> password = "s3cret"::strip;
-        private final transient List<String> keys = new ArrayList<>(List.of("k"));
-
-        public String getPassword() {
-            return password.get();
-        }
-
-        public List<String> getKeys() {
-            return active ? List.copyOf(keys) : List.of();
-        }
-    }
-
-    @Test
-    void aGetterThatFillsNothingIsNoCache() {
-        assertThat(Payload.forOutside(new Ring())).hasToString("Ring {\"active\":true}");
-    }
-
-    static final class Session {
-        String user = "ada";
-        private transient String token;
-
-        public String getToken() {
-            token = token == null ? user + "-s3cret" : token;
-            return token;
-        }
-
-        public void setToken(String token) {
-            this.token = token;
-        }
-    }
-
-    @Test
-    void norIsOneWithASetter() {
-        assertThatThrownBy(() -> Payload.of(new Session())).hasMessageContainingAll("Session.token", "transient");
-    }
 }

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -32,20 +33,21 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Compares seeded, annotated classes with what 0.3.0 made of them. With {@code -Dreleased=JAR}, which names that
- * release's hopmail-api, it first records that again, for {@code -Dseeds} classes.
+ * Compares seeded, annotated classes with what 0.3.0 and 0.4.0 made of them. With {@code -Dreleased=JAR}, which names
+ * the hopmail-api of 0.4.0, it first records that release's values again.
  */
 class ReleasedValuesTest {
-    private static final Path RECORDED = Path.of("src/test/resources/values-0.3.0.txt");
-    private static final JsonMapper PLAIN = new JsonMapper();
-    private static final List<Form> ANNOTATED_PARAMETERS = List.of(Form.CREATOR, Form.FACTORY, Form.DELEGATE);
+    private static final Path BY_030 = Path.of("src/test/resources/values-0.3.0.txt");
+    private static final Path BY_040 = Path.of("src/test/resources/values-0.4.0.txt");
     private static final String FAILED = "failed: ";
 
     /**
      * @param released what 0.3.0 stored, or empty if it did not read that back whole
      * @param plain the same for what plain Jackson writes, as 0.2.0 did
+     * @param state the same for 0.4.0's state
+     * @param message the same for 0.4.0's message
      */
-    private record Sample(AnnotatedShape shape, Object value, String released, String plain) {
+    private record Sample(AnnotatedShape shape, Object value, String released, String plain, String state, String message) {
         @SuppressWarnings("unchecked")
         StateKey<Object> key() {
             return StateKey.of("key", (Class<Object>) value.getClass());
@@ -59,27 +61,22 @@ class ReleasedValuesTest {
             return attempt(() -> key().decode(json.getBytes(UTF_8)));
         }
 
-        /** 0.3.0 wrote some transient fields' values. Those with a setter are now refused, and the others left out. */
-        boolean isAsReleased(String json) {
-            String expected = released;
-            for (Field field : shape.fields) {
-                String pair = "(?i)\"(in\\.)?" + field.name() + "\":(\\[1]|[^,}]+)";
-                if (isSettableTransient(field)) {
-                    if (!field.value().equals(field.kind().blank())
-                            && Pattern.compile(pair).matcher(released).find()) {
-                        return json.contains("it is transient, but can be set");
-                    }
-                } else if (field.habit() == Habit.TRANSIENT_GETTER && !ANNOTATED_PARAMETERS.contains(shape.form)) {
-                    expected = expected.replaceAll("," + pair + "|" + pair + ",", "");
-                }
-            }
-            return json.equals(expected);
+        String send() {
+            return attempt(() -> new String(Payload.of(value).bytes(), UTF_8));
         }
 
-        private boolean isSettableTransient(Field field) {
-            return field.habit() == Habit.TRANSIENT
-                    ? shape.form == Form.BEAN
-                    : field.habit() == Habit.TRANSIENT_GETTER && shape.form == Form.BUILDER;
+        boolean isSent() {
+            return !send().startsWith(FAILED);
+        }
+
+        boolean hasTransient() {
+            return shape.fields.stream()
+                    .anyMatch(field -> field.habit() == Habit.TRANSIENT || field.habit() == Habit.TRANSIENT_GETTER);
+        }
+
+        /** The refusal of a getter beside a transient field. */
+        boolean isUndeclared(String result) {
+            return hasTransient() && result.contains("put @JsonProperty on the getter");
         }
 
         boolean hasPrimitive(String property) {
@@ -101,7 +98,8 @@ class ReleasedValuesTest {
     @BeforeAll
     static void compile(@TempDir Path folder) throws IOException, ReflectiveOperationException {
         String jar = System.getProperty("released");
-        int seeds = jar == null ? Files.readAllLines(RECORDED).size() : Integer.getInteger("seeds", 1000);
+        List<String> older = Files.readAllLines(BY_030);
+        int seeds = older.size();
         List<AnnotatedShape> shapes =
                 IntStream.range(0, seeds).mapToObj(AnnotatedShape::new).toList();
         loader =
@@ -113,10 +111,10 @@ class ReleasedValuesTest {
         if (jar != null) {
             recordRelease(Path.of(jar), values);
         }
-        List<String> lines = Files.readAllLines(RECORDED);
+        List<String> lines = Files.readAllLines(BY_040);
         for (int seed = 0; seed < seeds; seed++) {
-            String[] columns = lines.get(seed).split("\\|", -1);
-            SAMPLES.add(new Sample(shapes.get(seed), values.get(seed), columns[0], columns[1]));
+            String[] columns = (older.get(seed) + "|" + lines.get(seed)).split("\\|", -1);
+            SAMPLES.add(new Sample(shapes.get(seed), values.get(seed), columns[0], columns[1], columns[2], columns[3]));
         }
     }
 
@@ -134,17 +132,15 @@ class ReleasedValuesTest {
         try (URLClassLoader release = new URLClassLoader(new URL[] {jar.toUri().toURL()}, libraries)) {
             Class<?> codec = release.loadClass("dev.hopmail.api.json.Values");
             for (Object value : values) {
-                lines.add(readWhole(codec, value, false) + "|" + readWhole(codec, value, true));
+                lines.add(readWhole(codec, value, "writeState") + "|" + readWhole(codec, value, "write"));
             }
         }
-        Files.write(RECORDED, lines);
+        Files.write(BY_040, lines);
     }
 
-    private static String readWhole(Class<?> codec, Object value, boolean plain) throws ReflectiveOperationException {
+    private static String readWhole(Class<?> codec, Object value, String write) throws ReflectiveOperationException {
         try {
-            byte[] json = plain
-                    ? PLAIN.writeValueAsBytes(value)
-                    : (byte[]) codec.getMethod("write", Object.class, Type.class, String.class)
+            byte[] json = (byte[]) codec.getMethod(write, Object.class, Type.class, String.class)
                             .invoke(null, value, value.getClass(), "key");
             Object read = codec.getMethod("read", byte[].class, Type.class).invoke(null, json, value.getClass());
             return read.toString().equals(value.toString()) ? new String(json, UTF_8) : "";
@@ -163,27 +159,52 @@ class ReleasedValuesTest {
         forEachWritten(sample -> {
             String state = sample.read(sample.write());
             expect(sample, sample.isWhole(state), state);
-            String message = attempt(() -> Payload.of(sample.value).as(sample.value.getClass()));
+            if (sample.isSent()) {
+                String message = attempt(() -> Payload.of(sample.value).as(sample.value.getClass()));
+                expect(sample, sample.isWhole(message), message);
+            }
+        });
+    }
+
+    /** 0.3.0 wrote a transient field's value unmarked, like a field that has since been lost. The class must say which. */
+    @Test
+    void what030StoredOpensWholeOrNamesItsTransientField() {
+        forEachReleased(sample -> {
+            String read = sample.read(sample.released);
+            boolean named = sample.shape.fields.stream()
+                    .anyMatch(field -> field.habit() == Habit.TRANSIENT_GETTER
+                            && read.toLowerCase(Locale.ROOT).contains("@jsonignoreproperties(\"" + field.name()));
+            expect(sample, sample.isWhole(read) || named, read);
+        });
+    }
+
+    @Test
+    void what040WroteOpensWhole() {
+        forEachOf040(sample -> {
+            String state = sample.read(sample.state);
+            expect(sample, sample.isWhole(state), state);
+            Class<?> type = sample.value.getClass();
+            String message = attempt(() -> new Payload(type.getSimpleName(), sample.message.getBytes(UTF_8)).as(type));
             expect(sample, sample.isWhole(message), message);
         });
     }
 
     @Test
-    void whatTheReleaseStoredOpensWhole() {
-        forEachReleased(sample -> {
-            String read = sample.read(sample.released);
-            expect(sample, sample.isWhole(read), read);
+    void what040SentIsSentAsTheSameJsonOrRefused() {
+        forEachOf040(sample -> {
+            String message = sample.send();
+            expect(sample, message.equals(sample.message) || sample.isUndeclared(message), message);
+            String command = attempt(() ->
+                    new String(Effect.of("rtu", "b-7", sample.value).command().bytes(), UTF_8));
+            expect(sample, command.equals(sample.message.replace("\t", "")) || sample.isUndeclared(command), command);
         });
     }
 
     @Test
-    void whatTheReleaseKeptIsWrittenAsTheSameJson() {
-        forEachReleased(sample -> {
-            String state = sample.write().replace("\t", "");
-            expect(sample, sample.isAsReleased(state), state);
-            String command = attempt(() ->
-                    new String(Effect.of("rtu", "b-7", sample.value).command().bytes(), UTF_8));
-            expect(sample, sample.isAsReleased(command), command);
+    void what040StoredIsStillStoredOrRefused() {
+        forEachOf040(sample -> {
+            String state = sample.write();
+            expect(sample, !state.startsWith(FAILED) || sample.isUndeclared(state), state);
         });
     }
 
@@ -238,7 +259,7 @@ class ReleasedValuesTest {
     @Test
     void aGetterMayChangeItsLogic() {
         forEachWritten(sample -> {
-            if (sample.shape.getter == Getter.STEADY || sample.shape.getter == Getter.EXPLICIT) {
+            if ((sample.shape.getter == Getter.STEADY || sample.shape.getter == Getter.EXPLICIT) && sample.isSent()) {
                 String state = sample.write();
                 Payload message = Payload.of(sample.value);
                 logicOf(sample)[0]++;
@@ -268,7 +289,7 @@ class ReleasedValuesTest {
 
     private void expect(Sample sample, boolean holds, String seen) {
         if (!holds) {
-            faults.add("%n%s%n    0.3.0: %s%n    now: %s".formatted(sample.shape, sample.released, seen));
+            faults.add("%n%s%n    0.3.0: %s%n    0.4.0: %s%n    now: %s".formatted(sample.shape, sample.released, sample.message, seen));
         }
     }
 
@@ -282,6 +303,10 @@ class ReleasedValuesTest {
 
     private void forEachReleased(Consumer<Sample> check) {
         forEach(SAMPLES.stream().filter(each -> !each.released.isEmpty()).toList(), check);
+    }
+
+    private void forEachOf040(Consumer<Sample> check) {
+        forEach(SAMPLES.stream().filter(each -> !each.state.isEmpty()).toList(), check);
     }
 
     private void forEach(Consumer<Sample> check) {

@@ -37,7 +37,7 @@ class TransientGetterTest {
 
     private record Form(String field, String body) {}
 
-    private static final List<Form> CACHES = List.of(
+    private static final List<Form> FORMS = List.of(
             new Form(LIST, "if (x.isEmpty()) x.addAll(loads); return x;"),
             new Form(
                     LIST,
@@ -47,9 +47,7 @@ class TransientGetterTest {
             new Form(MAP, "for (String load : loads) x.put(load, 2 * load.length()); return x;"),
             new Form("final Queue<String> x = new ArrayDeque<>()", "if (x.isEmpty()) x.offer(loads.get(0)); return x;"),
             new Form("final AtomicLong x = new AtomicLong()", "x.set(1000L * loads.size()); return x.get();"),
-            new Form("Integer x", "if (x == null) x = Other.count(this, 3); return x;"));
-
-    private static final List<Form> SECRETS = List.of(
+            new Form("Integer x", "if (x == null) x = Other.count(this, 3); return x;"),
             new Form("final BigDecimal x = BigDecimal.TEN", "return x.add(new BigDecimal(loads.size()));"),
             new Form(
                     MAP,
@@ -62,9 +60,7 @@ class TransientGetterTest {
             new Form("final Other x = new Other()", "return x;"),
             new Form("List<String> x", "return x != null ? x : loads;"),
             new Form("String x", "if (x == null) x = greet(\"ada\"); return x;"),
-            new Form("final char[] x = {'s'}", "return x.clone();"));
-
-    private static final List<Form> UNCLEAR = List.of(
+            new Form("final char[] x = {'s'}", "return x.clone();"),
             new Form(LIST, "if (x.isEmpty()) loads.forEach(x::add); return x;"),
             new Form(MAP, "loads.forEach(load -> x.put(load, load.length())); return x;"),
             new Form(LIST, "if (x.isEmpty()) Collections.addAll(x, loads.getFirst().split(\"-\")); return x;"),
@@ -86,24 +82,8 @@ class TransientGetterTest {
     Path folder;
 
     @Test
-    void aPlainCacheIsSentButNotStored() throws Exception {
-        forEach(CACHES, "", value -> {
-            assertThat(keysSent(value)).containsExactlyInAnyOrder("loads", "x");
-            assertStoredWithoutIt(value);
-        });
-    }
-
-    @Test
-    void whatIsOnlyShownIsLeftOut() throws Exception {
-        forEach(SECRETS, "", value -> {
-            assertThat(keysSent(value)).containsExactly("loads");
-            assertStoredWithoutIt(value);
-        });
-    }
-
-    @Test
-    void whatMayBeEitherIsNeitherSentNorDropped() throws Exception {
-        forEach(UNCLEAR, "", value -> {
+    void noFormIsSentOrLeftOutByGuessAndNoneIsStored() throws Exception {
+        forEach(FORMS, "", value -> {
             assertThatThrownBy(() -> Payload.of(value)).hasMessageContainingAll(".x", "@JsonProperty", "@JsonIgnore");
             assertThatThrownBy(() -> Payload.forOutside(List.of(value))).hasMessageContaining("transient");
             assertStoredWithoutIt(value);
@@ -112,12 +92,12 @@ class TransientGetterTest {
 
     @Test
     void theAdviceToSendItWorks() throws Exception {
-        forEach(UNCLEAR, "@JsonProperty", value -> assertThat(keysSent(value)).containsExactlyInAnyOrder("loads", "x"));
+        forEach(FORMS, "@JsonProperty", value -> assertThat(keysSent(value)).containsExactlyInAnyOrder("loads", "x"));
     }
 
     @Test
     void theAdviceToLeaveItOutWorks() throws Exception {
-        forEach(UNCLEAR, "@JsonIgnore", value -> assertThat(keysSent(value)).containsExactly("loads"));
+        forEach(FORMS, "@JsonIgnore", value -> assertThat(keysSent(value)).containsExactly("loads"));
     }
 
     private static List<Object> keysSent(Object value) {

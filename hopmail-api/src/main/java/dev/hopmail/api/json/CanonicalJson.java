@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -38,6 +39,16 @@ public final class CanonicalJson extends ByteArrayOutputStream {
             text.position(out);
         }
         return text.toByteArray();
+    }
+
+    /** The canonical form of one JSON value. Other bytes, which a user may give as a payload, are their own. */
+    public static byte[] orAsItIs(byte[] json) {
+        try (JsonParser in = JsonMapper.shared().createParser(json)) {
+            byte[] canonical = in.nextToken() == null ? json : read(in);
+            return in.nextToken() == null ? canonical : json;
+        } catch (JacksonException | TooLargeException _) {
+            return json;
+        }
     }
 
     private void copy(JsonParser in, JsonGenerator out) {

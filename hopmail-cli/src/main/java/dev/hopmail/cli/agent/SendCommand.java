@@ -125,6 +125,9 @@ public final class SendCommand extends AgentCommand {
             return new HopmailException(
                     problem, "not applied again: " + receipt.detail() + "; this lane's next is " + (lane.last() + 1));
         }
+        if (problem == Problem.NUMBER_REUSED && receipt.status() == Receipt.Status.UNKNOWN) {
+            return new HopmailException(Problem.TOO_OLD, "not applied again: " + receipt.detail());
+        }
         String retry = "; to retry without sending it twice, add " + numbering.flags();
         return new HopmailException(
                 problem,

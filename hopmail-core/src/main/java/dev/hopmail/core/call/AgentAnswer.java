@@ -43,6 +43,10 @@ public sealed interface AgentAnswer extends Answer {
     @Tag(28)
     record Overtaken() implements AgentAnswer {}
 
+    /** To a post: an earlier release saved a message under its number, which may or may not be the same. */
+    @Tag(29)
+    record Unmatched(String detail) implements AgentAnswer {}
+
     @Tag(35)
     record Diagnosed(Diagnosis diagnosis) implements AgentAnswer {}
 

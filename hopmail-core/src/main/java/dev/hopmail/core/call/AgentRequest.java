@@ -3,6 +3,7 @@ package dev.hopmail.core.call;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.node.Identity;
 import org.jspecify.annotations.Nullable;
 
@@ -81,13 +82,19 @@ public sealed interface AgentRequest extends Request {
         long number();
     }
 
+    /** A numbered message, with its {@link Digests digest}. */
     @Tag(3)
     record Post(
             String sender,
             long epoch,
             long number,
             Payload payload,
-            @Nullable String traceparent) implements Numbered {}
+            @Nullable String traceparent,
+            @Since(5) long digest) implements Numbered {
+        public Post(String sender, long epoch, long number, Payload payload, @Nullable String traceparent) {
+            this(sender, epoch, number, payload, traceparent, Digests.of(payload));
+        }
+    }
 
     @Tag(4)
     record AwaitReply(String sender, long epoch, long number) implements LaneOp {}

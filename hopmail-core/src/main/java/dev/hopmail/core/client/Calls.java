@@ -535,6 +535,8 @@ final class Calls {
     static Receipt receipt(long number, @Nullable Answer answer, @Nullable Throwable thrown) {
         if (answer instanceof AgentAnswer.Posted(boolean duplicate)) {
             return new Receipt(duplicate ? Receipt.Status.DUPLICATE : Receipt.Status.SAVED, number, null, "");
+        } else if (answer instanceof AgentAnswer.Unmatched(String detail)) {
+            return new Receipt(Receipt.Status.UNKNOWN, number, Problem.NUMBER_REUSED, detail);
         }
         HopmailException failure = cause(Objects.requireNonNull(thrown));
         Receipt.Status status = switch (failure.problem()) {

@@ -9,6 +9,7 @@ import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.ReceiverQueue;
@@ -101,18 +102,10 @@ public final class ClientRules {
         if (lane == null || lane.epoch() != post.epoch()) {
             return fenced(post.sender());
         }
-        long digest = OutsideLane.slotDigest(post.payload(), rules.format);
+        long digest = rules.format < 5 ? Digests.ofSpelling(post.payload(), rules.format) : post.digest();
         if (post.number() <= lane.last()) {
             OutsideLane.Slot slot = lane.slot(post.number());
-            if (slot == null) {
-                return tooOld(post.number());
-            }
-            return slot.digest() == digest || OutsideLane.savedBeforeFormat4(slot, post.payload())
-                    ? new AgentAnswer.Posted(true)
-                    : new ServerAnswer.Refused(
-                            Problem.NUMBER_REUSED,
-                            "number " + post.number() + " was saved with other content; the next is "
-                                    + (lane.last() + 1));
+            return slot == null ? tooOld(post.number()) : repeat(lane, slot, post);
         }
         if (agent.mailbox().closed()) {
             return retired(agent);
@@ -124,10 +117,25 @@ public final class ClientRules {
             return full(agent);
         }
         long entry = agent.mailbox().nextNumber();
-        lane.append(entry, digest);
+        lane.append(entry, digest, rules.format >= 5);
         rules.save(
                 agent, new Entry.Letter("@" + post.sender(), entry, rules.micros, post.payload(), post.traceparent()));
         return new AgentAnswer.Posted(false);
+    }
+
+    /** It changes nothing, so an entry of any format may be answered by today's rule. */
+    private static Answer repeat(OutsideLane lane, OutsideLane.Slot slot, AgentRequest.Post post) {
+        if (slot.canonical()
+                ? slot.digest() == post.digest()
+                : Digests.keptBeforeFormat5(slot.digest(), post.payload(), post.digest())) {
+            return new AgentAnswer.Posted(true);
+        }
+        String next = "; the next is " + (lane.last() + 1);
+        return slot.canonical() || Digests.hasOneSpelling(post.payload())
+                ? new ServerAnswer.Refused(
+                        Problem.NUMBER_REUSED, "number " + post.number() + " was saved with other content" + next)
+                : new AgentAnswer.Unmatched("number " + post.number() + " was saved before the upgrade to 0.5.0, "
+                        + "and may be the same message with its keys, sets or numbers spelt otherwise" + next);
     }
 
     private @Nullable Answer order(Resident agent, AgentRequest.Command command, String operator) {

@@ -3,6 +3,7 @@ package dev.hopmail.core.depot.state;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Failure;
+import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.StoredEntry;
@@ -64,7 +65,7 @@ public final class Skips {
         };
         String identity = input.kind() + "\n" + occasion + "\n" + input.key();
         return HexFormat.of()
-                .toHexDigits(OutsideLane.digest(new Payload(agent.name, identity.getBytes(StandardCharsets.UTF_8))));
+                .toHexDigits(Digests.ofBytes(new Payload(agent.name, identity.getBytes(StandardCharsets.UTF_8))));
     }
 
     private static String what(Entry.Notice notice) {

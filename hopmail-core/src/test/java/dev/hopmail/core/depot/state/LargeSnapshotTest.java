@@ -89,7 +89,7 @@ class LargeSnapshotTest {
         for (int entry = 1; entry <= 210; entry++) {
             String sender = "client " + entry % 3;
             OutsideLane lane = agent.outside.containsKey(sender) ? agent.outside.get(sender) : agent.addLane(sender);
-            lane.append(entry, entry);
+            lane.append(entry, entry, true);
             agent.reached("@" + sender, entry, OutsideLane.Stage.HANDLED, payload());
         }
         agent.addLane("idle");

@@ -95,7 +95,7 @@ public final class EarlyPosts {
         preview.turned = true;
         forgetIfDone(agent, preview);
         return new DepotRecord.CommitPreviewed(
-                turn.decode(), preview.post.epoch(), OutsideLane.slotDigest(preview.post.payload(), Codec.FORMAT));
+                turn.decode(), preview.post.epoch(), preview.post.digest());
     }
 
     static Entry.@Nullable Letter inputOf(Resident agent, TurnBytes turn) {

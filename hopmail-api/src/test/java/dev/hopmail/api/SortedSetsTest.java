@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Month;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -30,7 +31,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.util.StdConverter;
 
-class SaltedOrderTest {
+class SortedSetsTest {
     private static final List<String> NAMES =
             IntStream.range(100, 140).mapToObj(i -> "b,\"]}\\é" + i).toList();
     private static final List<Month> MONTHS = List.of(Month.values());
@@ -62,11 +63,9 @@ class SaltedOrderTest {
     record Due(Month month) {}
 
     @Test
-    void whatEachJvmOrdersAnewIsSorted() {
-        assertThat(List.of(Set.copyOf(NAMES), Collections.unmodifiableSet(Set.copyOf(NAMES))))
+    void aSetWithNoOrderOfItsOwnIsSorted() {
+        assertThat(List.of(Set.copyOf(NAMES), new HashSet<>(NAMES), Collections.unmodifiableSet(Set.copyOf(NAMES))))
                 .allSatisfy(set -> assertThat(names(set)).isEqualTo(plain(NAMES)));
-        assertThat(List.of(Map.copyOf(mapOf(NAMES)), Collections.unmodifiableMap(Map.copyOf(mapOf(NAMES)))))
-                .allSatisfy(map -> assertThat(json(Payload.of(map))).isEqualTo(plain(mapOf(NAMES))));
         assertThat(List.of(
                         new HashSet<>(MONTHS),
                         Collections.synchronizedSet(new HashSet<>(MONTHS)),
@@ -80,36 +79,15 @@ class SaltedOrderTest {
     @Test
     void allElseIsWrittenAsItIterates() {
         assertThat(List.of(
-                        new HashSet<>(NAMES), Collections.unmodifiableSet(new CopyOnWriteArraySet<>(NAMES.reversed()))))
+new LinkedHashSet<>(NAMES.reversed()), new TreeSet<>(NAMES)))
                 .allSatisfy(set -> assertThat(names(set)).isEqualTo(plain(set)));
         assertThat(List.of(
                         new TreeSet<>(MONTHS),
-                        new EnumMap<>(mapOf(MONTHS)).keySet(),
                         Collections.unmodifiableSet(new LinkedHashSet<>(MONTHS)),
-                        Collections.unmodifiableSet(EnumSet.copyOf(MONTHS))))
+                        EnumSet.copyOf(MONTHS)))
                 .allSatisfy(set -> assertThat(months(set)).isEqualTo(plain(MONTHS)));
         assertThat(List.of(new HashMap<>(mapOf(NAMES)), mapOf(NAMES.reversed()), List.copyOf(NAMES.reversed())))
                 .allSatisfy(value -> assertThat(json(Payload.of(value))).isEqualTo(plain(value)));
-    }
-
-    record Breaker(String id, Month serviced) {
-        @Override
-        public boolean equals(Object other) {
-            return other instanceof Breaker breaker && breaker.id.equals(id);
-        }
-
-        @Override
-        public int hashCode() {
-            return id.hashCode();
-        }
-    }
-
-    @Test
-    void soIsATableWhoseKeysLeaveTheirEnumOutOfTheirHash() {
-        Set<Breaker> breakers = new HashSet<>();
-        NAMES.forEach(name -> breakers.add(new Breaker(name, Month.MAY)));
-
-        assertThat(json(Payload.of(breakers, new ValueType<Set<Breaker>>() {}))).isEqualTo(plain(breakers));
     }
 
     static final class Bay {
@@ -165,7 +143,7 @@ class SaltedOrderTest {
             Map<String, String> map) {}
 
     @Test
-    void whatWouldThenBeReadAsAnotherValueIsNotSorted() {
+    void aMapsOwnWriterIsLeftAlone() {
         Pairs pairs = new Pairs(Map.of("a", "d", "b", "c"));
 
         assertThat(Payload.of(pairs).as(Pairs.class)).isEqualTo(pairs);
