@@ -12,7 +12,7 @@ from pathlib import Path
 from trial import Broken, Wrong, run, until  # noqa: E402,F401
 
 CONTROL = "--control" in sys.argv[2:]
-RELEASES = {"0.2.0": "0a91659", "0.3.0": "c82deb7"}
+RELEASES = {"0.2.0": "0a91659", "0.3.0": "c82deb7", "0.4.0": "d7989d90"}
 
 
 def tally(version="1"):

@@ -102,7 +102,8 @@ class ChangingGetterTest {
 
         assertThatThrownBy(() -> new Payload("Aged", former.bytes()).as(Aged.class))
                 .hasMessageContainingAll("'age'", "@JsonIgnoreProperties");
-        assertThat(new Payload("Declared", former.bytes()).as(Declared.class).since).isEqualTo(Instant.EPOCH);
+        assertThat(new Payload("Declared", former.bytes()).as(Declared.class).since)
+                .isEqualTo(Instant.EPOCH);
         assertThat(Payload.of(new Declared()).toString()).contains("\"age\"");
     }
 
@@ -110,8 +111,10 @@ class ChangingGetterTest {
     void whatTheLastReleaseWroteForAClockOpens() {
         String written = "{\"age\"\t:\"PT499836H33M54S\",\"since\":\"1970-01-01T00:00:00Z\"}";
 
-        assertThat(new Payload("Aged", written.getBytes(UTF_8)).as(Aged.class).since).isEqualTo(Instant.EPOCH);
-        assertThat(StateKey.of("key", Aged.class).decode((written + "\t").getBytes(UTF_8)).since).isEqualTo(Instant.EPOCH);
+        assertThat(new Payload("Aged", written.getBytes(UTF_8)).as(Aged.class).since)
+                .isEqualTo(Instant.EPOCH);
+        assertThat(StateKey.of("key", Aged.class).decode((written + "\t").getBytes(UTF_8)).since)
+                .isEqualTo(Instant.EPOCH);
     }
 
     @JsonSerialize(using = Stamped.Writer.class)

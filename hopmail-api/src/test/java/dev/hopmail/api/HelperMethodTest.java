@@ -11,10 +11,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -359,5 +356,4 @@ class HelperMethodTest {
         assertThat(Payload.of(counted)).hasToString("Counted {\"amps\":2,\"watts\":460}");
         assertThat(Counted.reads).isOne();
     }
-
 }

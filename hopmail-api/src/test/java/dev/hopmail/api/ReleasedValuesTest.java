@@ -30,7 +30,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Compares seeded, annotated classes with what 0.3.0 and 0.4.0 made of them. With {@code -Dreleased=JAR}, which names
@@ -47,7 +46,8 @@ class ReleasedValuesTest {
      * @param state the same for 0.4.0's state
      * @param message the same for 0.4.0's message
      */
-    private record Sample(AnnotatedShape shape, Object value, String released, String plain, String state, String message) {
+    private record Sample(
+            AnnotatedShape shape, Object value, String released, String plain, String state, String message) {
         @SuppressWarnings("unchecked")
         StateKey<Object> key() {
             return StateKey.of("key", (Class<Object>) value.getClass());
@@ -141,7 +141,7 @@ class ReleasedValuesTest {
     private static String readWhole(Class<?> codec, Object value, String write) throws ReflectiveOperationException {
         try {
             byte[] json = (byte[]) codec.getMethod(write, Object.class, Type.class, String.class)
-                            .invoke(null, value, value.getClass(), "key");
+                    .invoke(null, value, value.getClass(), "key");
             Object read = codec.getMethod("read", byte[].class, Type.class).invoke(null, json, value.getClass());
             return read.toString().equals(value.toString()) ? new String(json, UTF_8) : "";
         } catch (InvocationTargetException | JacksonException | IllegalStateException _) {
@@ -289,7 +289,8 @@ class ReleasedValuesTest {
 
     private void expect(Sample sample, boolean holds, String seen) {
         if (!holds) {
-            faults.add("%n%s%n    0.3.0: %s%n    0.4.0: %s%n    now: %s".formatted(sample.shape, sample.released, sample.message, seen));
+            faults.add("%n%s%n    0.3.0: %s%n    0.4.0: %s%n    now: %s"
+                    .formatted(sample.shape, sample.released, sample.message, seen));
         }
     }
 

@@ -6,9 +6,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Month;
-import java.util.Collection;
 import java.util.Collections;
-import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -78,8 +75,7 @@ class SortedSetsTest {
 
     @Test
     void allElseIsWrittenAsItIterates() {
-        assertThat(List.of(
-new LinkedHashSet<>(NAMES.reversed()), new TreeSet<>(NAMES)))
+        assertThat(List.of(new LinkedHashSet<>(NAMES.reversed()), new TreeSet<>(NAMES)))
                 .allSatisfy(set -> assertThat(names(set)).isEqualTo(plain(set)));
         assertThat(List.of(
                         new TreeSet<>(MONTHS),

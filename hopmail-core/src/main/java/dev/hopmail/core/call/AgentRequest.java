@@ -90,7 +90,8 @@ public sealed interface AgentRequest extends Request {
             long number,
             Payload payload,
             @Nullable String traceparent,
-            @Since(5) long digest) implements Numbered {
+            @Since(5) long digest)
+            implements Numbered {
         public Post(String sender, long epoch, long number, Payload payload, @Nullable String traceparent) {
             this(sender, epoch, number, payload, traceparent, Digests.of(payload));
         }

@@ -44,21 +44,26 @@ class DigestsTest {
 
         assertThat(isRepeat(format, unsorted, unsorted)).isTrue();
         assertThat(isRepeat(format, sorted, unsorted)).isTrue();
-        assertThat(isRepeat(format, sorted, payload("Tap", "{\"a\":1,\"b\":3}"))).isFalse();
+        assertThat(isRepeat(format, sorted, payload("Tap", "{\"a\":1,\"b\":3}")))
+                .isFalse();
     }
 
     @Test
     void aRepeatIsKnownThoughFormat3SpeltItsOriginalWithoutMarksOrTypeArguments() {
         Payload saved = payload("List", "[{\"live\":true}]");
 
-        assertThat(isRepeat(3, saved, payload("List<Open>", "[{\"live\"\t:true}]"))).isTrue();
-        assertThat(isRepeat(3, saved, payload("List<Open>", "[{\"live\"\t:false}]"))).isFalse();
-        assertThat(isRepeat(3, saved, payload("Set<Open>", "[{\"live\"\t:true}]"))).isFalse();
+        assertThat(isRepeat(3, saved, payload("List<Open>", "[{\"live\"\t:true}]")))
+                .isTrue();
+        assertThat(isRepeat(3, saved, payload("List<Open>", "[{\"live\"\t:false}]")))
+                .isFalse();
+        assertThat(isRepeat(3, saved, payload("Set<Open>", "[{\"live\"\t:true}]")))
+                .isFalse();
     }
 
     @Test
     void aTabThatIsNoMarkIsContent() {
-        assertThat(isRepeat(3, payload("Frame", "15"), payload("Frame", "1\t5"))).isFalse();
+        assertThat(isRepeat(3, payload("Frame", "15"), payload("Frame", "1\t5")))
+                .isFalse();
         assertThat(isRepeat(3, payload("", "\":"), payload("", "\"\t:"))).isFalse();
     }
 }

@@ -2,7 +2,6 @@ package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Counter;
-import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
@@ -94,8 +93,7 @@ public final class EarlyPosts {
         }
         preview.turned = true;
         forgetIfDone(agent, preview);
-        return new DepotRecord.CommitPreviewed(
-                turn.decode(), preview.post.epoch(), preview.post.digest());
+        return new DepotRecord.CommitPreviewed(turn.decode(), preview.post.epoch(), preview.post.digest());
     }
 
     static Entry.@Nullable Letter inputOf(Resident agent, TurnBytes turn) {
