@@ -47,7 +47,7 @@ public final class Connection {
 
     public List<String> seeds() {
         return seeds.isEmpty()
-                ? folder().map().seeds()
+                ? folder().read().seeds()
                 : seeds.stream().map(seed -> Names.checkAddress(seed.strip())).toList();
     }
 

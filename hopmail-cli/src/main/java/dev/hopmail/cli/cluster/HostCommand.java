@@ -69,7 +69,7 @@ public final class HostCommand implements Callable<Integer> {
                 seeds.stream().map(seed -> Names.checkAddress(seed.strip())).toList();
         if (servers.isEmpty()) {
             ClusterFile file = process.folder.folder().read();
-            servers = file.map().seeds();
+            servers = file.seeds();
             settings.putAll(file.connectors());
         }
         settings.putAll(connectors);

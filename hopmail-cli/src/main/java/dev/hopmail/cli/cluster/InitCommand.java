@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,7 +39,9 @@ public final class InitCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        ClusterFile file = MachinesFile.plan(machines, BuiltInTypes.offered());
+        ClusterFile planned = MachinesFile.plan(machines, BuiltInTypes.offered());
+        // From the clock, so that a device's gateway which knew an earlier cluster does not take this one for stale.
+        ClusterFile file = planned.with(planned.map().inEra(System.currentTimeMillis(), List.of()));
         Connectors.open(file.connectors());
         ClusterMap map = file.map();
         Path kits = folder.folder().path().resolve("machines");

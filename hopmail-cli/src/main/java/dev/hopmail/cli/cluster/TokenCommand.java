@@ -2,7 +2,6 @@ package dev.hopmail.cli.cluster;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
-import dev.hopmail.runtime.cluster.ClusterFile;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Kit;
 import dev.hopmail.runtime.operate.JoinToken;
@@ -59,7 +58,7 @@ public final class TokenCommand extends OperatorCommand {
         folder.refresh(map);
         Topology topology = new Topology(map);
         wanted.stream().map(name -> folder.identity(topology, name)).toList().forEach(folder::issue);
-        Kit kit = Kit.pack(folder, new ClusterFile(map, folder.read().connectors()), wanted);
+        Kit kit = Kit.pack(folder, folder.read().with(map), wanted);
         String token = JoinToken.issue(operator, authority, kit, valid);
         output.print(Map.of("token", token, "names", wanted, "validSeconds", valid.toSeconds()), token);
         return 0;

@@ -147,7 +147,7 @@ public final class UpCommand implements Callable<Integer> {
             Map<String, String> settings = new HashMap<>(file.connectors());
             settings.putAll(connectors);
             Connectors.open(settings);
-            here.write(new ClusterFile(file.map(), settings));
+            here.write(new ClusterFile(file.map(), settings, file.lastingSeeds()));
         }
     }
 

@@ -52,7 +52,7 @@ final class Calls {
     private final @Nullable Identity onBehalfOf;
     private final long timeoutNanos;
     private final Lines lines;
-    private final Hints hints;
+    private Hints hints;
     private final RepeatPolicy backstop;
     private final HeldPosts held = new HeldPosts();
     private final Map<Integer, Window> windows = new LinkedHashMap<>();
@@ -60,6 +60,7 @@ final class Calls {
     private final PriorityQueue<Retry> retries = new PriorityQueue<>(
             (a, b) -> a.at() != b.at() ? Long.signum(a.at() - b.at()) : Long.compare(a.call().id, b.call().id));
     private Consumer<ClusterMap> onMap = _ -> {};
+    private long era;
     private long ids;
     private long transmissions;
     private long refreshedAt;
@@ -145,6 +146,12 @@ final class Calls {
                     }
                     return knownTopology();
                 });
+    }
+
+    /** The number of the era that its calls go to, or 0 until a server has named one. */
+    long era() {
+        era = era != 0 ? era : env.eras().own().number();
+        return era;
     }
 
     /** Only once a server has answered. */
@@ -513,6 +520,35 @@ final class Calls {
                 }
             }
         }
+    }
+
+    /** Nothing that was asked of one era may be repeated in the next, where its numbers mean something else. */
+    void leaveEra() {
+        era = env.eras().own().number();
+        lines.forgetCluster();
+        hints = new Hints(HINT_NANOS, env.nanos());
+        refreshedAt = env.nanos() - REFRESH_NANOS;
+        List<Attempt> unanswered = List.copyOf(pending.values());
+        unanswered.forEach(this::cancel);
+        for (Attempt call : unanswered) {
+            if (call.target instanceof Attempt.AnySteward && call.request instanceof ServerRequest.GetMap) {
+                call.request = new ServerRequest.GetMap(-1);
+                env.execute(() -> {
+                    var _ = start(call);
+                });
+            } else {
+                HopmailException failure = call.op() instanceof AgentRequest.LaneOp
+                        ? restored()
+                        : new HopmailException(Problem.TIMEOUT, "the cluster was restored before the answer came");
+                call.answer.completeExceptionally(failure);
+            }
+        }
+    }
+
+    static HopmailException restored() {
+        return new HopmailException(
+                Problem.FENCED,
+                "the cluster has been restored since this lane was opened, and may lack its last messages");
     }
 
     void close() {

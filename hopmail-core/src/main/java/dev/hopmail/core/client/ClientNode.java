@@ -103,6 +103,34 @@ public final class ClientNode implements Node, Client {
         calls.closed(link);
     }
 
+    @Override
+    public boolean leaveEra() {
+        List<LaneWriter> writers = senders.values().stream()
+                .flatMap(each -> each.values().stream())
+                .toList();
+        writers.forEach(LaneWriter::leaveEra);
+        calls.leaveEra();
+        return true;
+    }
+
+    /** Starts a call on a lane that its caller holds, unless a restore has ended that. */
+    private CompletableFuture<Answer> onLane(Lane lane, Attempt call) {
+        if (lane.era() != 0 && calls.era() == 0) {
+            return calls.topology().thenCompose(_ -> inLanesEra(lane, call));
+        }
+        return inLanesEra(lane, call);
+    }
+
+    private CompletableFuture<Answer> inLanesEra(Lane lane, Attempt call) {
+        return lane.era() == 0 || lane.era() == calls.era()
+                ? calls.start(call)
+                : CompletableFuture.failedFuture(Calls.restored());
+    }
+
+    private CompletableFuture<Answer> ask(Lane lane, AgentRequest.Op op) {
+        return submit(() -> onLane(lane, calls.toAgent(Limits.checkName("an agent's", lane.agent()), op)));
+    }
+
     /** Runs on the node's thread, and turns a rejected argument into a refusal. */
     private <T extends @Nullable Object> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> work) {
         CompletableFuture<Supplier<CompletableFuture<T>>> handed = new CompletableFuture<>();
@@ -280,7 +308,7 @@ public final class ClientNode implements Node, Client {
                         ? calls.open(sender, agent, env.random().nextLong(), AgentRequest.Open.VACANT)
                         : CompletableFuture.failedFuture(Caller.gone()))
                 .thenApply(AgentAnswer.Opened.class::cast)
-                .thenApply(opened -> new Lane(sender, agent, opened.epoch(), opened.last()));
+                .thenApply(opened -> new Lane(sender, agent, opened.epoch(), opened.last(), calls.era()));
     }
 
     @Override
@@ -289,29 +317,27 @@ public final class ClientNode implements Node, Client {
         return submit(own, () -> {
                     AgentRequest.Post post = new AgentRequest.Post(
                             lane.sender(), lane.epoch(), number, Limits.checkSize(own), traceparent);
-                    return calls.start(
-                            calls.toAgent(lane.agent(), post).outlasting(Problem.OUT_OF_ORDER, OVERTAKING_NANOS));
+                    return onLane(
+                            lane, calls.toAgent(lane.agent(), post).outlasting(Problem.OUT_OF_ORDER, OVERTAKING_NANOS));
                 })
                 .handle((answer, thrown) -> Calls.receipt(number, answer, thrown));
     }
 
     @Override
     public CompletableFuture<Optional<Payload>> awaitReply(Lane lane, long number) {
-        return ask(
-                        lane.agent(),
-                        new AgentRequest.AwaitReply(lane.sender(), lane.epoch(), number),
-                        AgentAnswer.Replied.class)
+        return ask(lane, new AgentRequest.AwaitReply(lane.sender(), lane.epoch(), number))
+                .thenApply(AgentAnswer.Replied.class::cast)
                 .thenApply(replied -> Optional.ofNullable(replied.reply()));
     }
 
     @Override
     public CompletableFuture<Void> closeLane(Lane lane) {
-        return done(ask(lane.agent(), new AgentRequest.Close(lane.sender(), lane.epoch(), true), Answer.class));
+        return done(ask(lane, new AgentRequest.Close(lane.sender(), lane.epoch(), true)));
     }
 
     /** Closes a lane and keeps nothing of it, for a caller that knows the fate of all its mail. */
     public CompletableFuture<Void> forgetLane(Lane lane) {
-        return done(ask(lane.agent(), new AgentRequest.Close(lane.sender(), lane.epoch(), false), Answer.class));
+        return done(ask(lane, new AgentRequest.Close(lane.sender(), lane.epoch(), false)));
     }
 
     @Override

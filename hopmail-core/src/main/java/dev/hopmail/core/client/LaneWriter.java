@@ -126,6 +126,7 @@ final class LaneWriter {
     private boolean doubted;
     // Kept until an opening is answered, so that one whose answer was lost is not taken for a rival's.
     private long token;
+    private boolean restored;
 
     /** {@code onClosed} runs when its lane has been closed and it has nothing more to do. */
     LaneWriter(Env env, Calls calls, String sender, String agent, Runnable onClosed) {
@@ -141,7 +142,10 @@ final class LaneWriter {
         if (phase == Phase.FENCED) {
             item.end(
                     Receipt.Status.REFUSED,
-                    new HopmailException(Problem.FENCED, "another client now sends to " + agent + " as " + sender));
+                    restored
+                            ? Calls.restored()
+                            : new HopmailException(
+                                    Problem.FENCED, "another client now sends to " + agent + " as " + sender));
         } else if (unsent.size() >= Limits.OUTBOX_MESSAGES) {
             item.end(
                     Receipt.Status.REFUSED,
@@ -280,6 +284,16 @@ final class LaneWriter {
         phase = failure.problem() == Problem.FENCED ? Phase.FENCED : Phase.CLOSED;
         if (phase == Phase.FENCED) {
             refuseUnsent(failure);
+        }
+    }
+
+    /** Its epoch may be another lane's in the new era. An opening or a closing that is under way ends with its call. */
+    void leaveEra() {
+        epoch = AgentRequest.Open.VACANT;
+        restored = true;
+        if (phase == Phase.OPEN || phase == Phase.CLOSED) {
+            abandon(Calls.restored());
+            pump();
         }
     }
 

@@ -191,6 +191,14 @@ final class Lines {
         return line;
     }
 
+    /** Keeps only the addresses. */
+    void forgetCluster() {
+        closeAll();
+        leaders.clear();
+        serving.clear();
+        topology = null;
+    }
+
     void closeAll() {
         byKey.values().forEach(line -> line.link.close());
         byKey.clear();

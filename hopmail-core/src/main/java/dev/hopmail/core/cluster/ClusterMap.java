@@ -207,11 +207,15 @@ public record ClusterMap(
                 ancestry);
     }
 
-    /** This map in the era that a restore of it begins. */
+    /**
+     * This map in the era that a restore of it begins. Its version outranks every map of earlier eras too, since hosts and
+     * clients keep a list of revoked servers with no more than that.
+     */
     public ClusterMap after(Restore restore) {
         return inEra(
-                restore.era(),
-                Stream.concat(restores.stream(), Stream.of(restore)).toList());
+                        restore.era(),
+                        Stream.concat(restores.stream(), Stream.of(restore)).toList())
+                .numbered(Math.max(version + 1, restore.era() * 1000));
     }
 
     /** Its era, as a greeting states it. */

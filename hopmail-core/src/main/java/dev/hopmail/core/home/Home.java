@@ -1,6 +1,5 @@
 package dev.hopmail.core.home;
 
-import dev.hopmail.client.Lane;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.Holdings;
 import dev.hopmail.core.call.Request;
@@ -17,6 +16,7 @@ import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.roster.MapCheck;
+import dev.hopmail.core.route.LastLane;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
@@ -66,7 +66,7 @@ public final class Home implements Service<HomeRecord> {
                         name -> name.location().incarnation() < location.incarnation()
                                 ? new HomeItem.Name(name.agent(), location, name.creator(), name.token(), null)
                                 : name);
-            case HomeRecord.Ended(int reporter, RouteFrame.Retired(String agent, List<Lane> lanes)) ->
+            case HomeRecord.Ended(int reporter, RouteFrame.Retired(String agent, List<LastLane> lanes)) ->
                 update(
                         reporter,
                         agent,

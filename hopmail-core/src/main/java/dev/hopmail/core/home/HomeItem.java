@@ -1,11 +1,11 @@
 package dev.hopmail.core.home;
 
-import dev.hopmail.client.Lane;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.core.route.LastLane;
 import dev.hopmail.core.route.Place;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,7 @@ public sealed interface HomeItem {
             Location location,
             String creator,
             long token,
-            @Nullable List<Lane> lastLanes) implements HomeItem {
+            @Nullable List<LastLane> lastLanes) implements HomeItem {
         boolean retired() {
             return lastLanes != null;
         }

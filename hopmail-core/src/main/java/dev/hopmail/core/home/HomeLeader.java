@@ -1,7 +1,6 @@
 package dev.hopmail.core.home;
 
 import dev.hopmail.api.Limits;
-import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.CallFrame;
@@ -28,6 +27,7 @@ import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.Forwarding;
 import dev.hopmail.core.route.Holding;
+import dev.hopmail.core.route.LastLane;
 import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.route.Ticket;
@@ -217,7 +217,7 @@ final class HomeLeader {
         }
     }
 
-    private void answerForRetired(Envelope envelope, List<Lane> lanes) {
+    private void answerForRetired(Envelope envelope, List<LastLane> lanes) {
         String agent = envelope.to();
         switch (envelope.body()) {
             case Body.Mail mail -> respond(envelope, mail, Body.Verdict.RETIRED);

@@ -1,21 +1,21 @@
 package dev.hopmail.core.home;
 
-import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer.Refused;
+import dev.hopmail.core.route.LastLane;
 import java.util.List;
 
 /** What a home tells the callers of a retired agent. Of a message that was saved, it never says just "retired". */
 final class RetiredAnswers {
     private RetiredAnswers() {}
 
-    static Answer to(AgentRequest.Op op, String agent, List<Lane> lanes) {
+    static Answer to(AgentRequest.Op op, String agent, List<LastLane> lanes) {
         Answer retired = new Refused(Problem.RETIRED, agent + " has retired");
         String sender = op instanceof AgentRequest.LaneOp laneOp ? laneOp.sender() : "";
-        Lane lane = lanes.stream()
+        LastLane lane = lanes.stream()
                 .filter(each -> each.sender().equals(sender))
                 .findAny()
                 .orElse(null);

@@ -13,6 +13,9 @@ public interface Code {
     /** A new instance from the current bundle or the built-in types. Throws if there is no such type. */
     Agent instantiate(String type);
 
+    /** Drops every bundle, since a new era may give their numbers to other code. */
+    default void forget() {}
+
     /** Readies this thread for that instance's handler, until {@link #leave}. */
     default void enter(Agent instance) {}
 

@@ -355,6 +355,13 @@ public final class Host implements Node {
         }
     }
 
+    /** Its process makes another host for the new era. This one's connectors must send nothing more. */
+    @Override
+    public boolean leaveEra() {
+        mandates.sessionEnded();
+        return false;
+    }
+
     @Override
     public void arriving(Link link) {
         depotLinks.alive(link);

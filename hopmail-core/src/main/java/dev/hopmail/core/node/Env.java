@@ -19,6 +19,11 @@ public interface Env extends Executor {
         return Long.MAX_VALUE;
     }
 
+    /** This process's era, which all its nodes share. */
+    default Eras eras() {
+        return new Eras(Identity.Role.READ);
+    }
+
     /** Writes a line in the process's log. The caller bounds the rate. */
     default void log(String line) {}
 

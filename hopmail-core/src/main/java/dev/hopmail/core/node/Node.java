@@ -20,6 +20,14 @@ public interface Node {
     /** The link ended or could not be made. Not called for a link that this node closed itself. */
     void closed(Link link);
 
+    /**
+     * Its process has left an era for a higher one, so all its links are about to end. Says whether it goes on in the new
+     * era, having forgotten all that it knew of the old. Otherwise no server accepts its links any more.
+     */
+    default boolean leaveEra() {
+        return true;
+    }
+
     /** Follows each burst of frames, timers and tasks, just before what was sent goes out. The place to batch. */
     default void flush() {}
 

@@ -15,6 +15,7 @@ import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.group.Service;
+import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -104,9 +105,17 @@ public final class Roster implements Service<RosterRecord> {
     public void lead() {
         watchers = new Watchers(context.env());
         reports = new HostReports(context.env().random().nextLong() | 1);
+        long own = context.env().eras().own().number();
         if (!state.founded()) {
-            ClusterMap first = context.topology().map();
+            // Not from the clock, or a roster that has lost all its disks would outrank its own cluster.
+            ClusterMap seed = context.topology().map();
+            ClusterMap first = seed.era() != 0 ? seed : seed.inEra(Math.max(own, Era.FIRST), List.of());
             decideAlone(decision -> decision.records.add(new RosterRecord.Founded(first)));
+        } else if (state.map().era() == 0) {
+            long era = own != 0
+                    ? own
+                    : Era.after(Era.FIRST, context.env().micros(), context.env().random());
+            decideAlone(decision -> decision.records.add(new RosterRecord.EraTaken(era)));
         }
     }
 
@@ -413,6 +422,9 @@ public final class Roster implements Service<RosterRecord> {
             return;
         }
         ClusterMap map = state.map();
+        if (context.env().eras().own().none()) {
+            context.env().eras().heard(map.statedEra());
+        }
         watchers.push(map);
         watchers.recordChanges(map, context);
         if (context.env().nanos() - reviewedNanos < REVIEW_NANOS || !watchers.complete() || deciding) {

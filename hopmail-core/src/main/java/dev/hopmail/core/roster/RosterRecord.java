@@ -89,6 +89,10 @@ public sealed interface RosterRecord {
     @Tag(13)
     record Ordered(long count, long token, String problem, String detail) implements RosterRecord {}
 
+    /** Data from before there were eras takes its first. */
+    @Tag(30)
+    record EraTaken(long era) implements RosterRecord {}
+
     /** The operator's step after a restore: versions of the map and of bundles go on above those that were lost. */
     @Tag(20)
     record Resumed(long stamp) implements RosterRecord {}

@@ -66,6 +66,8 @@ final class RosterState {
                 map = first.map();
                 builtInTypes = first.map().agentTypes();
             }
+            case RosterRecord.EraTaken taken ->
+                map = map().inEra(taken.era(), List.of()).numbered(map().version() + 1);
             case RosterRecord.Edited edit -> {
                 map = edited(map(), edit);
                 directory.remove(edit.revoked());

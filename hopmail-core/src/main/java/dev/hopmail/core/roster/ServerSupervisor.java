@@ -9,6 +9,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -58,15 +59,34 @@ public final class ServerSupervisor implements Node {
         this.server = server;
         this.store = store;
         this.members = members;
-        ClusterMap saved = store.load();
-        // The saved map wins a tie, so that an edited file cannot reshape a cluster that exists.
-        topology = new Topology(saved != null && saved.version() >= seed.version() ? saved : seed);
+        topology = new Topology(firstMap(store.load(), seed));
         roster = new RosterLink(env, server);
         settling = new Settling(env, server, members);
         formed = new FormedGroups(env, members);
         relays = new Relays(env, roster);
         lines = new LineMonitor(env, server, members);
         boot = env.random().nextLong();
+    }
+
+    private ClusterMap firstMap(@Nullable ClusterMap saved, ClusterMap seed) {
+        // The saved map wins a tie, so that an edited file cannot reshape a cluster that exists.
+        if (saved != null && ofThisEra(saved) && (saved.version() >= seed.version() || !ofThisEra(seed))) {
+            return saved;
+        }
+        // Another era's only says whom to ask, and any map of this era replaces it.
+        return ofThisEra(seed) ? seed : seed.numbered(0);
+    }
+
+    /** Just after an upgrade, a server and its map learn their first era one after the other. */
+    private boolean ofThisEra(ClusterMap map) {
+        Era own = env.eras().own();
+        return map.era() == own.number()
+                || (own.none() ? !map.statedEra().restored() : map.era() == 0 && !own.restored());
+    }
+
+    /** Without a map of its era it runs no members, which would otherwise found empty groups there. */
+    private boolean hasMap() {
+        return topology.map().version() > 0;
     }
 
     /** Lets operators restart this server, by an action that ends the process. Only before it starts. */
@@ -81,7 +101,13 @@ public final class ServerSupervisor implements Node {
 
     @Override
     public void start() {
-        adopt(topology);
+        if (env.eras().stopped()) {
+            // It stays only so that a restore can reach it.
+            return;
+        }
+        if (hasMap()) {
+            adopt(topology);
+        }
         beat();
         env.every(RosterLink.BEAT_NANOS, this::beat);
         env.every(GOSSIP_NANOS, this::gossip);
@@ -180,7 +206,7 @@ public final class ServerSupervisor implements Node {
             link.send(new RosterFrame.Pulse(false, map.version(), map.version() > watch.have() ? map : null));
         } else if (frame instanceof RosterFrame.Pulse pulse) {
             ClusterMap map = pulse.map();
-            if (map != null && map.version() > topology.map().version()) {
+            if (map != null && map.version() > topology.map().version() && ofThisEra(map)) {
                 adopt(new Topology(map));
             }
             roster.heard(link, pulse, topology);
@@ -204,6 +230,11 @@ public final class ServerSupervisor implements Node {
         Consumer<Answer> reply = answer -> link.send(CallFrame.Return.of(call.id(), answer));
         if (topology.revokes(caller)) {
             reply.accept(ServerAnswer.Refused.revoked(caller));
+            return;
+        }
+        if (!hasMap() && link.peer().role() != Identity.Role.ADMIN) {
+            // Its caller then asks another server.
+            link.close();
             return;
         }
         boolean isHost = caller.role() == Identity.Role.HOST;

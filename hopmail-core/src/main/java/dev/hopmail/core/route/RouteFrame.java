@@ -1,6 +1,5 @@
 package dev.hopmail.core.route;
 
-import dev.hopmail.client.Lane;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
@@ -73,7 +72,7 @@ public sealed interface RouteFrame extends Frame
 
     /** Tells a home that an agent has ended, with how its outside lanes stood. */
     @Tag(45)
-    record Retired(String agent, List<Lane> lanes) implements RouteFrame {
+    record Retired(String agent, List<LastLane> lanes) implements RouteFrame {
         @Override
         public long orderKey() {
             return agent.hashCode();

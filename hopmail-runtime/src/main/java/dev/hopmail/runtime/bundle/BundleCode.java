@@ -39,6 +39,7 @@ public final class BundleCode implements Code {
     private Loaded previous = Loaded.NONE;
     private long wanted;
     private boolean fetching;
+    private int erasLeft;
     private final CompletableFuture<String> runaway = new CompletableFuture<>();
 
     BundleCode(Code builtIn, Download.Source source) {
@@ -73,7 +74,16 @@ public final class BundleCode implements Code {
             wanted = bundle;
             waiting.add(ready);
         }
-        advance(null);
+        advance(null, 0);
+    }
+
+    @Override
+    public synchronized void forget() {
+        erasLeft++;
+        current = Loaded.NONE;
+        previous = Loaded.NONE;
+        wanted = 0;
+        waiting.clear();
     }
 
     @Override
@@ -123,10 +133,10 @@ public final class BundleCode implements Code {
     }
 
     /** Switches to the wanted bundle if it is at hand, and otherwise sees that it is being fetched. */
-    private void advance(@Nullable Loaded fetched) {
+    private void advance(@Nullable Loaded fetched, int fetchedInEra) {
         List<Runnable> ready;
         synchronized (this) {
-            Loaded next = atHand(fetched);
+            Loaded next = atHand(fetchedInEra == erasLeft ? fetched : null);
             if (next == null) {
                 if (!fetching) {
                     fetching = true;
@@ -155,11 +165,16 @@ public final class BundleCode implements Code {
         return null;
     }
 
+    private synchronized int erasLeft() {
+        return erasLeft;
+    }
+
     private synchronized long wanted() {
         return wanted;
     }
 
     private void fetchWanted() {
+        int era = erasLeft();
         long version = wanted();
         Loaded fetched = null;
         for (long backoffMillis = 200;
@@ -175,6 +190,6 @@ public final class BundleCode implements Code {
         synchronized (this) {
             fetching = false;
         }
-        advance(fetched);
+        advance(fetched, era);
     }
 }

@@ -25,9 +25,14 @@ import tools.jackson.core.io.JsonStringEncoder;
  * leads a newcomer to the roster's map.
  *
  * @param connectors hosts' connector settings, by {@code NAME.KEY}
+ * @param lastingSeeds addresses by DNS name, which are pointed at wherever the cluster has been restored
  */
-public record ClusterFile(ClusterMap map, Map<String, String> connectors) {
+public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<String> lastingSeeds) {
     private static final int FORMAT = 1;
+
+    public ClusterFile(ClusterMap map, Map<String, String> connectors) {
+        this(map, connectors, List.of());
+    }
 
     public static ClusterFile read(Path file) throws IOException {
         return of(TomlTable.read(file));
@@ -41,7 +46,17 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors) {
         if (root.number("format", Integer.MAX_VALUE, FORMAT) != FORMAT) {
             throw root.problem("format", "this release reads only format " + FORMAT);
         }
-        root.only("format", "cluster", "agent_types", "replace_after", "connectors", "server", "group", "hosts");
+        root.only(
+                "format",
+                "cluster",
+                "era",
+                "seeds",
+                "agent_types",
+                "replace_after",
+                "connectors",
+                "server",
+                "group",
+                "hosts");
         List<Server> servers =
                 root.tables("server").stream().map(ClusterFile::server).toList();
         Set<String> names = servers.stream().map(Server::name).collect(Collectors.toSet());
@@ -55,12 +70,38 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors) {
                 0,
                 List.of(),
                 List.of(),
-                replaceAfterSeconds(root));
+                replaceAfterSeconds(root),
+                root.has("era") ? root.text("era", ClusterFile::era) : 0,
+                List.of());
         Map<String, String> connectors = root.settings("connectors");
+        List<String> lastingSeeds = lastingSeeds(root);
         return root.whole(() -> {
             Consistency.check(map);
-            return new ClusterFile(map, connectors);
+            return new ClusterFile(map, connectors, lastingSeeds);
         });
+    }
+
+    private static long era(String text) {
+        if (!text.matches("[1-9][0-9]{0,14}")) {
+            throw new IllegalArgumentException("era must be the number that hopmail init wrote, not " + text);
+        }
+        return Long.parseLong(text);
+    }
+
+    static List<String> lastingSeeds(TomlTable root) {
+        return root.has("seeds") ? root.texts("seeds", Names::checkAddress) : List.of();
+    }
+
+    /** Where a host or a client asks for the cluster. */
+    public List<String> seeds() {
+        return Stream.concat(map.seeds().stream(), lastingSeeds.stream())
+                .distinct()
+                .toList();
+    }
+
+    /** This file with another map. */
+    public ClusterFile with(ClusterMap other) {
+        return new ClusterFile(other, connectors, lastingSeeds);
     }
 
     static int replaceAfterSeconds(TomlTable root) {
@@ -122,6 +163,13 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors) {
                 """);
         put(toml, "format", FORMAT);
         put(toml, "cluster", map.cluster());
+        // Empty servers may found a cluster in the era that this names, which must never pass for a restored one.
+        if (map.era() != 0 && map.restores().isEmpty()) {
+            put(toml, "era", String.valueOf(map.era()));
+        }
+        if (!lastingSeeds.isEmpty()) {
+            put(toml, "seeds", lastingSeeds);
+        }
         put(toml, "agent_types", map.agentTypes());
         put(toml, "replace_after", map.replaceAfterSeconds() == 0 ? "never" : map.replaceAfterSeconds() + "s");
         String lastConnector = "";

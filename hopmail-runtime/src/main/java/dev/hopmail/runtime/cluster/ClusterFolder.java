@@ -113,7 +113,7 @@ public final class ClusterFolder {
 
     /** Brings the cluster file up to date with the roster. */
     public void refresh(ClusterMap current) throws IOException {
-        write(new ClusterFile(current, read().connectors()));
+        write(read().with(current));
     }
 
     public Path credentials(String name) {

@@ -50,9 +50,10 @@ public record Kit(
         List<ClusterMap.Host> hosts = map.hosts().stream()
                 .filter(host -> credentials.containsKey(host.name()))
                 .toList();
-        ClusterMap share = new ClusterMap(map.cluster(), 1, map.servers(), map.groups(), hosts, map.agentTypes(), 0);
+        ClusterMap share = new ClusterMap(map.cluster(), 1, map.servers(), map.groups(), hosts, map.agentTypes(), 0)
+                .inEra(map.era(), map.restores());
         return new Kit(
-                new ClusterFile(share, hosts.isEmpty() ? Map.of() : file.connectors()).toToml(),
+                new ClusterFile(share, hosts.isEmpty() ? Map.of() : file.connectors(), file.lastingSeeds()).toToml(),
                 credentials,
                 map.removedHosts(),
                 map.version(),
@@ -91,7 +92,12 @@ public record Kit(
                 earlier.connectors().keySet().stream().map(Kit::connectorOf).collect(Collectors.toSet());
         connectors.keySet().removeIf(setting -> own.contains(connectorOf(setting)));
         connectors.putAll(earlier.connectors());
-        into.write(new ClusterFile(merged.replacingAfter(map.replaceAfterSeconds()), connectors));
+        into.write(new ClusterFile(
+                merged.replacingAfter(map.replaceAfterSeconds()).inEra(map.era(), List.of()),
+                connectors,
+                Stream.concat(earlier.lastingSeeds().stream(), file.lastingSeeds().stream())
+                        .distinct()
+                        .toList()));
         if (!earlier.map().seeds().containsAll(map.seeds())) {
             for (String host : hosts.keySet()) {
                 if (into.hasCredentials(host)) {

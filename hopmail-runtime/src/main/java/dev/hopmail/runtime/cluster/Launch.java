@@ -101,7 +101,7 @@ public final class Launch<G extends ProcessGroup<?>> {
         // Given its seeds, a host need not load a TOML parser. Connector settings may be secret, so they stay in the
         // file.
         List<String> command = file.connectors().isEmpty()
-                ? List.of("host", "--seeds", String.join(",", file.map().seeds()))
+                ? List.of("host", "--seeds", String.join(",", file.seeds()))
                 : List.of("host");
         return commandLine(name, hostProfile, hostJvm, command, hostArguments);
     }

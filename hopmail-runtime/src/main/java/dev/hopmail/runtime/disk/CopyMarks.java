@@ -6,7 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -24,15 +24,15 @@ final class CopyMarks {
     private final Path anchors;
     private final Path note;
 
-    /** Marks the groups if the folder is a copy. {@code terms} has each one's. */
-    CopyMarks(DataFolder folder, Map<Integer, Long> terms) throws IOException {
+    /** Marks the groups if the folder is a copy. */
+    CopyMarks(DataFolder folder, Set<Integer> groups) throws IOException {
         root = folder.root();
         anchors = PrivateFiles.folder(root.resolve("anchors"));
         // With the log, so that even a copy of only the files that seem to matter has it.
         note = folder.wal().resolve("last-start");
         Path declared = root.resolve("copied");
-        if (Files.exists(declared) || (Files.exists(note) ? !anchored() : folder.predatesItsAdoption(terms))) {
-            for (int group : terms.keySet()) {
+        if (Files.exists(declared) || (Files.exists(note) && !anchored())) {
+            for (int group : groups) {
                 Files.write(mark(group), new byte[0]);
             }
             PrivateFiles.sync(root);

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.disk;
 
+import dev.hopmail.core.node.Era;
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -9,27 +10,27 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A data folder that this process holds, that is this server's, and whose format it can read. */
 final class DataFolder implements AutoCloseable {
     static final int VERSION = 1;
 
+    private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
     private static final String FORMAT = "hopmail-data " + VERSION;
 
     // Closing any descriptor of a file drops the process's lock on it, so a second try must not even open it.
     private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();
 
     private final Path root;
-    private final String owner;
     private final FileChannel lock;
+    private volatile IdentityFile identity;
 
     private DataFolder(Path root, String owner, FileChannel lock) {
-        this.owner = owner;
+        this.identity = new IdentityFile(owner, Era.NONE, Era.NONE);
         this.root = root;
         this.lock = lock;
     }
@@ -40,6 +41,8 @@ final class DataFolder implements AutoCloseable {
             try {
                 folder.checkFormat();
                 folder.checkOwner();
+                folder.enterNextEra();
+                folder.makeFolders();
                 return folder;
             } catch (IOException e) {
                 folder.close();
@@ -84,6 +87,9 @@ final class DataFolder implements AutoCloseable {
             throw new IOException(formatFile() + " says \"" + found + "\", and this release reads \"" + FORMAT
                     + "\"; run the release that wrote it, or empty the folder so that peers refill it");
         }
+    }
+
+    private void makeFolders() throws IOException {
         Files.createDirectories(wal());
         // A killed process may have renamed a snapshot without syncing its name.
         PrivateFiles.sync(Files.createDirectories(snapshots()));
@@ -94,68 +100,48 @@ final class DataFolder implements AutoCloseable {
 
     /** Raft takes entries of equal index and term for equal, so another cluster's log would pass for a prefix of this one's. */
     private void checkOwner() throws IOException {
-        String found = Files.notExists(identityFile()) ? owner : read(identityFile());
-        if (!found.equals(owner)) {
-            throw new IOException("the data folder " + root + " belongs to " + found + ", not to " + owner
+        IdentityFile found = IdentityFile.read(root, owner());
+        if (!found.owner().equals(owner())) {
+            throw new IOException("the data folder " + root + " belongs to " + found.owner() + ", not to " + owner()
                     + "; give this server its own folder, or an empty one that its peers will fill");
         }
+        identity = found;
     }
 
-    /** {@code terms} has each group's, unless its log is a copy and so may not be the latest. */
-    void adopt(Map<Integer, Long> terms) throws IOException {
-        boolean first = Files.notExists(identityFile());
-        // Before the identity, or a kill could leave the terms of an earlier upgrade.
-        FileStorage.attempt("note beside the data folder that it is in use", () -> {
-            if ((first && !terms.isEmpty()) || adoption().isEmpty()) {
-                List<String> lines = new ArrayList<>(List.of(owner));
-                terms.forEach((group, term) -> lines.add(group + " " + term));
-                write(adoptionFile(), String.join("\n", lines));
-            }
-        });
-        if (first) {
-            write(identityFile(), owner);
+    /** The identity names the next era until the switch is whole, so that a start after a kill finishes it. */
+    private void enterNextEra() throws IOException {
+        Era next = identity.next();
+        if (!next.none() && EraFolders.ready(root, next.number())) {
+            EraFolders.switchTo(root, next.number());
+            write(identity.in(next));
+            LOG.info(
+                    "{} now holds era {}. What it held before is in {}, and can be deleted",
+                    root,
+                    next.number(),
+                    EraFolders.kept(root, next.number()));
         }
+        FileStorage.attempt(
+                "delete a staged folder",
+                () -> EraFolders.tidy(root, identity.era().number()));
     }
 
-    /**
-     * Whether an earlier release's copy, whose groups have those terms, has taken the place of a folder that this release
-     * has run on. A term above the upgrade's shows that the earlier release has run on it since.
-     */
-    boolean predatesItsAdoption(Map<Integer, Long> terms) throws IOException {
-        List<String> adoption = Files.notExists(identityFile()) ? adoption() : List.of();
-        return !adoption.isEmpty()
-                && adoption.stream()
-                        .skip(1)
-                        .map(line -> line.split(" ", 2))
-                        .noneMatch(was -> terms.getOrDefault(Integer.valueOf(was[0]), 0L) > Long.parseLong(was[1]));
-    }
-
-    /** The lines of this server's note, or none. */
-    private List<String> adoption() throws IOException {
-        List<String> lines =
-                Files.isReadable(adoptionFile()) ? read(adoptionFile()).lines().toList() : List.of();
-        return lines.indexOf(owner) == 0 ? lines : List.of();
-    }
-
-    /** Beside the folder, so that a restore does not take it back. */
-    private Path adoptionFile() {
-        return root.resolveSibling("." + root.getFileName() + ".adopted");
-    }
-
-    private static void write(Path file, String text) throws IOException {
-        PrivateFiles.replace(file, (text + "\n").getBytes(StandardCharsets.UTF_8));
+    void write(IdentityFile next) throws IOException {
+        if (!next.equals(identity) || Files.notExists(IdentityFile.in(root))) {
+            next.write(root);
+            identity = next;
+        }
     }
 
     private static String read(Path file) throws IOException {
         return new String(Files.readAllBytes(file), StandardCharsets.UTF_8).strip();
     }
 
-    private Path identityFile() {
-        return root.resolve("identity");
+    IdentityFile identity() {
+        return identity;
     }
 
     String owner() {
-        return owner;
+        return identity.owner();
     }
 
     Path root() {

@@ -52,7 +52,7 @@ final class EvidenceFiles {
         }
     }
 
-    EvidenceFiles(Path data, String owner, boolean rebooted) {
+    EvidenceFiles(Path data, IdentityFile owner, boolean rebooted) {
         Path found = null;
         try {
             found = folderFor(data, owner, rebooted);
@@ -65,7 +65,7 @@ final class EvidenceFiles {
         folder = found;
     }
 
-    private static Path folderFor(Path data, String owner, boolean rebooted) throws IOException {
+    private static Path folderFor(Path data, IdentityFile owner, boolean rebooted) throws IOException {
         if (!Files.getFileStore(MEMORY).type().equals("tmpfs")) {
             throw new IOException("it is not a tmpfs");
         }
@@ -77,8 +77,10 @@ final class EvidenceFiles {
         // Containers that share this memory may each have a different folder at one path.
         String identity = data + " "
                 + Files.readAttributes(data, BasicFileAttributes.class).fileKey();
-        Path own = all.resolve(hash(identity));
-        String tag = OWNER + hash(owner);
+        // A restore leaves the folder in its place, with other logs.
+        Path own = all.resolve(
+                hash(owner.era().restored() ? identity + " " + owner.era().number() : identity));
+        String tag = OWNER + hash(owner.owner());
         for (Path other : Disk.list(all)) {
             boolean gone = Files.isSymbolicLink(other.resolve(LINK)) && Files.notExists(other.resolve(LINK));
             // This boot may promise more than its earlier folder has, and after trust-disk no majority would know.

@@ -2,6 +2,7 @@ package dev.hopmail.runtime.disk;
 
 import dev.hopmail.core.log.ReplayBudget;
 import dev.hopmail.core.log.Storage;
+import dev.hopmail.core.node.Era;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -9,7 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -44,8 +44,6 @@ public final class FileStorage implements Closeable {
 
     private final ExecutorService housekeeper = threads("wal-housekeeper", 1);
     private final Map<Integer, MemberStorage> members = new ConcurrentHashMap<>();
-    /** The term that each group had at this start, but for copies. */
-    private final Map<Integer, Long> ownTerms = new TreeMap<>();
 
     private final DataFolder folder;
     private final Segments segments;
@@ -60,7 +58,7 @@ public final class FileStorage implements Closeable {
         this.tuning = tuning;
         disk = new Disk(folder.formatFile(), faults);
         snapshots = new SnapshotFiles(folder.snapshots(), disk);
-        evidence = new EvidenceFiles(folder.root(), folder.owner(), faults.rebooted());
+        evidence = new EvidenceFiles(folder.root(), folder.identity(), faults.rebooted());
         departures = new Departures(folder.root());
         long startNanos = System.nanoTime();
         Recovery recovery = new Recovery(folder.wal(), disk, snapshots);
@@ -69,9 +67,7 @@ public final class FileStorage implements Closeable {
             LOG.info("Read {} log files in {} ms", recovery.used().size(), millis);
         }
         damage = recovery.damage();
-        recovery.holdings().forEach((group, holding) -> ownTerms.put(group, holding.ballot.term()));
-        copyMarks = new CopyMarks(folder, ownTerms);
-        ownTerms.keySet().removeIf(copyMarks::has);
+        copyMarks = new CopyMarks(folder, recovery.holdings().keySet());
         segments = new Segments(folder.wal(), disk, tuning.segmentBytes(), recovery);
         reader = new WalReader(disk, segments);
         writer = new WalWriter(disk, segments, housekeeper, tuning.segmentBytes(), recovery);
@@ -98,9 +94,28 @@ public final class FileStorage implements Closeable {
         }
     }
 
-    /** Notes its owner, if the folder names none yet, so that any other is refused. */
-    public void adopt() throws IOException {
-        folder.adopt(ownTerms);
+    /** Notes its owner, so that any other is refused, and the era of its data. */
+    public void adopt(Era era) throws IOException {
+        folder.write(folder.identity().in(era));
+    }
+
+    /** Notes a higher era. The next opening switches to it if a folder is staged, and otherwise must not serve. */
+    public void noteNext(Era next) {
+        // With a full disk it is known until this process ends, and is heard again from peers.
+        attempt(
+                "note the cluster's new era",
+                () -> folder.write(folder.identity().before(next)));
+    }
+
+    public IdentityFile identity() {
+        return folder.identity();
+    }
+
+    /** Whether no log here has an entry or a snapshot. */
+    public boolean blank() {
+        return damage.isEmpty()
+                && members.values().stream()
+                        .allMatch(member -> member.furthest().index() == 0);
     }
 
     /** Work that is asked for after closing is dropped, as by a crash. */

@@ -2,6 +2,9 @@ package dev.hopmail.runtime.host;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -15,6 +18,7 @@ import java.util.function.Function;
 final class ConnectorThread implements Connector, AutoCloseable {
     private final Connector connector;
     private final ExecutorService thread;
+    private final Map<Command, CompletableFuture<?>> underWay = Collections.synchronizedMap(new IdentityHashMap<>());
 
     ConnectorThread(String name, Connector connector) {
         this.connector = connector;
@@ -48,12 +52,20 @@ final class ConnectorThread implements Connector, AutoCloseable {
     }
 
     private <T> CompletableFuture<T> inTurn(Command command, Function<Command, CompletableFuture<T>> attempt) {
-        return CompletableFuture.completedFuture(command)
+        CompletableFuture<T> ending = CompletableFuture.completedFuture(command)
                 .thenComposeAsync(
                         _ -> command.late()
                                 ? CompletableFuture.failedFuture(AttemptException.notSent("its connector was busy"))
                                 : attempt.apply(command),
                         thread);
+        underWay.put(command, ending);
+        var _ = ending.whenComplete((_, _) -> underWay.remove(command));
+        return ending;
+    }
+
+    /** Completes, in whatever way, once the attempts that it has now have ended. */
+    CompletableFuture<Void> idle() {
+        return CompletableFuture.allOf(underWay.values().toArray(CompletableFuture<?>[]::new));
     }
 
     /** Drops the attempts that have not begun. */

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class HostLock implements AutoCloseable {
     /** Stops nobody, and knows of no process that has ended. */
-    static final HostLock NONE = new HostLock(null, List.of());
+    static final HostLock NONE = new HostLock(null, null, List.of());
 
     // A process that has just been killed holds its lock until the kernel has cleared it away.
     private static final int TRIES = 30;
@@ -44,11 +44,21 @@ public final class HostLock implements AutoCloseable {
     }
 
     private final @Nullable Held held;
+    private final @Nullable Path folder;
     private final List<Long> ended;
+    private List<Long> noted;
 
-    private HostLock(@Nullable Held held, List<Long> ended) {
+    private HostLock(@Nullable Path folder, @Nullable Held held, List<Long> ended) {
+        this.folder = folder;
         this.held = held;
         this.ended = ended;
+        this.noted = ended;
+    }
+
+    /** The host's data folder, even if it could not be locked. */
+    @Nullable
+    Path folder() {
+        return folder;
     }
 
     /** Throws if another process has it. A host needs no disk, so one that cannot write or lock there runs without. */
@@ -66,7 +76,7 @@ public final class HostLock implements AutoCloseable {
             for (int i = 0; i < TRIES; i++) {
                 if (locking.tryLock(file)) {
                     Held held = new Held(file, identity, folder.resolve("boots"));
-                    lock = new HostLock(held, readBoots(held));
+                    lock = new HostLock(folder, held, readBoots(held));
                     return lock;
                 }
                 Thread.sleep(PAUSE);
@@ -76,7 +86,7 @@ public final class HostLock implements AutoCloseable {
                     "cannot lock {}, so this process cannot vouch that an earlier one has ended: {}",
                     folder,
                     e.toString());
-            return NONE;
+            return new HostLock(folder, null, List.of());
         } finally {
             if (lock == null && file != null) {
                 file.close();
@@ -124,10 +134,9 @@ public final class HostLock implements AutoCloseable {
         if (held == null) {
             return;
         }
-        String text = Stream.concat(Stream.of(boot), ended.stream())
-                .limit(BOOTS_KEPT)
-                .map(String::valueOf)
-                .collect(Collectors.joining("\n", held.identity() + "\n", "\n"));
+        noted = Stream.concat(Stream.of(boot), noted.stream()).limit(BOOTS_KEPT).toList();
+        String text =
+                noted.stream().map(String::valueOf).collect(Collectors.joining("\n", held.identity() + "\n", "\n"));
         try {
             PrivateFiles.replace(held.boots(), text.getBytes(StandardCharsets.UTF_8));
         } catch (IOException e) {

@@ -5,6 +5,7 @@ import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.host.Code;
 import dev.hopmail.core.host.Host;
+import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.runtime.net.Addresses;
@@ -14,16 +15,39 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A running host. It takes its name from its credentials. */
+/** A running host. It takes its name from its credentials, and begins afresh whenever it hears of a higher era. */
 public final class HostProcess implements AutoCloseable {
-    private final NodeLoop loop;
-    private final HandlerPool handlers;
+    private static final Logger LOG = LoggerFactory.getLogger(HostProcess.class);
+
+    private final Network network;
+    private final List<String> seeds;
+    private final Code code;
+    private final HostLock lock;
+    private final Tuning tuning;
+    private final HostEra savedEra;
     private final Map<String, ConnectorThread> connectorThreads = new HashMap<>();
-    private final Host host;
+    private final List<Long> endedBoots;
+    private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final @Nullable HealthEndpoint health;
+    private volatile Life life;
+    private Consumer<District> onDistrict = _ -> {};
+    private @Nullable HostProfile profile;
+    private Era era;
+    private boolean closed;
+
+    /** All that knows of one era's agents. */
+    private record Life(NodeLoop loop, HandlerPool handlers, Host host) {
+        void end() {
+            loop.close();
+            handlers.close();
+        }
+    }
 
     private HostProcess(
             Network network,
@@ -39,17 +63,62 @@ public final class HostProcess implements AutoCloseable {
                     + identity.name() + ", which is not a host");
         }
         Addresses.checkSeeds(seeds);
-        loop = network.loop(identity.name());
-        handlers = new HandlerPool(loop, code::bundle);
+        this.network = network;
+        this.seeds = seeds;
+        this.code = code;
+        this.lock = lock;
+        this.tuning = tuning;
+        endedBoots = new CopyOnWriteArrayList<>(lock.ended());
+        savedEra = new HostEra(lock.folder(), network.credentials().owner());
+        era = savedEra.load();
+        network.eras().heard(era);
         connectors.forEach((name, connector) -> connectorThreads.put(name, new ConnectorThread(name, connector)));
-        host = new Host(
-                loop, identity.name(), seeds, code, Map.copyOf(connectorThreads), handlers, lock.ended(), tuning);
-        lock.note(host.boot());
+        life = newLife();
         health = healthAddress == null
                 ? null
-                : new HealthEndpoint(healthAddress, host::inSession, network.credentials()::hasExpired);
-        var _ = host.ready().thenRun(network.hooks()::ready);
-        loop.start(host);
+                : new HealthEndpoint(healthAddress, this::inSession, network.credentials()::hasExpired);
+        var _ = ready.thenRun(network.hooks()::ready);
+        // On a thread of its own, since it syncs a file and waits for the host's.
+        network.eras()
+                .onEntered(entered -> Thread.ofPlatform().name("era").daemon().start(() -> enter(entered)));
+        life.loop().start(life.host());
+    }
+
+    private Life newLife() {
+        String name = network.credentials().identity().name();
+        NodeLoop loop = network.loop(name);
+        HandlerPool handlers = new HandlerPool(loop, code::bundle);
+        Host host = new Host(loop, name, seeds, code, Map.copyOf(connectorThreads), handlers, endedBoots, tuning);
+        lock.note(host.boot());
+        var _ = host.ready().thenRun(() -> ready.complete(null));
+        return new Life(loop, handlers, host);
+    }
+
+    private synchronized void enter(Era entered) {
+        if (closed || entered.number() <= era.number()) {
+            return;
+        }
+        era = network.eras().own();
+        savedEra.save(era);
+        if (life.loop().isIn(era)) {
+            // It had none before.
+            return;
+        }
+        LOG.warn(
+                "The cluster has gone on to era {}, so this host drops its agents and begins afresh", entered.number());
+        Life old = life;
+        old.end();
+        var _ = CompletableFuture.allOf(connectorThreads.values().stream()
+                        .map(ConnectorThread::idle)
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> endedBoots.add(old.host().boot()));
+        code.forget();
+        life = newLife();
+        life.host().onDistrict(onDistrict);
+        if (profile != null) {
+            describe(profile);
+        }
+        life.loop().start(life.host());
     }
 
     /** Starts a host with the default tuning and no lock. The health endpoint is served only if it has an address. */
@@ -75,43 +144,45 @@ public final class HostProcess implements AutoCloseable {
 
     /** Completes once its depot has first accepted it. */
     public CompletableFuture<Void> ready() {
-        return host.ready();
+        return ready;
     }
 
     /** Sets who hears, on the host's thread, of each district that it learns. */
-    public void onDistrict(Consumer<District> listener) {
-        host.onDistrict(listener);
+    public synchronized void onDistrict(Consumer<District> listener) {
+        onDistrict = listener;
+        life.host().onDistrict(listener);
     }
 
     /** Tells the roster its labels and devices, whenever that can be reached. */
-    public void describe(HostProfile profile) {
-        var _ = host.describe(profile);
+    public synchronized void describe(HostProfile described) {
+        profile = described;
+        var _ = life.host().describe(described);
     }
 
     /** As {@link Host#blameForExit}. */
     public CompletableFuture<Boolean> blameForExit(Thread thread) {
-        return host.blameForExit(thread);
+        return life.host().blameForExit(thread);
     }
 
     public boolean inSession() {
-        return host.inSession();
+        return life.host().inSession();
     }
 
     /** As {@link Host#agents}. */
     public int agents() {
-        return host.agents();
+        return life.host().agents();
     }
 
     /** As {@link Host#performing}. */
     public boolean performing() {
-        return host.performing();
+        return life.host().performing();
     }
 
     /** Stops at once. Its depot treats that as a failure, and seats its agents elsewhere. */
     @Override
-    public void close() {
-        loop.close();
-        handlers.close();
+    public synchronized void close() {
+        closed = true;
+        life.end();
         connectorThreads.values().forEach(ConnectorThread::close);
         if (health != null) {
             health.close();

@@ -1,26 +1,55 @@
 package dev.hopmail.runtime.net;
 
 import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.node.Era;
+import dev.hopmail.core.node.Frame;
 import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The first frame in each direction. Every version keeps these two layouts, so that a mismatch can be named. */
+/**
+ * What opens a link: a {@link Hello} and a {@link Standing} from the end that dialled, and the same from the server with a
+ * {@link Welcome}. Every version keeps these layouts, so that a mismatch can be named.
+ */
 public final class Greeting {
     static final int MAX_BYTES = 2 << 10;
     static final Codec<Hello> HELLO = Codec.of(Hello.class);
     static final Codec<Welcome> WELCOME = Codec.of(Welcome.class);
 
+    static final Codec<Standing> STANDING = Codec.of(Standing.class);
+
+    /** Earlier versions neither send a {@link Standing} nor expect one. */
+    static final int FIRST_WITH_STANDING = 6;
+
     private Greeting() {}
 
-    /** Behind its length. */
-    static <T> ByteBuffer encode(Codec<T> codec, T greeting) {
-        byte[] bytes = codec.encode(greeting);
-        return ByteBuffer.allocate(Integer.BYTES + bytes.length)
-                .putInt(bytes.length)
-                .put(bytes)
-                .flip();
+    /** Each behind its length. */
+    static <T> ByteBuffer encode(Codec<T> codec, T greeting, @Nullable Standing standing) {
+        List<byte[]> parts = standing == null
+                ? List.of(codec.encode(greeting))
+                : List.of(codec.encode(greeting), STANDING.encode(standing));
+        ByteBuffer out = ByteBuffer.allocate(
+                parts.stream().mapToInt(part -> Integer.BYTES + part.length).sum());
+        parts.forEach(part -> out.putInt(part.length).put(part));
+        return out.flip();
     }
 
-    /** From the end that dialled. */
+    /**
+     * The link versions that its sender speaks, and its era.
+     *
+     * @param aside as {@link dev.hopmail.core.node.Eras#standAside}
+     */
+    public record Standing(int lowestVersion, int highestVersion, Era era, boolean aside) {
+        static Standing of(Era era, boolean aside) {
+            return new Standing(Frame.VERSION, Frame.VERSION, era, aside);
+        }
+
+        boolean speaks(int version) {
+            return lowestVersion <= version && version <= highestVersion;
+        }
+    }
+
+    /** From the end that dialled, with the highest version that it speaks. */
     public record Hello(int version, String cluster, int wantedGroup, int ownGroup) {}
 
     /**

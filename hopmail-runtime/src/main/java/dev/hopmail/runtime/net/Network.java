@@ -1,6 +1,7 @@
 package dev.hopmail.runtime.net;
 
 import dev.hopmail.core.link.Exchange;
+import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.runtime.tls.Credentials;
@@ -41,6 +42,7 @@ public final class Network implements AutoCloseable {
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final Set<String> recentWarnings = new HashSet<>();
     private final Exchange exchange;
+    private final Eras eras;
     private volatile @Nullable LoopThread sharedThread;
     private long warningsSince = System.nanoTime();
     private volatile Set<Identity> revoked = Set.of();
@@ -56,6 +58,8 @@ public final class Network implements AutoCloseable {
         this.hooks = hooks;
         this.hook = hooks.linkHook();
         this.exchange = new Exchange(credentials.identity().name());
+        this.eras = new Eras(credentials.identity().role());
+        eras.onEntered(era -> loops.forEach(loop -> loop.execute(() -> loop.enter(era))));
         this.revokedServers =
                 credentials.identity().role() == Identity.Role.SERVER ? null : new RevokedServers(credentials.folder());
         // A link checks the server's name in the cluster instead of its address, which may change.
@@ -94,6 +98,8 @@ public final class Network implements AutoCloseable {
 
     private NodeLoop add(NodeLoop loop) {
         loops.add(loop);
+        // After that, so that it misses no era.
+        loop.startIn(eras.own());
         return loop;
     }
 
@@ -135,6 +141,15 @@ public final class Network implements AutoCloseable {
     /** Sets who hears, on a node's thread, the address and the cause whenever a link cannot be made. */
     public void onDialFailure(BiConsumer<String, String> listener) {
         onDialFailure = listener;
+    }
+
+    public Eras eras() {
+        return eras;
+    }
+
+    /** Returns once every running node has done the tasks that it has been given, such as to end an old era's links. */
+    public void awaitNodes() {
+        List.copyOf(loops).forEach(NodeLoop::awaitTasks);
     }
 
     public Credentials credentials() {

@@ -2,6 +2,8 @@ package dev.hopmail.runtime.net;
 
 import dev.hopmail.core.link.Circuits;
 import dev.hopmail.core.link.LinkOwner;
+import dev.hopmail.core.node.Era;
+import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
@@ -60,6 +62,9 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     private boolean hasOwnTasks;
     private boolean stirred;
     private @Nullable Node node;
+    // What its links state. It follows the process's on its own thread, so that no frame of one era is sent in the
+    // next.
+    private volatile Era era = Era.NONE;
     private volatile boolean hasTasks;
     private volatile boolean closing;
 
@@ -123,6 +128,46 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     @Override
     public long certificateExpiry() {
         return network.credentials().expiry().getEpochSecond();
+    }
+
+    @Override
+    public Eras eras() {
+        return network.eras();
+    }
+
+    Era era() {
+        return era;
+    }
+
+    /** Whether its node is in that era of its process's or a later one, once it has heard of it. From another thread. */
+    public boolean isIn(Era entered) {
+        awaitTasks();
+        return era.number() >= entered.number();
+    }
+
+    void startIn(Era first) {
+        era = first;
+    }
+
+    void enter(Era next) {
+        if (next.number() <= era.number()) {
+            return;
+        }
+        boolean endsLinks = eras().endsLinks(era);
+        if (era.none() || node().leaveEra()) {
+            era = next;
+        }
+        if (endsLinks) {
+            List.copyOf(links).forEach(link -> link.ended("the cluster has gone on to another era"));
+        }
+    }
+
+    void awaitTasks() {
+        if (node != null) {
+            CompletableFuture<Void> done = new CompletableFuture<>();
+            execute(() -> done.complete(null));
+            CompletableFuture.anyOf(done, ended, thread.ended).join();
+        }
     }
 
     @Override
@@ -285,7 +330,7 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     }
 
     /** Takes over an accepted channel, which no loop holds. Called on a handshake thread. */
-    void adopt(TlsConnection connection, Identity peer, int peerGroup) {
+    void adopt(TlsConnection connection, Identity peer, int peerGroup, Era admittedIn) {
         Channel channel = connection.channel();
         // The listener comes first, so that no event can reach the channel between its registration and its link.
         ChannelPromise registration = new DefaultChannelPromise(channel, io);
@@ -296,7 +341,7 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
             SocketLink link = SocketLink.accepted(this, connection, peer, peerGroup);
             links.add(link);
             channel.config().setAutoRead(true);
-            if (closing || network.isRevoked(peer)) {
+            if (closing || network.isRevoked(peer) || !admittedIn.equals(era)) {
                 link.close();
             } else {
                 link.greet();

@@ -1,6 +1,8 @@
 package dev.hopmail.runtime.net;
 
 import dev.hopmail.core.link.FrameReader;
+import dev.hopmail.core.node.Era;
+import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -11,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +27,8 @@ final class Reception implements TlsConnection.Owner {
     private final Channel channel;
     private final FrameReader reader = new FrameReader();
     private final Future<?> deadline;
+    private Greeting.@Nullable Hello hello;
+    private Greeting.@Nullable Standing standing;
     private boolean decided;
 
     Reception(Network network, TlsConnection connection) {
@@ -46,8 +51,13 @@ final class Reception implements TlsConnection.Owner {
             return;
         }
         reader.append(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
-        Greeting.Hello hello = reader.greeting(Greeting.HELLO, Greeting.MAX_BYTES);
-        if (hello != null) {
+        hello = hello != null ? hello : reader.greeting(Greeting.HELLO, Greeting.MAX_BYTES);
+        if (hello == null) {
+            return;
+        }
+        boolean expectsMore = hello.version() >= Greeting.FIRST_WITH_STANDING;
+        standing = expectsMore ? reader.greeting(Greeting.STANDING, Greeting.MAX_BYTES) : null;
+        if (standing != null || !expectsMore) {
             decided = true;
             decide(hello);
         }
@@ -55,39 +65,61 @@ final class Reception implements TlsConnection.Owner {
 
     private void decide(Greeting.Hello hello) {
         Identity peer = Credentials.identityOf(connection.peerCertificate());
-        NodeLoop loop = network.routeOf(hello.wantedGroup());
         if (network.isRevoked(peer)) {
             refuse("the identity " + peer.name() + " has been revoked", false);
         } else if (Credentials.hasExpired(connection.peerCertificate())) {
             refuse("the certificate of " + peer.name() + " has expired", false);
-        } else if (hello.version() != Frame.VERSION) {
+        } else if (standing == null || !standing.speaks(Frame.VERSION)) {
             refuse(
                     "the server speaks protocol version " + Frame.VERSION + ", not " + hello.version()
                             + ": run the same release at both ends",
                     false);
         } else if (!hello.cluster().equals(network.cluster())) {
             refuse("the server belongs to another cluster, " + network.cluster(), false);
-        } else if (loop == null) {
-            refuse("the server runs no member of group " + hello.wantedGroup() + " now", true);
         } else {
-            // Only a server can speak for a group.
-            handOver(loop, peer, peer.role() == Identity.Role.SERVER ? hello.ownGroup() : Link.SUPERVISOR);
+            admit(hello, standing, peer);
         }
     }
 
-    private void handOver(NodeLoop loop, Identity peer, int peerGroup) {
+    private void admit(Greeting.Hello hello, Greeting.Standing theirs, Identity peer) {
+        Eras eras = network.eras();
+        Era own = eras.own();
+        String refusal = eras.admit(peer, theirs.era(), theirs.aside());
+        NodeLoop loop = network.routeOf(hello.wantedGroup());
+        if (!refusal.isEmpty()) {
+            // A peer that is only behind learns the era from this, and catches up by itself.
+            boolean routine = own.none()
+                    ? !eras.highest().restored()
+                    : !eras.superseded() && theirs.era().number() < own.number();
+            refuse(refusal, routine, eras.highest());
+        } else if (loop == null) {
+            refuse("the server runs no member of group " + hello.wantedGroup() + " now", true, own);
+        } else {
+            // Only a server can speak for a group.
+            handOver(loop, peer, peer.role() == Identity.Role.SERVER ? hello.ownGroup() : Link.SUPERVISOR, own);
+        }
+    }
+
+    private void handOver(NodeLoop loop, Identity peer, int peerGroup, Era era) {
         deadline.cancel(false);
         channel.config().setAutoRead(false);
         Executor thread = channel.eventLoop();
         // A task later, when this thread has done all that the last read set off.
-        channel.deregister().addListener(_ -> thread.execute(() -> loop.adopt(connection, peer, peerGroup)));
+        channel.deregister().addListener(_ -> thread.execute(() -> loop.adopt(connection, peer, peerGroup, era)));
     }
 
     private void refuse(String reason, boolean routine) {
+        refuse(reason, routine, Era.NONE);
+    }
+
+    private void refuse(String reason, boolean routine, Era named) {
         if (!routine) {
             network.warn("refused a link from " + machine() + ": " + reason);
         }
-        connection.write(Greeting.encode(Greeting.WELCOME, new Greeting.Welcome(reason, routine)));
+        connection.write(Greeting.encode(
+                Greeting.WELCOME,
+                new Greeting.Welcome(reason, routine),
+                standing == null ? null : Greeting.Standing.of(named, false)));
         close();
     }
 

@@ -2,6 +2,7 @@ package dev.hopmail.runtime.net;
 
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.link.StreamLink;
+import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.tls.Credentials;
@@ -42,6 +43,9 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     private final int peerGroup;
     private final SocketWriter writer;
     private final boolean dialled;
+    // Its node's, when it was dialled or accepted.
+    private final Era era;
+    private Greeting.@Nullable Welcome welcome;
     private Identity peer;
     private @Nullable X509Certificate certificate;
     private Instant firstExpiry = Instant.MAX;
@@ -64,6 +68,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         this.peer = peer;
         this.peerGroup = peerGroup;
         this.phase = phase;
+        this.era = loop.era();
         this.conduit = new Conduit.Direct(connection, this);
         this.dialled = phase == Phase.DIALLING;
         this.writer = new SocketWriter(queue, loop.buffers(), this::transmit);
@@ -244,7 +249,10 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
             peer = proved;
             conduit = network.hook().connected(connection, peer.name(), this);
             Greeting.Hello hello = new Greeting.Hello(Frame.VERSION, network.cluster(), peerGroup, loop.group());
-            transmit(Greeting.encode(Greeting.HELLO, hello));
+            transmit(Greeting.encode(
+                    Greeting.HELLO,
+                    hello,
+                    Greeting.Standing.of(era, network.eras().standsAside())));
         }
     }
 
@@ -256,7 +264,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
             reader.lend(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
         } else if (phase == Phase.GREETING) {
             phase = Phase.OPEN;
-            transmit(Greeting.encode(Greeting.WELCOME, Greeting.Welcome.YES));
+            transmit(Greeting.encode(Greeting.WELCOME, Greeting.Welcome.YES, Greeting.Standing.of(era, false)));
         } else if (phase == Phase.DIALLING) {
             reader.append(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
             readWelcome();
@@ -273,20 +281,25 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     }
 
     private void readWelcome() {
-        Greeting.Welcome welcome;
+        Greeting.Standing theirs;
         try {
-            welcome = reader.greeting(Greeting.WELCOME, Greeting.MAX_BYTES);
+            welcome = welcome != null ? welcome : reader.greeting(Greeting.WELCOME, Greeting.MAX_BYTES);
+            theirs = welcome == null ? null : reader.greeting(Greeting.STANDING, Greeting.MAX_BYTES);
         } catch (MalformedException e) {
             refuse("it sent a malformed frame: " + e.getMessage());
             return;
         }
-        if (welcome == null) {
+        // The refusal of an earlier version has nothing behind it.
+        if (welcome == null || (theirs == null && welcome.refusal().isEmpty())) {
             return;
         }
-        if (welcome.refusal().isEmpty()) {
+        boolean sameEra = theirs != null && network.eras().welcomed(theirs.era(), loop.era());
+        if (welcome.refusal().isEmpty() && sameEra) {
             phase = Phase.OPEN;
             welcomed = true;
             markDirty();
+        } else if (welcome.refusal().isEmpty()) {
+            ended("the server is in another era");
         } else if (welcome.routine()) {
             ended(welcome.refusal());
         } else {

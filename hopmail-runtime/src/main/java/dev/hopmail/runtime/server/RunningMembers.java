@@ -84,6 +84,11 @@ final class RunningMembers implements Members {
         memory.report(group, 0);
     }
 
+    /** Once the supervisor's thread has ended. */
+    void stopAll() {
+        List.copyOf(running.keySet()).forEach(this::stop);
+    }
+
     @Override
     public void deleteStrays(Set<Integer> existing) {
         List.copyOf(storage.groups()).stream()

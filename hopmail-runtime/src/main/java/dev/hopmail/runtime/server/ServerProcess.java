@@ -1,29 +1,44 @@
 package dev.hopmail.runtime.server;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.Era;
+import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.ServerSupervisor;
+import dev.hopmail.runtime.disk.EraFolders;
 import dev.hopmail.runtime.disk.FileStorage;
 import dev.hopmail.runtime.files.PrivateFiles;
+import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
-import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.UUID;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A running server: its store, its port, its supervisor and the members that the supervisor starts. */
+/**
+ * A running server: its store, its port, its supervisor and the members that the supervisor starts. All but the port begin
+ * again when it hears of a higher era.
+ */
 public final class ServerProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ServerProcess.class);
 
     private final Network network;
-    private final FileStorage storage;
+    private final Eras eras;
+    private final Settings settings;
+    private final String name;
+    private final AtomicBoolean following = new AtomicBoolean();
+    private @Nullable FileStorage storage;
+    private @Nullable RunningMembers members;
+    private @Nullable NodeLoop supervisor;
+    private boolean listening;
+    private long stoppedFor;
 
     /**
      * How to run a server.
@@ -40,54 +55,131 @@ public final class ServerProcess implements AutoCloseable {
             Tuning tuning,
             @Nullable Runnable exit) {}
 
-    private ServerProcess(Network network, FileStorage storage) {
+    private ServerProcess(Network network, Settings settings) {
         this.network = network;
-        this.storage = storage;
+        this.eras = network.eras();
+        this.settings = settings;
+        this.name = network.credentials().identity().name();
     }
 
     /** Returns once it listens. It owns the network from then on, whose credentials give the server its name. */
     public static ServerProcess start(Network network, Settings settings) throws IOException {
-        String name = network.credentials().identity().name();
-        // The store's lock comes first, since it guards the map's file too.
-        FileStorage storage = FileStorage.open(
-                PrivateFiles.folder(settings.data()),
-                ownerOf(network.credentials()),
-                network.hooks().disk());
-        ServerProcess server = new ServerProcess(network, storage);
+        ServerProcess server = new ServerProcess(network, settings);
+        network.eras().onOutranked(_ -> server.followSoon());
         try {
-            MapFile maps = new MapFile(settings.data(), settings.seed().cluster(), name);
-            // Only now, since a folder of an earlier release names its server nowhere but in the map.
-            storage.adopt();
-            RunningMembers members = new RunningMembers(name, network, storage, settings.observer(), settings.tuning());
-            NodeLoop loop = network.loop("steward", Link.SUPERVISOR);
-            ServerSupervisor steward = new ServerSupervisor(loop, name, settings.seed(), maps, members);
-            if (settings.exit() != null) {
-                steward.allowRestart(settings.exit());
-            }
-            network.revoke(steward.topology().map().revokedIdentities());
-            network.listen(settings.listen());
-            CompletableFuture<Void> membersStarted = new CompletableFuture<>();
-            loop.execute(() -> membersStarted.complete(null));
-            loop.start(steward);
-            membersStarted.join();
+            server.open();
         } catch (IOException | RuntimeException e) {
             server.close();
             throw e;
         }
-        LOG.info("{} listens on {}, with its data in {}", name, settings.listen(), settings.data());
+        LOG.info("{} listens on {}, with its data in {}", server.name, settings.listen(), settings.data());
         return server;
     }
 
-    /** Names will not do alone, since every cluster has the same ones by default. */
-    static String ownerOf(Credentials credentials) {
-        byte[] key = credentials.authority().getPublicKey().getEncoded();
-        return credentials.identity().name() + " of cluster " + credentials.cluster() + " with authority "
-                + UUID.nameUUIDFromBytes(key);
+    private synchronized void open() throws IOException {
+        // The store's lock comes first, since it guards the map's file too.
+        FileStorage files = FileStorage.open(
+                PrivateFiles.folder(settings.data()),
+                network.credentials().owner(),
+                network.hooks().disk());
+        storage = files;
+        MapFile maps = new MapFile(settings.data(), settings.seed().cluster(), name);
+        // Only now, since a folder of an earlier release names its server nowhere but in the map.
+        files.adopt(eraOf(files, maps.load()));
+        eras.enter(files.identity().era());
+        network.awaitNodes();
+        eras.heard(files.identity().next());
+        members = new RunningMembers(name, network, files, settings.observer(), settings.tuning());
+        NodeLoop loop = network.loop("steward", Link.SUPERVISOR);
+        supervisor = loop;
+        ServerSupervisor steward = new ServerSupervisor(loop, name, settings.seed(), maps, members);
+        if (settings.exit() != null) {
+            steward.allowRestart(settings.exit());
+        }
+        network.revoke(steward.topology().map().revokedIdentities());
+        if (eras.stopped()) {
+            sayStopped(eras.highest());
+        }
+        if (!listening) {
+            network.listen(settings.listen());
+            listening = true;
+        }
+        CompletableFuture<Void> membersStarted = new CompletableFuture<>();
+        loop.execute(() -> membersStarted.complete(null));
+        loop.start(steward);
+        membersStarted.join();
+    }
+
+    private Era eraOf(FileStorage files, @Nullable ClusterMap saved) {
+        if (!files.identity().era().none()) {
+            return files.identity().era();
+        } else if (saved != null) {
+            return saved.statedEra();
+        }
+        return files.blank() ? settings.seed().statedEra() : Era.NONE;
+    }
+
+    private void sayStopped(Era next) {
+        stoppedFor = next.number();
+        LOG.error(
+                "{} serves nothing: the cluster has gone on to era {}, and {} holds data of era {}. If \"hopmail status\""
+                        + " lists this server, stop it, move that folder away and start it again, and its peers fill it."
+                        + " Otherwise it can be switched off",
+                name,
+                next.number(),
+                settings.data(),
+                eras.own().number());
+    }
+
+    /** On a thread of its own, since it waits for the nodes' threads. */
+    private void followSoon() {
+        if (following.compareAndSet(false, true)) {
+            Thread.ofPlatform().name("era").daemon().start(() -> {
+                try {
+                    follow();
+                } catch (IOException | RuntimeException e) {
+                    Halt.because(e);
+                }
+            });
+        }
+    }
+
+    private synchronized void follow() throws IOException {
+        following.set(false);
+        FileStorage files = storage;
+        Era next = eras.highest();
+        if (files == null || !eras.superseded()) {
+            return;
+        }
+        Eras.Step step = stepTo(next, files);
+        if (step == Eras.Step.TAKE) {
+            LOG.info("{} takes era {}, the first of this cluster", name, next.number());
+            files.adopt(next);
+            eras.enter(next);
+        } else if (step == Eras.Step.SWITCH || stoppedFor != next.number()) {
+            Objects.requireNonNull(supervisor).close();
+            Objects.requireNonNull(members).stopAll();
+            // Asked again, since a log may have had its first entry meanwhile.
+            if (stepTo(next, files) == Eras.Step.SWITCH && !EraFolders.ready(settings.data(), next.number())) {
+                EraFolders.stageEmpty(settings.data(), next.number());
+            }
+            files.noteNext(next);
+            files.close();
+            open();
+        }
+    }
+
+    private Eras.Step stepTo(Era next, FileStorage files) {
+        return eras.stepTo(next, EraFolders.ready(settings.data(), next.number()), files.blank());
     }
 
     @Override
-    public void close() throws IOException {
+    public synchronized void close() throws IOException {
         network.close();
-        storage.close();
+        FileStorage files = storage;
+        storage = null;
+        if (files != null) {
+            files.close();
+        }
     }
 }

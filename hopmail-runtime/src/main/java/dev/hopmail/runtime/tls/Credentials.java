@@ -18,6 +18,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
@@ -266,5 +267,11 @@ public final class Credentials {
         } catch (GeneralSecurityException | IOException e) {
             throw new IllegalArgumentException("cannot export " + file + ": " + e.getMessage(), e);
         }
+    }
+
+    /** One line that names this identity among those of all clusters, which have the same names by default. */
+    public String owner() {
+        return identity().name() + " of cluster " + cluster() + " with authority "
+                + UUID.nameUUIDFromBytes(authority().getPublicKey().getEncoded());
     }
 }

@@ -10,6 +10,7 @@ import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.RestartEvidence;
 import dev.hopmail.core.log.Snapshot;
 import dev.hopmail.core.log.Storage;
+import dev.hopmail.core.node.Era;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -656,7 +657,7 @@ class FileStorageTest {
     @Test
     void anotherOwnersFolderIsRefusedAndKept() throws IOException {
         try (FileStorage files = open()) {
-            files.adopt();
+            files.adopt(Era.NONE);
             new TestLog(files, 1).nextTerm().append(3).sync();
         }
         assertThatThrownBy(() -> FileStorage.open(folder, "another", faults))

@@ -9,6 +9,7 @@ import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.link.FrameReader;
 import dev.hopmail.core.log.LogFrame;
+import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Identity.Role;
@@ -542,8 +543,17 @@ final class NetworkTest {
 
     private static Raw greet(SSLSocket socket, int version) throws Exception {
         write(socket, Greeting.HELLO.encode(new Greeting.Hello(version, "tallow", 7, Link.SUPERVISOR)));
+        boolean standing = version >= Greeting.FIRST_WITH_STANDING;
+        if (standing) {
+            write(socket, Greeting.STANDING.encode(new Greeting.Standing(version, version, Era.NONE, false)));
+        }
         DataInputStream in = new DataInputStream(socket.getInputStream());
-        return new Raw(socket, Greeting.WELCOME.decode(in.readNBytes(in.readInt())));
+        Greeting.Welcome welcome = Greeting.WELCOME.decode(in.readNBytes(in.readInt()));
+        if (standing) {
+            assertThat(Greeting.STANDING.decode(in.readNBytes(in.readInt())).highestVersion())
+                    .isEqualTo(Frame.VERSION);
+        }
+        return new Raw(socket, welcome);
     }
 
     private static void write(SSLSocket socket, byte[] frame) throws IOException {

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.net;
 
+import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.tls.Authority;
 import dev.hopmail.runtime.tls.Credentials;
@@ -33,6 +34,9 @@ public final class Networks implements AutoCloseable {
 
     public Network open(Identity.Role role, String name, ProcessHooks faults) {
         opened.add(new Network(Credentials.load(issue(role, name)), faults));
+        if (role == Identity.Role.SERVER) {
+            opened.getLast().eras().enter(new Era(Era.FIRST, false));
+        }
         return opened.getLast();
     }
 

@@ -137,7 +137,14 @@ class KeptDataTest {
                 .map(old -> new ClusterMap.Server(old.name(), addresses.next(), old.region(), old.machine()))
                 .toList();
         return new ClusterMap(
-                map.cluster(), map.version() + 1_000, moved, map.groups(), map.hosts(), map.agentTypes(), map.bundle());
+                        map.cluster(),
+                        map.version() + 1_000,
+                        moved,
+                        map.groups(),
+                        map.hosts(),
+                        map.agentTypes(),
+                        map.bundle())
+                .inEra(map.era(), map.restores());
     }
 
     private static void unpack(Path archive, Path folder) throws IOException {

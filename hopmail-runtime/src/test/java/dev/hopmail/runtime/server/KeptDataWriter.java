@@ -93,7 +93,7 @@ class KeptDataWriter {
         for (ClusterMap.Server server : map.servers()) {
             Network network = new Network(Credentials.load(folder.credentials(server.name())));
             FileStorage files = FileStorage.open(
-                    folder.data(server.name()), ServerProcess.ownerOf(network.credentials()), new DiskFaults());
+                    folder.data(server.name()), network.credentials().owner(), new DiskFaults());
             RunningMembers members = new RunningMembers(server.name(), network, files, Observer.NONE, Tuning.DEFAULT);
             network.listen(server.address());
             for (ClusterMap.Group group : map.groups()) {

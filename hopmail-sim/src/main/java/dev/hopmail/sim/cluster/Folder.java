@@ -3,6 +3,7 @@ package dev.hopmail.sim.cluster;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.MemoryStorage;
+import dev.hopmail.core.node.Era;
 import dev.hopmail.core.roster.MapStore;
 import dev.hopmail.sim.world.World;
 import java.util.Collection;
@@ -20,6 +21,12 @@ public final class Folder implements MapStore {
     private final SortedMap<Integer, MemoryStorage> disks = new TreeMap<>();
     private final Map<Integer, LogPosition> left = new TreeMap<>();
     private @Nullable ClusterMap map;
+    /** As in a real folder's identity. */
+    Era era = Era.NONE;
+
+    Era next = Era.NONE;
+    /** What restores have staged in it, by era. */
+    final Map<Long, Folder> staged = new TreeMap<>();
 
     Folder(World world, int snapshotBytes) {
         this.world = world;
@@ -38,6 +45,11 @@ public final class Folder implements MapStore {
 
     public Folder empty() {
         return new Folder(world, snapshotBytes);
+    }
+
+    /** Whether no log here has an entry or a snapshot. */
+    boolean blank() {
+        return disks.values().stream().allMatch(disk -> disk.end().index() == 0);
     }
 
     /** An image of what is durable now. */
@@ -60,6 +72,8 @@ public final class Folder implements MapStore {
     private Folder copy(UnaryOperator<MemoryStorage> how) {
         Folder copy = empty();
         copy.map = map;
+        copy.era = era;
+        copy.next = next;
         copy.left.putAll(left);
         disks.forEach((group, disk) -> copy.disks.put(group, how.apply(disk)));
         return copy;

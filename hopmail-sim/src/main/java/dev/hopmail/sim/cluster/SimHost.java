@@ -6,6 +6,7 @@ import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.host.Code;
 import dev.hopmail.core.host.Handlers;
 import dev.hopmail.core.host.Host;
+import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.sim.world.Fiber;
@@ -21,10 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A host: the production node, with handlers that run as simulated threads. */
 public final class SimHost {
+    private static final long ATTEMPT_NANOS = 10 * World.SECOND;
+
     private final SimCluster cluster;
     private final Software software;
     private final SimMachine machine;
     private final List<Long> boots = new ArrayList<>();
+    private Era era = Era.NONE;
     private boolean blockingAllowed;
     private CompletableFuture<?> codeFetched = CompletableFuture.completedFuture(null);
     private int coreSharers = 1;
@@ -95,7 +99,24 @@ public final class SimHost {
     }
 
     void start() {
-        SimProcess process = machine.boot(cluster.network(), new Identity(Identity.Role.HOST, machine.name()));
+        SimProcess process = machine.boot(cluster.network(), new Identity(Identity.Role.HOST, machine.name()), era);
+        List<Long> ended = new ArrayList<>(boots);
+        process.eras().onEntered(entered -> {
+            boolean first = era.none();
+            era = entered;
+            if (!first) {
+                process.background(World.MILLI, () -> {
+                    long old = Objects.requireNonNull(host).boot();
+                    // By then its connectors have ended every attempt.
+                    process.background(ATTEMPT_NANOS, () -> ended.add(old));
+                    begin(process, ended);
+                });
+            }
+        });
+        begin(process, ended);
+    }
+
+    private void begin(SimProcess process, List<Long> ended) {
         SimNode node = process.newNode(Link.SUPERVISOR);
         host = new Host(
                 node,
@@ -104,7 +125,7 @@ public final class SimHost {
                 new Types(),
                 software.connectors().apply(process),
                 new Threads(process),
-                List.copyOf(boots),
+                ended,
                 cluster.shape().tuning());
         boots.add(host.boot());
         node.run(host);

@@ -13,6 +13,8 @@ import dev.hopmail.core.home.Home;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.log.Raft;
+import dev.hopmail.core.node.Era;
+import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
@@ -23,6 +25,7 @@ import dev.hopmail.core.roster.ServerSupervisor;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.SimProcess;
+import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -100,12 +103,57 @@ public final class SimServer {
     void start() {
         tally();
         running.clear();
+        Folder staged = folder.staged.get(folder.next.number());
+        if (staged != null) {
+            staged.era = folder.next;
+            staged.staged.putAll(folder.staged);
+            folder = staged;
+            cluster.world().reach("a server switches to another era's folder");
+        }
+        if (folder.era.none()) {
+            ClusterMap saved = folder.load();
+            folder.era = saved != null ? saved.statedEra() : folder.blank() ? seed.statedEra() : Era.NONE;
+        }
         folder.disks().values().forEach(machine.powered() ? MemoryStorage::crash : MemoryStorage::cutPower);
         folder.mend();
-        SimProcess process = machine.boot(cluster.network(), new Identity(Identity.Role.SERVER, machine.name()));
+        SimProcess process =
+                machine.boot(cluster.network(), new Identity(Identity.Role.SERVER, machine.name()), folder.era);
+        Eras eras = process.eras();
+        eras.heard(folder.next);
+        long stoppedFor = eras.stopped() ? folder.next.number() : 0;
+        eras.onOutranked(_ -> process.background(World.MILLI, () -> follow(eras, stoppedFor)));
         SimNode thread = process.newNode(Link.SUPERVISOR);
         steward = new ServerSupervisor(thread, machine.name(), seed, folder, new Crew(process));
         thread.run(steward);
+    }
+
+    /** A real server keeps its process, but nothing in it except its port. */
+    private void follow(Eras eras, long stoppedFor) {
+        Era next = eras.highest();
+        Eras.Step step = eras.stepTo(next, folder.staged.containsKey(next.number()), folder.blank());
+        if (!eras.superseded()) {
+            return;
+        } else if (step == Eras.Step.TAKE) {
+            folder.era = next;
+            eras.enter(next);
+        } else if (step == Eras.Step.SWITCH || stoppedFor != next.number()) {
+            if (step == Eras.Step.SWITCH) {
+                folder.staged.computeIfAbsent(next.number(), _ -> folder.empty());
+            }
+            folder.next = next;
+            machine.kill();
+            start();
+        }
+    }
+
+    /** Gives it a complete folder, to which it switches when it hears of that era. */
+    public void stage(long era, Folder restored) {
+        folder.staged.put(era, restored);
+    }
+
+    /** The era of the data that it has. */
+    public Era era() {
+        return folder.era;
     }
 
     /** Adds the members' counters to the world's. Called once, after their last turn. */

@@ -169,7 +169,11 @@ public final class Network {
             return;
         }
         SimNode acceptor = process == null ? null : process.node(link.peerGroup());
-        if (silent || acceptor == null || !acceptor.process().identity().equals(link.peer())) {
+        if (silent
+                || process == null
+                || !process.identity().equals(link.peer())
+                || !link.greet(process, acceptor)
+                || acceptor == null) {
             link.fail();
         } else {
             link.join(acceptor);

@@ -2,6 +2,8 @@ package dev.hopmail.sim.world;
 
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.link.StreamLink;
+import dev.hopmail.core.node.Era;
+import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Identity;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -24,6 +26,7 @@ final class SimLink extends StreamLink {
     private final SimMachine remote;
     private final Identity peer;
     private final int peerGroup;
+    private final Era era;
     private final ArrayDeque<Packet> inFlight = new ArrayDeque<>();
     private @Nullable SimLink far;
     private boolean open = true;
@@ -43,6 +46,7 @@ final class SimLink extends StreamLink {
         this.remote = remote;
         this.peer = peer;
         this.peerGroup = peerGroup;
+        this.era = owner.era();
         owner.opened(this);
     }
 
@@ -174,6 +178,26 @@ final class SimLink extends StreamLink {
     @Override
     public boolean certificateEnding() {
         return certificateEnding;
+    }
+
+    /** As {@link #close}, but its node hears of it. */
+    void endWithEra() {
+        if (open) {
+            abandon(true);
+            owner.execute(() -> owner.node().closed(this));
+        }
+    }
+
+    /** Exchanges eras with that server's process, and says whether both ends take the link. */
+    boolean greet(SimProcess server, @Nullable SimNode acceptor) {
+        Eras theirs = server.eras();
+        boolean admitted = theirs.admit(
+                        owner.process().identity(), era, owner.eras().standsAside())
+                .isEmpty();
+        return owner.eras().welcomed(admitted ? theirs.own() : theirs.highest(), owner.era())
+                && admitted
+                && acceptor != null
+                && acceptor.era().equals(theirs.own());
     }
 
     /** Tells the owner that the link has ended, after the frames that it has already been handed. */

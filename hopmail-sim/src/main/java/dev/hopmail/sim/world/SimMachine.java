@@ -1,5 +1,6 @@
 package dev.hopmail.sim.world;
 
+import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
 import java.time.Instant;
@@ -51,10 +52,15 @@ public final class SimMachine {
     }
 
     public SimProcess boot(Network network, Identity identity) {
+        return boot(network, identity, Era.NONE);
+    }
+
+    /** Starts a process in the era that its folder names. */
+    public SimProcess boot(Network network, Identity identity, Era era) {
         Invariant.check(!up(), "a machine runs one process at a time");
         powered = true;
         world.trace(() -> name + " starts");
-        process = new SimProcess(world, network, this, identity, driftPerThousand);
+        process = new SimProcess(world, network, this, identity, driftPerThousand, era);
         return process;
     }
 

@@ -4,6 +4,8 @@ import dev.hopmail.core.link.Circuits;
 import dev.hopmail.core.link.LinkOwner;
 import dev.hopmail.core.link.StreamLink;
 import dev.hopmail.core.link.TrunkFrame;
+import dev.hopmail.core.node.Era;
+import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
@@ -31,6 +33,7 @@ public final class SimNode implements LinkOwner {
     private final Processor processor;
     private final Circuits circuits;
     private @Nullable Node node;
+    private Era era;
     private boolean alive = true;
     private boolean awake;
     private long busyUntil;
@@ -40,6 +43,7 @@ public final class SimNode implements LinkOwner {
         this.network = network;
         this.process = process;
         this.group = group;
+        era = process.eras().own();
         random = world.dice().split();
         circuits = new Circuits(this, process.exchange(), group);
         processor = new Processor(world.capacity());
@@ -65,6 +69,29 @@ public final class SimNode implements LinkOwner {
 
     boolean alive() {
         return alive;
+    }
+
+    @Override
+    public Eras eras() {
+        return process.eras();
+    }
+
+    /** What its links state. */
+    Era era() {
+        return era;
+    }
+
+    void enter(Era next) {
+        if (next.number() <= era.number()) {
+            return;
+        }
+        boolean endsLinks = eras().endsLinks(era);
+        if (era.none() || node().leaveEra()) {
+            era = next;
+        }
+        if (endsLinks) {
+            List.copyOf(links).forEach(SimLink::endWithEra);
+        }
     }
 
     @Override

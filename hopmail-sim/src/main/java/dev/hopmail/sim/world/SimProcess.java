@@ -1,6 +1,8 @@
 package dev.hopmail.sim.world;
 
 import dev.hopmail.core.link.Exchange;
+import dev.hopmail.core.node.Era;
+import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Identity;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,10 +18,11 @@ public final class SimProcess {
     private final int driftPerThousand;
     private final Map<Integer, SimNode> nodes = new TreeMap<>();
     private final Exchange exchange;
+    private final Eras eras;
     private boolean alive = true;
     private long pausedUntil;
 
-    SimProcess(World world, Network network, SimMachine machine, Identity identity, int driftPerThousand) {
+    SimProcess(World world, Network network, SimMachine machine, Identity identity, int driftPerThousand, Era era) {
         this.world = world;
         this.network = network;
         this.machine = machine;
@@ -28,6 +31,9 @@ public final class SimProcess {
         // Like System.nanoTime, whose origin means nothing.
         nanosOrigin = world.dice().between(0, 1_000_000 * World.SECOND);
         exchange = new Exchange(identity.name());
+        eras = new Eras(identity.role());
+        eras.enter(era);
+        eras.onEntered(next -> nodes.values().forEach(node -> node.execute(() -> node.enter(next))));
         if (identity.role() == Identity.Role.SERVER) {
             SimNode thread = newNode(Exchange.GROUP);
             thread.run(exchange.open(thread));
@@ -53,6 +59,10 @@ public final class SimProcess {
 
     public SimMachine machine() {
         return machine;
+    }
+
+    public Eras eras() {
+        return eras;
     }
 
     public boolean alive() {

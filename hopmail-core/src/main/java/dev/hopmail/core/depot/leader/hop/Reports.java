@@ -1,7 +1,6 @@
 package dev.hopmail.core.depot.leader.hop;
 
 import dev.hopmail.api.Arrival;
-import dev.hopmail.client.Lane;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.leader.AgentSession;
@@ -11,6 +10,7 @@ import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.route.LastLane;
 import dev.hopmail.core.route.RouteFrame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -112,8 +112,8 @@ public final class Reports {
     }
 
     public void retired(Resident agent) {
-        List<Lane> lanes = new ArrayList<>();
-        agent.outside.forEach((sender, lane) -> lanes.add(new Lane(sender, agent.name, lane.epoch(), lane.last())));
+        List<LastLane> lanes = new ArrayList<>();
+        agent.outside.forEach((sender, lane) -> lanes.add(new LastLane(sender, agent.name, lane.epoch(), lane.last())));
         context.send(context.topology().homeOf(agent.name), new RouteFrame.Retired(agent.name, lanes));
     }
 

@@ -1,0 +1,164 @@
+package dev.hopmail.core.node;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * One process's era, and the rules by which its links join that era only. A host or a client enters a higher one as soon
+ * as a server names it. A server has data, so it refuses every link until it has {@linkplain #enter entered} that one.
+ * Thread-safe.
+ */
+public final class Eras {
+    // A host may lie about its era, and must not be able to use up all the numbers.
+    private static final long MOST_AHEAD_MILLIS = TimeUnit.DAYS.toMillis(200 * 365);
+
+    /** What a server does about a higher era. */
+    public enum Step {
+        /** Its data is from before there were eras, and belongs to this one. */
+        TAKE,
+        /** It sets its data aside, and goes on with what a restore has staged, or else with nothing. */
+        SWITCH,
+        /** Its data may be the only record of what came after a backup, so a person decides. */
+        STOP
+    }
+
+    private final boolean server;
+    private final List<Consumer<Era>> entered = new CopyOnWriteArrayList<>();
+    private volatile Consumer<Era> outranked = _ -> {};
+    private volatile Era own = Era.NONE;
+    // Above its own only in a server.
+    private volatile Era highest = Era.NONE;
+    private volatile boolean aside;
+    private long highestShown;
+
+    public Eras(Identity.Role role) {
+        server = role == Identity.Role.SERVER;
+    }
+
+    public Era own() {
+        return own;
+    }
+
+    /** The highest that a server or an admin has named, which is what a server's greeting names. */
+    public Era highest() {
+        return highest;
+    }
+
+    /** Whether this is a server that knows of a higher era than its data's. */
+    public synchronized boolean superseded() {
+        return highest.number() > own.number();
+    }
+
+    /** The same, unless that is only its first era, which it is about to take with its data. */
+    public synchronized boolean stopped() {
+        return superseded() && stepTo(highest, false, false) != Step.TAKE;
+    }
+
+    /** The highest that any peer has shown, on whatever authority. A restore must go above it to win all hosts. */
+    public synchronized long highestShown() {
+        return Math.max(highestShown, highest.number());
+    }
+
+    /** Makes an admin's links reach servers of every era, and keeps it out of all of them. Before it dials. */
+    public void standAside() {
+        aside = true;
+    }
+
+    public boolean standsAside() {
+        return aside;
+    }
+
+    /** Whether a node's links must end as it leaves that era. A host's or a client's first link tells it its first. */
+    public boolean endsLinks(Era left) {
+        return server || !left.none();
+    }
+
+    /** Adds one who hears, on any thread and in order, of each era that the process enters. It must not block. */
+    public void onEntered(Consumer<Era> listener) {
+        entered.add(listener);
+    }
+
+    /** Sets who hears, on any thread, whenever a server is told of the era that supersedes its own. It must not block. */
+    public void onOutranked(Consumer<Era> listener) {
+        outranked = listener;
+    }
+
+    public synchronized void enter(Era era) {
+        Invariant.check(era.number() >= own.number(), "a process never enters a lower era");
+        if (era.number() > own.number()) {
+            own = era;
+            highest = era.number() > highest.number() ? era : highest;
+            entered.forEach(listener -> listener.accept(era));
+        }
+    }
+
+    /** Takes a server's or an admin's word that this era has begun. */
+    public synchronized void heard(Era era) {
+        if (aside || era.number() <= own.number() || era.number() < highest.number()) {
+            return;
+        }
+        if (server) {
+            highest = era;
+            outranked.accept(era);
+        } else {
+            enter(era);
+        }
+    }
+
+    /**
+     * What this server does about that higher era.
+     *
+     * @param staged whether a restore has staged a folder for it
+     * @param blank whether its logs are empty
+     */
+    public Step stepTo(Era era, boolean staged, boolean blank) {
+        if (own.none() && !era.restored()) {
+            return Step.TAKE;
+        }
+        return staged || blank ? Step.SWITCH : Step.STOP;
+    }
+
+    /** A server's verdict on a peer that has dialled it: why the link is refused, or nothing. */
+    public synchronized String admit(Identity peer, Era theirs, boolean standsAside) {
+        Identity.Role role = peer.role();
+        if (role == Identity.Role.ADMIN && standsAside) {
+            return "";
+        }
+        if (role == Identity.Role.SERVER || role == Identity.Role.ADMIN) {
+            heard(theirs);
+        } else if (role == Identity.Role.HOST && theirs.number() <= own.number() + MOST_AHEAD_MILLIS) {
+            highestShown = Math.max(highestShown, theirs.number());
+        }
+        if (superseded()) {
+            return "the server serves nothing, since its data is of era " + own.number()
+                    + " and the cluster has gone on to era " + highest.number() + "; see its log";
+        } else if (own.none() && role == Identity.Role.HOST) {
+            // A host's record of its commands must name their era.
+            return "the cluster has just been upgraded, and takes hosts once its roster has a leader";
+        } else if (theirs.number() == own.number() || (theirs.none() && role != Identity.Role.SERVER)) {
+            return "";
+        } else if (theirs.number() < own.number()) {
+            return peer.name() + " is in era " + theirs.number() + ", and the cluster has gone on to era "
+                    + own.number();
+        }
+        return "the server is in era " + own.number() + ", and " + peer.name() + " has been in the later era "
+                + theirs.number() + ". If that cluster is gone, run \"hopmail restore\" here again";
+    }
+
+    /**
+     * Takes the era in a server's answer to a link that this process dialled, and says whether frames may follow if the
+     * server lets them. One that dialled with no era is let in everywhere, and may have entered another meanwhile.
+     *
+     * @param ofNode the era that the link's node is in now
+     */
+    public synchronized boolean welcomed(Era theirs, Era ofNode) {
+        Era before = own;
+        heard(theirs);
+        return aside
+                || (theirs.number() == own.number()
+                        && (before.none() || before.equals(own))
+                        && (ofNode.none() || ofNode.equals(own)));
+    }
+}
