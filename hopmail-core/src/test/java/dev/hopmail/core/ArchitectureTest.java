@@ -1,14 +1,17 @@
 package dev.hopmail.core;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.hopmail.core.depot.leader.host.AgentSession;
 import org.junit.jupiter.api.Test;
 
 /** The simulator can replay the core only if the core gets everything from its {@code Env}. */
@@ -49,7 +52,21 @@ final class ArchitectureTest {
 
     @Test
     void theLeadersPackagesFormNoCycle() {
-        slices().matching("..depot.leader.(*)..").should().beFreeOfCycles().check(CORE);
+        slices().matching("..depot.(**)").should().beFreeOfCycles().check(CORE);
+    }
+
+    @Test
+    void aSessionKnowsNoneOfThePartsThatUseIt() {
+        noClasses()
+                .that()
+                .belongToAnyOf(AgentSession.class)
+                .should()
+                .transitivelyDependOnClassesThat(describe(
+                        "use a session",
+                        (JavaClass other) -> !belongToAnyOf(AgentSession.class).test(other)
+                                && other.getDirectDependenciesFromSelf().stream()
+                                        .anyMatch(use -> use.getTargetClass().isEquivalentTo(AgentSession.class))))
+                .check(CORE);
     }
 
     @Test

@@ -5,9 +5,9 @@ import dev.hopmail.core.call.Holdings;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.depot.leader.DepotLeader;
-import dev.hopmail.core.depot.leader.Distributions;
 import dev.hopmail.core.depot.leader.Intake;
 import dev.hopmail.core.depot.leader.host.Uplinks;
+import dev.hopmail.core.depot.leader.query.Distributions;
 import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotEvents;
 import dev.hopmail.core.depot.state.DepotItem;
@@ -286,6 +286,13 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public long agents() {
         return machine.rules.state.agents().size();
+    }
+
+    /** For the simulator: checks, by a pass over every agent, that a leader has left no work undone. */
+    public void audit() {
+        if (leader != null) {
+            leader.audit();
+        }
     }
 
     /** For the simulator, since it holds up the member for a pass over every agent. Null unless it leads. */

@@ -3,6 +3,7 @@ package dev.hopmail.sim.cluster;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Observer;
@@ -64,11 +65,26 @@ public final class SimCluster {
     public void start() {
         servers.forEach(SimServer::start);
         hosts.values().forEach(SimHost::start);
+        audit();
         for (long began = world.now(); !ready(); world.runFor(50 * World.MILLI)) {
             if (world.now() - began > START_NANOS) {
                 throw new AssertionError("the cluster did not start");
             }
         }
+    }
+
+    /** Has each depot's leader check itself, less often the longer that takes. It draws no dice, so it changes no run. */
+    private void audit() {
+        long agents = 0;
+        for (SimServer server : servers) {
+            for (SimServer.Running member : server.members().values()) {
+                if (member.service() instanceof Depot depot) {
+                    depot.audit();
+                    agents += depot.agents();
+                }
+            }
+        }
+        world.after(20 * World.MILLI + agents * 100 * World.MICRO, this::audit);
     }
 
     private boolean ready() {

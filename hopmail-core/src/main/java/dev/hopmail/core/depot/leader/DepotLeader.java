@@ -12,10 +12,14 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.depot.leader.effect.EffectDispatcher;
+import dev.hopmail.core.depot.leader.effect.OpenAttempts;
 import dev.hopmail.core.depot.leader.hop.Departures;
+import dev.hopmail.core.depot.leader.hop.HopWaits;
 import dev.hopmail.core.depot.leader.hop.Reports;
 import dev.hopmail.core.depot.leader.hop.Rescue;
 import dev.hopmail.core.depot.leader.host.Admission;
+import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.EarlyDelivery;
 import dev.hopmail.core.depot.leader.host.EarlyPosts;
 import dev.hopmail.core.depot.leader.host.EnvelopePool;
@@ -24,9 +28,8 @@ import dev.hopmail.core.depot.leader.host.HostFrameGuard;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.LargeRoom;
-import dev.hopmail.core.depot.leader.host.OpenAttempts;
+import dev.hopmail.core.depot.leader.host.MemoryGuard;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
-import dev.hopmail.core.depot.leader.host.Releases;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.leader.host.WindDown;
 import dev.hopmail.core.depot.leader.host.Witnesses;
@@ -39,6 +42,7 @@ import dev.hopmail.core.depot.leader.mail.Sweeper;
 import dev.hopmail.core.depot.leader.query.AgentScan;
 import dev.hopmail.core.depot.leader.query.AlertEvents;
 import dev.hopmail.core.depot.leader.query.Census;
+import dev.hopmail.core.depot.leader.query.Distributions;
 import dev.hopmail.core.depot.leader.query.Inquiries;
 import dev.hopmail.core.depot.leader.query.ReachAlerts;
 import dev.hopmail.core.depot.leader.query.RevokedLanes;
@@ -114,10 +118,11 @@ public final class DepotLeader implements DepotEvents {
     private final Departures departures;
     private final Rescue rescue;
     private final OpenAttempts openAttempts;
-    private final Releases releases;
+    private final EffectDispatcher effects;
     private final Inquiries inquiries;
     private final Sweeper sweeper;
     private final Recalls recalls;
+    private final Reviews reviews;
 
     private final AgentScan rounds;
     private final RevokedLanes revokedLanes;
@@ -151,7 +156,7 @@ public final class DepotLeader implements DepotEvents {
         heldTurns = new HeldTurns(context, state, memory, earlyDelivery);
         intake = new Intake(state, lookahead, pool, this::takeTurn, this::takeEnvelope);
         mailroom = new Mailroom(context, router, earlyDelivery, memory);
-        hosts = new HostSessions(context, state, earlyDelivery, outboxes::loaded);
+        hosts = new HostSessions(context, state, earlyDelivery, this::loaded);
         witnesses = new Witnesses(context);
         windDown = new WindDown(context, hosts, admission);
         shipper = new Shipper(
@@ -160,16 +165,33 @@ public final class DepotLeader implements DepotEvents {
                 () -> RestoreRules.lastOf(state),
                 id -> context.proposeLazily(new DepotRecord.Landed(id)));
         reports = new Reports(context, state);
-        departures = new Departures(context, hosts, reports, shipper, mapCheck);
+        departures = new Departures(context, hosts, reports, shipper, mapCheck, this::wake);
         rescue = new Rescue(context, uplinks, hosts, departures, shipper);
         openAttempts = new OpenAttempts(context, state, hosts);
-        releases = new Releases(context, departures::goBack, openAttempts, uplinks);
-        inquiries = new Inquiries(context, router, desk, departures, memory, copies, mapCheck);
+        effects = new EffectDispatcher(context, departures::goBack, openAttempts, uplinks, this::wake);
+        recalls = new Recalls(context, router, this::wake);
+        inquiries = new Inquiries(context, router, desk, departures, memory, copies, mapCheck, recalls);
         sweeper = new Sweeper(context, state, mailroom, reports::retired);
         alertEvents = new AlertEvents(context);
-        recalls = new Recalls(context, router, inquiries::review);
+        // The hop comes first, or the next effect of an agent that always has one would hold it again.
+        reviews = new Reviews(
+                context.env(), List.of(departures, effects), List.of(new HopWaits(), recalls, roomRequests, inquiries));
         rounds = new AgentScan(context.env(), state);
         revokedLanes = new RevokedLanes(context, rounds);
+    }
+
+    private void wake(Resident agent) {
+        reviews.wake(agent);
+    }
+
+    private void loaded(Resident agent) {
+        departures.loaded(agent);
+        outboxes.loaded(agent);
+    }
+
+    private void sessionBegan(Resident agent) {
+        EffectDispatcher.restart(agent);
+        wake(agent);
     }
 
     public void start() {
@@ -188,9 +210,7 @@ public final class DepotLeader implements DepotEvents {
         }
         for (Resident agent : busy) {
             outboxes.adopt(agent);
-            recalls.review(agent);
-            releases.review(agent);
-            departures.review(agent);
+            wake(agent);
         }
         uplinks.all().stream().filter(uplink -> uplink.open).forEach(hosts::welcome);
     }
@@ -248,7 +268,7 @@ public final class DepotLeader implements DepotEvents {
             case RouteFrame.Recorded recorded -> {
                 Resident agent = reports.recorded(recorded);
                 if (agent != null) {
-                    departures.review(agent);
+                    wake(agent);
                 }
             }
             case ParcelFrame.Piece piece -> takePiece(group, piece);
@@ -356,7 +376,7 @@ public final class DepotLeader implements DepotEvents {
             case HostFrame.Ping(long nanos) -> admission.pulseOnceApplied(session, nanos);
             case HostFrame.Offer offer -> {
                 if (offer.term() == context.term()) {
-                    context.afterCommit(() -> hosts.offered(session, uplink, offer, releases::restart));
+                    context.afterCommit(() -> hosts.offered(session, uplink, offer, this::sessionBegan));
                 }
             }
             case HostFrame.Turned _ -> throw new IllegalStateException("a turn is read in place");
@@ -380,7 +400,7 @@ public final class DepotLeader implements DepotEvents {
             case HostFrame.Abandoned(long attachment) -> {
                 Resident agent = hosts.seatedAt(session, attachment);
                 if (agent != null) {
-                    AgentSession.of(agent).hopDelay.abandoned(context.env().nanos());
+                    departures.abandoned(agent);
                     stopAnnounced(agent);
                 }
             }
@@ -400,7 +420,7 @@ public final class DepotLeader implements DepotEvents {
             case HostFrame.Performed attempt -> {
                 Resident agent = state.agent(attempt.agent());
                 if (agent != null && AgentSession.of(agent).host == session) {
-                    releases.performed(agent, memory.screen(agent, attempt));
+                    effects.performed(agent, memory.screen(agent, attempt));
                 }
             }
         }
@@ -512,6 +532,11 @@ public final class DepotLeader implements DepotEvents {
         return status(alerts);
     }
 
+    /** Walks every agent, and checks that reviewing it does nothing. */
+    public void audit() {
+        state.agents().forEach(reviews::audit);
+    }
+
     /** All agents that may have an alert. */
     private Set<Resident> watched() {
         Set<Resident> watched = new LinkedHashSet<>(state.totals.unusual());
@@ -554,6 +579,11 @@ public final class DepotLeader implements DepotEvents {
     }
 
     @Override
+    public void applied() {
+        reviews.run();
+    }
+
+    @Override
     public long peekHint(int nameHash) {
         return router.peekHint(nameHash);
     }
@@ -573,9 +603,8 @@ public final class DepotLeader implements DepotEvents {
         Departures.observe(context, Observer.HopStep.BEFORE_LOAD, agent);
         reports.seated(agent);
         rescue.seated(agent);
-        releases.restart(agent);
-        departures.review(agent);
-        inquiries.review(agent);
+        EffectDispatcher.restart(agent);
+        reviews.mark(agent);
     }
 
     @Override
@@ -583,7 +612,6 @@ public final class DepotLeader implements DepotEvents {
         context.send(source, new ParcelFrame.Have(number, state.inbound.have(new Parcel.Id(source, number))));
         if (landed != null) {
             outboxes.adopt(landed);
-            recalls.review(landed);
             router.landed(landed);
             sweeper.landed(landed);
             revokedLanes.review(landed);
@@ -595,6 +623,7 @@ public final class DepotLeader implements DepotEvents {
     public void unseating(Resident agent) {
         hosts.unseat(agent);
         rescue.unseating(agent);
+        reviews.mark(agent);
     }
 
     @Override
@@ -607,6 +636,7 @@ public final class DepotLeader implements DepotEvents {
     public void detaching(Resident agent) {
         hosts.evict(agent);
         outboxes.detaching(agent);
+        reviews.mark(agent);
     }
 
     @Override
@@ -637,26 +667,17 @@ public final class DepotLeader implements DepotEvents {
 
     @Override
     public void buried(Resident agent) {
-        List<Inquiries.Waiter> waiters = AgentSession.of(agent).waiters;
+        AgentSession ended = AgentSession.of(agent);
         agent.session = null;
-        inquiries.follow(waiters);
-        roomRequests.follow(agent);
+        inquiries.follow(ended);
+        roomRequests.follow(ended);
     }
 
     @Override
     public void stayed(Resident agent) {
         AgentSession.of(agent).leaving = false;
-        releases.review(agent);
-        departures.review(agent);
-        letRunOn(agent);
-        inquiries.review(agent);
-    }
-
-    /** A host runs nothing behind a turn that hops until it hears this. */
-    private static void letRunOn(Resident agent) {
-        if (!AgentSession.of(agent).leaving) {
-            HostSessions.tell(agent, new DepotFrame.HopWaits(agent.attachment, agent.turns));
-        }
+        HopWaits.owe(agent);
+        reviews.mark(agent);
     }
 
     @Override
@@ -665,30 +686,34 @@ public final class DepotLeader implements DepotEvents {
         EnvelopeBytes handed = kind == Input.Kind.ENTRY ? earlyDelivery.settle(agent, key, seq) : null;
         if (consumed != null) {
             if (consumed.isLetter()) {
-                applied(consumed.sentMicros());
+                countApplied(consumed.sentMicros());
             }
             hosts.consumed(agent, consumed);
-            roomRequests.review(agent);
         } else if (handed != null) {
-            applied(handed.sentMicros());
+            countApplied(handed.sentMicros());
             distributions.landed(handed.legs());
             mailroom.savedByTurn(agent, handed);
         }
-        departures.review(agent);
         if (!agent.wantedHost.isEmpty()) {
-            letRunOn(agent);
+            HopWaits.owe(agent);
         }
-        inquiries.review(agent);
+        if (Departures.concerns(agent)
+                || Inquiries.concerns(agent)
+                || (consumed != null && RoomRequests.concerns(agent))) {
+            reviews.mark(agent);
+        }
     }
 
-    private void applied(long sentMicros) {
+    private void countApplied(long sentMicros) {
         context.count(Counter.MESSAGES_APPLIED);
         distributions.applied(entryMicros - sentMicros);
     }
 
     @Override
     public void acted(Resident agent) {
-        releases.turned(agent);
+        if (EffectDispatcher.hasNewEffects(agent)) {
+            reviews.mark(agent);
+        }
     }
 
     @Override
@@ -698,14 +723,14 @@ public final class DepotLeader implements DepotEvents {
 
     @Override
     public void putOff(Resident agent) {
-        departures.review(agent);
+        reviews.mark(agent);
     }
 
     @Override
     public void failed(Resident agent) {
         context.count(Counter.TURNS_FAILED);
         hosts.retry(agent);
-        inquiries.review(agent);
+        reviews.mark(agent);
     }
 
     @Override
@@ -764,9 +789,7 @@ public final class DepotLeader implements DepotEvents {
             if (answer instanceof AgentAnswer.Opened) {
                 revokedLanes.review(agent);
             }
-            recalls.review(agent);
-            departures.review(agent);
-            inquiries.review(agent);
+            reviews.mark(agent);
         }
     }
 
@@ -777,20 +800,18 @@ public final class DepotLeader implements DepotEvents {
 
     @Override
     public void released(Resident agent, Effects.Pending effect) {
-        releases.released(agent, effect);
+        effects.released(agent, effect);
     }
 
     @Override
     public void attemptEnded(Resident agent, long number) {
-        releases.attemptEnded(agent, number);
-        // Its loss may have paused the agent.
-        inquiries.review(agent);
+        effects.attemptEnded(agent, number);
+        reviews.mark(agent);
     }
 
     @Override
     public void effectEnded(Resident agent, long number) {
-        // First, or the next effect of an agent that always has one would hold its hop again.
-        departures.review(agent);
-        releases.ended(agent, number);
+        effects.ended(agent, number);
+        reviews.mark(agent);
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader;
 
+import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.EnvelopePool;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.leader.host.Uplinks;

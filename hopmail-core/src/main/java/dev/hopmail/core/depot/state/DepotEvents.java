@@ -20,6 +20,9 @@ public interface DepotEvents {
         return 0;
     }
 
+    /** Follows the other events of each record. */
+    default void applied() {}
+
     /** It became resident. {@link #seated} follows. */
     default void landed(Resident agent) {}
 

@@ -44,8 +44,9 @@ public final class DepotMachine {
                     case ParsedRecord.TURN -> turns.commit(record);
                     case ParsedRecord.SETTLE -> mail.settle(record.attachment, record.seq);
                     case ParsedRecord.FORGET -> mail.forget(record.attachment, record.key(), record.seq);
-                    default -> apply(window.takeDecoded(i), micros);
+                    default -> applyDecoded(window.takeDecoded(i));
                 }
+                rules.events.applied();
             }
         }
         if (records.array().length > LARGE_ENTRY_BYTES) {
@@ -56,6 +57,11 @@ public final class DepotMachine {
 
     public void apply(DepotRecord record, long micros) {
         rules.micros = micros;
+        applyDecoded(record);
+        rules.events.applied();
+    }
+
+    private void applyDecoded(DepotRecord record) {
         switch (record) {
             case DepotRecord.Commit commit -> turns.commit(RecordWindow.parse(commit.turn()));
             case DepotRecord.SaveAndCommit both -> turns.commit(RecordWindow.parse(both));

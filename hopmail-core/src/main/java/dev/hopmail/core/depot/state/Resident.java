@@ -291,6 +291,10 @@ public final class Resident extends AgentHeader {
         trail = trail.with(hop);
     }
 
+    public long ordersJudged() {
+        return ordersJudged;
+    }
+
     void noteOrder(long token) {
         orders = new ArrayList<>(orders.subList(Math.max(0, orders.size() + 1 - ORDERS), orders.size()));
         orders.add(token);

@@ -3,8 +3,8 @@ package dev.hopmail.core.depot.leader.hop;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.depot.leader.AgentSession;
-import dev.hopmail.core.depot.leader.host.Releases;
+import dev.hopmail.core.depot.leader.effect.EffectDispatcher;
+import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
@@ -75,7 +75,8 @@ final class Crowding {
         if (AgentSession.of(agent).leaving) {
             return;
         }
-        ClusterMap.Host host = agent.staying || Releases.holdsDrain(agent) ? null : destinations.anywhere(agent);
+        ClusterMap.Host host =
+                agent.staying || EffectDispatcher.holdsDrain(agent) ? null : destinations.anywhere(agent);
         if (host == null || host.name().equals(agent.host)) {
             context.propose(new DepotRecord.Attach(agent.name, agent.incarnation, 0, false));
         } else {

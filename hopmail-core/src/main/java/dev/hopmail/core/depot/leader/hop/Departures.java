@@ -5,13 +5,12 @@ import dev.hopmail.api.HopFailure;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.depot.leader.AgentSession;
-import dev.hopmail.core.depot.leader.HopDelay;
-import dev.hopmail.core.depot.leader.ReviewPace;
+import dev.hopmail.core.depot.leader.effect.EffectDispatcher;
 import dev.hopmail.core.depot.leader.hop.WaitingHops.Kind;
 import dev.hopmail.core.depot.leader.hop.WaitingHops.Reason;
+import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
-import dev.hopmail.core.depot.leader.host.Releases;
+import dev.hopmail.core.depot.leader.host.Reviewer;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
@@ -25,10 +24,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decides each hop that was asked for: go now, wait for unfinished work, credit or the home, or fail. */
-public final class Departures {
+public final class Departures implements Reviewer {
     private static final String NO_MEMORY = "its depot has no memory for an agent of this size";
 
     private final GroupContext<DepotRecord> context;
@@ -36,7 +36,7 @@ public final class Departures {
     private final Reports reports;
     private final Shipper shipper;
     private final MapCheck mapCheck;
-    private final ReviewPace pace;
+    private final Consumer<Resident> wake;
     /** Those whose hops would fail by this member's map, while that is being checked. */
     private final Set<Resident> doubted = new HashSet<>();
 
@@ -47,27 +47,54 @@ public final class Departures {
             HostSessions hosts,
             Reports reports,
             Shipper shipper,
-            MapCheck mapCheck) {
+            MapCheck mapCheck,
+            Consumer<Resident> wake) {
         this.mapCheck = mapCheck;
         this.context = context;
         this.hosts = hosts;
         this.reports = reports;
         this.shipper = shipper;
-        this.pace = new ReviewPace(context.env(), this::reconsider);
+        this.wake = wake;
     }
 
-    /** Looks at a committed request, if there is one. */
-    public void review(Resident agent) {
-        if ((!agent.wantedHost.isEmpty() || Binding.strayed(agent)) && !AgentSession.of(agent).leaving) {
-            pace.request(agent);
+    /** Whether it has a committed request to hop, or a host to go back to. */
+    public static boolean concerns(Resident agent) {
+        return !agent.wantedHost.isEmpty() || (Binding.strayed(agent) && !agent.ended);
+    }
+
+    @Override
+    public boolean review(Resident agent) {
+        if (!concerns(agent) || AgentSession.of(agent).leaving) {
+            return false;
         }
+        reconsider(agent);
+        return AgentSession.of(agent).leaving;
+    }
+
+    @Override
+    public boolean polls(Resident agent) {
+        return waiting.contains(agent);
+    }
+
+    /** Its host has just been sent it. */
+    public void loaded(Resident agent) {
+        delayOf(agent).count(agent, context.env().nanos());
+    }
+
+    /** Its host has given up a turn through no fault of the agent's. */
+    public void abandoned(Resident agent) {
+        delayOf(agent).abandoned(context.env().nanos());
+    }
+
+    public static HopDelay delayOf(Resident agent) {
+        return HopState.of(agent).delay;
     }
 
     private @Nullable Reason decide(Resident agent) {
         if (!agent.wantedHost.isEmpty()) {
             return decide(agent, agent.wantedHost);
         }
-        return Binding.strayed(agent) ? returnToStay(agent) : null;
+        return concerns(agent) ? returnToStay(agent) : null;
     }
 
     /** Even to a host that is down or draining, to be parked there. If that host has been removed, it stays here. */
@@ -98,9 +125,9 @@ public final class Departures {
         }
         List<Action> actions = turn.decode().actions().list();
         Action.Hop hop = (Action.Hop) actions.getLast();
-        AgentSession.of(agent).hopDelay.asked(turn.kind());
+        delayOf(agent).asked(turn.kind());
         if (!AgentSession.of(agent).leaving
-                && !ReviewPace.applies(agent)
+                && !EffectDispatcher.hasManyDevices(agent)
                 && actions.stream()
                         .noneMatch(action -> action instanceof Action.Act act
                                 && (act.atMostOnce() || !act.host().isEmpty()))) {
@@ -120,7 +147,7 @@ public final class Departures {
             fail(agent, hostName, Objects.requireNonNull(obstacle));
             return null;
         }
-        HopDelay delay = AgentSession.of(agent).hopDelay;
+        HopDelay delay = delayOf(agent);
         long now = context.env().nanos();
         long handlerNanos = context.tuning().handlerMillis() * 1_000_000L;
         if (Binding.holdsHop(agent, hostName) || delay.holdBack(agent, now, handlerNanos)) {
@@ -186,12 +213,12 @@ public final class Departures {
         AgentSession stay = AgentSession.of(agent);
         context.env().schedule(nanos, () -> {
             if (agent.session == stay) {
-                review(agent);
+                wake.accept(agent);
             }
         });
     }
 
-    /** As {@link Releases.WayBack#goBack}. */
+    /** As {@link EffectDispatcher.WayBack#goBack}. */
     public @Nullable String goBack(Resident agent, String hostName) {
         ClusterMap.Host host = context.topology().host(hostName);
         String obstacle = host == null ? "its depot knows of no such host" : obstacle(host);
@@ -251,7 +278,7 @@ public final class Departures {
     private void depart(Resident agent, ClusterMap.Host host, Arrival.Cause cause, boolean evensOut) {
         AgentSession stay = AgentSession.of(agent);
         stay.leaving = true;
-        stay.hopDelay.over();
+        delayOf(agent).over();
         if (cause == Arrival.Cause.HOPPED) {
             context.observer()
                     .hopReached(
@@ -264,7 +291,7 @@ public final class Departures {
                                     host.name(),
                                     host.depot()));
         }
-        int chain = stay.homeKnows ? 1 : agent.chain + 1;
+        int chain = HopState.of(agent).homeKnows ? 1 : agent.chain + 1;
         long ahead = stay.host == null ? 0 : stay.host.clockAheadMicros();
         context.propose(new DepotRecord.Depart(
                 agent.name, agent.incarnation, host.depot(), host.name(), cause, chain, evensOut, ahead));
@@ -283,12 +310,12 @@ public final class Departures {
         if (stay != null && reason != null) {
             waiting.put(agent, reason);
             // The queues come round to every hop, so none needs a timer to become overdue.
-            var _ = stay.hopDelay.waitsFor(awaited(reason), context.env().nanos());
+            var _ = delayOf(agent).waitsFor(awaited(reason), context.env().nanos());
             return;
         }
         waiting.remove(agent);
         if (stay != null) {
-            stay.hopDelay.over();
+            delayOf(agent).over();
         }
     }
 

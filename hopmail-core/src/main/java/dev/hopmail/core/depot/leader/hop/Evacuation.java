@@ -1,6 +1,6 @@
 package dev.hopmail.core.depot.leader.hop;
 
-import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;

@@ -3,7 +3,7 @@ package dev.hopmail.core.depot.leader.hop;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.Counter;
-import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.state.DepotItem;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
@@ -58,7 +58,7 @@ public final class Reports {
 
     public void seated(Resident agent) {
         if (agent.incarnation == 1) {
-            AgentSession.of(agent).homeKnows = true;
+            HopState.of(agent).homeKnows = true;
         } else if (atChainLimit(agent) || agent.trail().getLast().cause() == Arrival.Cause.RECOVERED) {
             report(agent);
         } else {
@@ -80,14 +80,16 @@ public final class Reports {
     }
 
     boolean atChainLimit(Resident agent) {
-        return agent.chain >= context.tuning().chainLimit() && !AgentSession.of(agent).homeKnows;
+        return agent.chain >= context.tuning().chainLimit() && !HopState.of(agent).homeKnows;
     }
 
     /** Reports the agent unless its home has been told of this stay. */
     public void ensure(Resident agent) {
-        AgentSession stay = AgentSession.of(agent);
-        Sent earlier = stay.homeKnows ? null : sent.get(agent.name);
-        if (!stay.homeKnows && (earlier == null || earlier.location().incarnation() < stay.firstIncarnation)) {
+        if (HopState.of(agent).homeKnows) {
+            return;
+        }
+        Sent earlier = sent.get(agent.name);
+        if (earlier == null || earlier.location().incarnation() < AgentSession.of(agent).firstIncarnation) {
             report(agent);
         }
     }
@@ -136,7 +138,7 @@ public final class Reports {
                     new DepotRecord.Retirements(Map.of(context.topology().homeOf(name), recorded.retiredBy())));
             context.proposeLazily(new DepotRecord.Bury(name));
         } else if (agent != null && recorded.incarnation() >= AgentSession.of(agent).firstIncarnation) {
-            AgentSession.of(agent).homeKnows = true;
+            HopState.of(agent).homeKnows = true;
         }
         return agent;
     }

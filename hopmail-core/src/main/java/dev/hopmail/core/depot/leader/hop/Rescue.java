@@ -4,10 +4,10 @@ import dev.hopmail.api.Arrival;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.effect.EffectDispatcher;
+import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
-import dev.hopmail.core.depot.leader.host.Releases;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
@@ -58,7 +58,10 @@ public final class Rescue {
         rescues = new Evacuation(
                 context, MovePace.RESCUE, (agent, session) -> session.down && needsHelp(agent), this::move);
         drains = new Evacuation(
-                context, MovePace.DRAIN, (agent, _) -> !Releases.holdsDrain(agent) && needsHelp(agent), this::move);
+                context,
+                MovePace.DRAIN,
+                (agent, _) -> !EffectDispatcher.holdsDrain(agent) && needsHelp(agent),
+                this::move);
         diversions = new Evacuation(
                 context,
                 MovePace.RESCUE,

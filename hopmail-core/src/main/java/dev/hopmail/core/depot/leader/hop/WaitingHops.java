@@ -41,6 +41,10 @@ final class WaitingHops<A> {
         }
     }
 
+    boolean contains(A agent) {
+        return reasons.containsKey(agent);
+    }
+
     void remove(A agent) {
         Reason reason = reasons.remove(agent);
         if (reason != null) {

@@ -1,21 +1,17 @@
 package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.codec.Out;
-import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.node.Frame;
-import dev.hopmail.core.node.FrameDraft;
 import dev.hopmail.core.route.EnvelopeBytes;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.DepotFrame;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds saved mail to one host's agents, within windows that bound what the host holds and what its link queues. */
@@ -31,164 +27,148 @@ public final class Deliveries {
     private static final long RETRY_NANOS = 10_000_000_000L;
     private static final Name NO_SENDER = Name.of("");
 
-    private final HostSession host;
-    /** Shared with the other hosts'. */
-    private final FrameDraft delivery;
-    /** Agents that have nothing, and whose next message is too large for now. */
-    private final SequencedSet<Resident> hungry = new LinkedHashSet<>();
-    /** Agents that were blocked and have had their mail taken back. They get no large message for now. */
-    private final SequencedSet<Resident> displaced = new LinkedHashSet<>();
-    /** Sent, and not yet consumed by a committed turn. */
-    private long bytes;
-
-    private long reviewedAt;
-    private long retriedAt;
-
-    Deliveries(HostSession host, FrameDraft delivery) {
-        this.delivery = delivery;
-        this.host = host;
-    }
+    private Deliveries() {}
 
     /** Whether the host may be sent more than each agent's next small message. */
-    public boolean hasRoom() {
-        return bytes < HOST_BYTES && host.backlogBytes() < LINK_BYTES;
+    static boolean hasRoom(HostSession host) {
+        return host.window.bytes < HOST_BYTES && host.backlogBytes() < LINK_BYTES;
     }
 
     /** Starts from the head of the mailbox. */
-    void begin(Resident agent) {
-        end(agent);
+    static void begin(HostSession host, Resident agent) {
+        end(host, agent);
         agent.mailbox().rewind();
-        feed(agent);
+        feed(host, agent);
     }
 
     /** The host has dropped all that the agent was sent. */
-    void end(Resident agent) {
+    static void end(HostSession host, Resident agent) {
         AgentSession stay = AgentSession.of(agent);
-        bytes -= stay.deliveredBytes;
+        host.window.bytes -= stay.deliveredBytes;
         stay.deliveredBytes = 0;
         stay.delivered = 0;
 
-        if (!hungry.isEmpty()) {
-            hungry.remove(agent);
+        if (!host.window.hungry.isEmpty()) {
+            host.window.hungry.remove(agent);
         }
     }
 
     /** Sends mail that is not saved yet, and so is in none of these windows. */
-    public void sendEarly(Resident agent, EnvelopeBytes mail) {
-        Out out = beginDelivery(agent);
+    static void sendEarly(HostSession host, Resident agent, EnvelopeBytes mail) {
+        Out out = beginDelivery(host, agent);
         out.writeByte(Entry.LETTER);
         mail.writeLetter(out);
-        host.send(delivery);
+        host.send(host.delivery);
     }
 
     /** Writes a {@link DepotFrame.Deliver} up to its entry. */
-    private Out beginDelivery(Resident agent) {
-        Out out = delivery.begin(DepotFrame.DELIVER, agent.attachment);
+    private static Out beginDelivery(HostSession host, Resident agent) {
+        Out out = host.delivery.begin(DepotFrame.DELIVER, agent.attachment);
         out.writeLong(agent.attachment);
         return out;
     }
 
     /** Counts an entry that the host has. */
-    void sent(Resident agent, StoredEntry entry) {
+    static void sent(HostSession host, Resident agent, StoredEntry entry) {
         AgentSession stay = AgentSession.of(agent);
         agent.mailbox().markSent(entry);
         stay.delivered++;
         stay.deliveredBytes += bytes(entry);
-        bytes += bytes(entry);
+        host.window.bytes += bytes(entry);
     }
 
     private static int bytes(StoredEntry entry) {
         return entry.isReturned() ? entry.footprint() : entry.bytes();
     }
 
-    void consumed(Resident agent, StoredEntry entry) {
+    static void consumed(HostSession host, Resident agent, StoredEntry entry) {
         AgentSession stay = AgentSession.of(agent);
         stay.delivered--;
         stay.deliveredBytes -= bytes(entry);
-        bytes -= bytes(entry);
+        host.window.bytes -= bytes(entry);
         // In this order, or a few agents with steady large mail would keep all the room.
-        feedHungry();
-        feed(agent);
+        feedHungry(host);
+        feed(host, agent);
     }
 
-    void tick(GroupContext<?> context) {
-        feedHungry();
+    static void tick(HostSession host, GroupContext<?> context) {
+        feedHungry(host);
         long now = context.env().nanos();
-        if (hungry.isEmpty() && displaced.isEmpty()) {
-            reviewedAt = now;
-            retriedAt = now;
-        } else if (now - reviewedAt >= REVIEW_NANOS) {
-            reviewedAt = now;
-            reviewDisplaced(now);
-            if (!hungry.isEmpty() && bytes >= HOST_BYTES_FOR_IDLE) {
-                displaceBlocked(context);
+        if (host.window.hungry.isEmpty() && host.window.displaced.isEmpty()) {
+            host.window.reviewedAt = now;
+            host.window.retriedAt = now;
+        } else if (now - host.window.reviewedAt >= REVIEW_NANOS) {
+            host.window.reviewedAt = now;
+            reviewDisplaced(host, now);
+            if (!host.window.hungry.isEmpty() && host.window.bytes >= HOST_BYTES_FOR_IDLE) {
+                displaceBlocked(host, context);
             }
         }
     }
 
     /** One of them tries again now and then, since with newer code or at a later time it may need no room. */
-    private void reviewDisplaced(long now) {
-        for (Resident agent : List.copyOf(displaced)) {
-            boolean retry = now - retriedAt >= RETRY_NANOS;
-            retriedAt = retry ? now : retriedAt;
+    private static void reviewDisplaced(HostSession host, long now) {
+        for (Resident agent : List.copyOf(host.window.displaced)) {
+            boolean retry = now - host.window.retriedAt >= RETRY_NANOS;
+            host.window.retriedAt = retry ? now : host.window.retriedAt;
             if (!host.agents.contains(agent)) {
-                displaced.remove(agent);
-            } else if (retry || hasRoom() || !agent.outbox().backlogged()) {
-                displaced.remove(agent);
+                host.window.displaced.remove(agent);
+            } else if (retry || hasRoom(host) || !agent.outbox().backlogged()) {
+                host.window.displaced.remove(agent);
                 if (AgentSession.of(agent).loaded) {
-                    hungry.add(agent);
+                    host.window.hungry.add(agent);
                 }
             }
         }
     }
 
     /** Loading an agent again makes its host drop the mail that it has for it. */
-    private void displaceBlocked(GroupContext<?> context) {
+    private static void displaceBlocked(HostSession host, GroupContext<?> context) {
         List<Resident> blocked = host.agents.stream()
                 .filter(agent -> AgentSession.of(agent).deliveredBytes > Frame.FRAGMENT_BYTES
-                        && !displaced.contains(agent)
+                        && !host.window.displaced.contains(agent)
                         && Stall.of(agent).blocked(context))
                 .sorted(Comparator.comparingLong(agent -> -AgentSession.of(agent).deliveredBytes))
-                .limit(hungry.size())
+                .limit(host.window.hungry.size())
                 .toList();
         for (Resident agent : blocked) {
-            displaced.add(agent);
+            host.window.displaced.add(agent);
             host.reloads.add(new DepotRecord.Attach(agent.name, agent.incarnation, agent.attachment, false));
         }
     }
 
-    private void feedHungry() {
-        for (int left = hungry.size(); left > 0 && hasRoomForIdle(); left--) {
-            feed(hungry.removeFirst());
+    private static void feedHungry(HostSession host) {
+        for (int left = host.window.hungry.size(); left > 0 && hasRoomForIdle(host); left--) {
+            feed(host, host.window.hungry.removeFirst());
         }
     }
 
-    private boolean hasRoomForIdle() {
-        return bytes < HOST_BYTES_FOR_IDLE && host.backlogBytes() < LINK_BYTES;
+    private static boolean hasRoomForIdle(HostSession host) {
+        return host.window.bytes < HOST_BYTES_FOR_IDLE && host.backlogBytes() < LINK_BYTES;
     }
 
-    void feed(Resident agent) {
+    static void feed(HostSession host, Resident agent) {
         AgentSession stay = AgentSession.of(agent);
         while (stay.delivered < AGENT_ENTRIES && stay.deliveredBytes < AGENT_BYTES) {
             StoredEntry next = next(agent);
             if (next == null) {
                 return;
             }
-            if (stay.delivered > 0 && !hasRoom()) {
+            if (stay.delivered > 0 && !hasRoom(host)) {
                 // Its next commit brings it back here.
                 return;
             }
-            if (bytes(next) > Frame.FRAGMENT_BYTES && displaced.contains(agent)) {
+            if (bytes(next) > Frame.FRAGMENT_BYTES && host.window.displaced.contains(agent)) {
                 return;
             }
-            if (bytes(next) > Frame.FRAGMENT_BYTES && !hasRoomForIdle()) {
-                hungry.add(agent);
+            if (bytes(next) > Frame.FRAGMENT_BYTES && !hasRoomForIdle(host)) {
+                host.window.hungry.add(agent);
                 return;
             }
-            sent(agent, next);
+            sent(host, agent, next);
             stay.returnsAhead -= stay.returnsAhead > 0 && next.isReturned() ? next.footprint() : 0;
-            next.writeTo(beginDelivery(agent));
-            host.send(delivery);
+            next.writeTo(beginDelivery(host, agent));
+            host.send(host.delivery);
         }
     }
 
@@ -208,7 +188,7 @@ public final class Deliveries {
     }
 
     private static boolean isChoosy(Resident agent) {
-        return inRing(agent) || !AgentSession.of(agent).passedOver.isEmpty();
+        return inRing(agent) || !AgentSession.of(agent).passedOver().isEmpty();
     }
 
     private static boolean inRing(Resident agent) {
@@ -217,7 +197,7 @@ public final class Deliveries {
 
     /** Rings can cross, so a member also takes the mail of whoever its own mail waits for. */
     private static boolean takesFrom(Resident agent, String sender) {
-        return !AgentSession.of(agent).passedOver.containsKey(sender)
+        return !AgentSession.of(agent).passedOver().containsKey(sender)
                 && (!inRing(agent) || agent.followsInRing(sender) || agent.waitsFor(sender));
     }
 

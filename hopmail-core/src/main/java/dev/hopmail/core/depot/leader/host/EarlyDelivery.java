@@ -1,7 +1,6 @@
 package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.call.Counter;
-import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
@@ -70,7 +69,7 @@ public final class EarlyDelivery {
             }
             if (ahead == null ? byLane == Lanes.Verdict.NEXT : mail.seq() > ahead.seq() && mail.prev() <= ahead.seq()) {
                 append(agent, mail);
-                Objects.requireNonNull(stay.host).deliveries.sendEarly(agent, mail);
+                Deliveries.sendEarly(Objects.requireNonNull(stay.host), agent, mail);
                 return true;
             }
         }
@@ -90,7 +89,7 @@ public final class EarlyDelivery {
                 && stay.host != null
                 && stay.host.inSession()
                 && !agent.mailbox().hasUnsent()
-                && (stay.delivered + stay.handed == 0 || stay.host.deliveries.hasRoom())
+                && (stay.delivered + stay.handed == 0 || Deliveries.hasRoom(stay.host))
                 && stay.delivered + stay.handed + stay.previews.size() < WINDOW
                 && agent.wantedHost.isEmpty()
                 && !agent.mailbox().closed()

@@ -2,7 +2,6 @@ package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Counter;
-import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
@@ -21,20 +20,6 @@ import org.jspecify.annotations.Nullable;
  * checks that this very message was saved under that number.
  */
 public final class EarlyPosts {
-    /** Kept until both its saving and its turn have come by. */
-    public static final class Preview {
-        private final AgentRequest.Post post;
-        private final Entry.Letter letter;
-        private boolean saved;
-        private boolean turned;
-
-        private Preview(AgentRequest.Post post, long micros) {
-            this.post = post;
-            this.letter =
-                    new Entry.Letter("@" + post.sender(), -post.number(), micros, post.payload(), post.traceparent());
-        }
-    }
-
     private EarlyPosts() {}
 
     /** Called as the post is about to be proposed. */

@@ -1,8 +1,6 @@
 package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.api.Limits;
-import dev.hopmail.core.depot.leader.AgentSession;
-import dev.hopmail.core.depot.leader.MemoryGuard;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.KeptReplies;
@@ -41,66 +39,6 @@ public final class HeldTurns {
     /** A turn that adds no more than this part of the message that it consumes adds little. */
     private static final int LITTLE = 64;
 
-    /** What a turn ran on. */
-    public enum Cause {
-        MESSAGE,
-        TIMER,
-        OTHER
-    }
-
-    /**
-     * What a turn that waits would need.
-     *
-     * @param growth of the whole depot
-     * @param consumed the footprint of the message that it ran on
-     * @param passedOn the part of that which is mail, and so leaves again, if the turn empties the mailbox too
-     * @param forwards whether it makes no more mail than it consumes, so that only its state grows
-     * @param addsLittle whether the growth is slight beside the message that it consumes
-     * @param relays whether it hands that message on to another agent, and adds at most an eighth of it
-     * @param receiver a neighbour whose mailbox has no room for it
-     * @param sender whose mail alone waits, while the agent handles the rest; or null
-     * @param awaitsQuota whether only its {@link PassQuota} keeps the agent from handling the rest
-     */
-    public record Hold(
-            Resident agent,
-            long attachment,
-            long growth,
-            long consumed,
-            long passedOn,
-            boolean forwards,
-            boolean addsLittle,
-            boolean relays,
-            @Nullable Resident receiver,
-            Cause cause,
-            @Nullable String sender,
-            boolean awaitsQuota,
-            long bundle) {
-        /** The agent still handles its mail. */
-        public boolean timer() {
-            return cause == Cause.TIMER;
-        }
-
-        Hold grownBy(long more) {
-            return new Hold(
-                    agent,
-                    attachment,
-                    growth + more,
-                    consumed,
-                    passedOn,
-                    forwards,
-                    addsLittle,
-                    relays,
-                    receiver,
-                    cause,
-                    sender,
-                    awaitsQuota,
-                    bundle);
-        }
-    }
-
-    /** Until that shortage is over, the agent gets no other unless it is back at that footprint. */
-    public record Loan(int shortage, long repaidAt) {}
-
     private final GroupContext<DepotRecord> context;
     private final DepotState state;
     private final MemoryGuard memory;
@@ -125,7 +63,7 @@ public final class HeldTurns {
     /** Says whether the turn may be proposed, and otherwise holds it. */
     public boolean admit(Resident agent, TurnBytes turn) {
         AgentSession stay = AgentSession.of(agent);
-        if (stay.heldAttachment == turn.attachment()) {
+        if (stay.holds != null && stay.holds.heldAttachment == turn.attachment()) {
             return false;
         }
         if (agent.ring != null) {
@@ -150,10 +88,10 @@ public final class HeldTurns {
             return true;
         }
         long passedOn = input.kind() == Input.Kind.ENTRY ? Math.min(sent, growth) : 0;
-        Cause cause = causeOf(input);
-        boolean yields = sent > 0 && cause != Cause.OTHER && crowded(agent);
+        Hold.Cause cause = causeOf(input);
+        boolean yields = sent > 0 && cause != Hold.Cause.OTHER && crowded(agent);
         // The mail behind it may be all that could free the memory.
-        boolean passable = cause == Cause.MESSAGE && !yields && Deliveries.mayReorder(agent);
+        boolean passable = cause == Hold.Cause.MESSAGE && !yields && Deliveries.mayReorder(agent);
         boolean awaitsQuota = passable && mayBeCascade(input.key(), actions, growth) && !hasQuota(agent);
         boolean passesOver = passable && !awaitsQuota;
         String sender = passesOver ? input.key() : null;
@@ -184,7 +122,7 @@ public final class HeldTurns {
             return true;
         }
         keep(hold);
-        stay.heldAttachment = turn.attachment();
+        stay.holds().heldAttachment = turn.attachment();
         context.propose(
                 hold.timer() || passesOver
                         ? new DepotRecord.Attach(agent.name, agent.incarnation, turn.attachment(), false)
@@ -212,26 +150,26 @@ public final class HeldTurns {
     }
 
     private boolean hasQuota(Resident agent) {
-        return PassQuota.allowsAnother(AgentSession.of(agent), context.env().nanos());
+        return AgentSession.of(agent).holds().mayPassOverAnother(context.env().nanos());
     }
 
     private void keep(Hold hold) {
-        AgentSession stay = AgentSession.of(hold.agent());
+        Holds own = AgentSession.of(hold.agent()).holds();
         if (hold.sender() == null) {
-            stay.hold = hold;
+            own.hold = hold;
         } else {
-            stay.passedOver = stay.passedOver.isEmpty() ? new LinkedHashMap<>() : stay.passedOver;
-            stay.passedOver.put(hold.sender(), hold);
+            own.passedOver = own.passedOver.isEmpty() ? new LinkedHashMap<>() : own.passedOver;
+            own.passedOver.put(hold.sender(), hold);
         }
         holds.add(hold);
         memory.countHeldMail(hold.consumed());
     }
 
-    private static Cause causeOf(Input input) {
+    private static Hold.Cause causeOf(Input input) {
         return switch (input.kind()) {
-            case ENTRY -> input.key().isEmpty() ? Cause.OTHER : Cause.MESSAGE;
-            case TIMER -> Cause.TIMER;
-            case ARRIVAL -> Cause.OTHER;
+            case ENTRY -> input.key().isEmpty() ? Hold.Cause.OTHER : Hold.Cause.MESSAGE;
+            case TIMER -> Hold.Cause.TIMER;
+            case ARRIVAL -> Hold.Cause.OTHER;
         };
     }
 
@@ -306,13 +244,13 @@ public final class HeldTurns {
         } else if (growth + uncommittedGrowth + margin <= context.headroom().spare()) {
             return true;
         }
-        AgentSession stay = AgentSession.of(agent);
+        Holds past = AgentSession.of(agent).holds();
         long own = agent.memory().footprint() + agent.effects.footprint();
-        if (stay.shortage != shortages) {
-            stay.shortage = shortages;
-            stay.footprintBeforeShortage = own;
+        if (past.shortage != shortages) {
+            past.shortage = shortages;
+            past.footprintBeforeShortage = own;
         }
-        long grown = Math.max(0, own - stay.footprintBeforeShortage) + growth;
+        long grown = Math.max(0, own - past.footprintBeforeShortage) + growth;
         if (hold.forwards()) {
             // Its outbox may wait for agents whose outboxes wait for this one.
             return grown <= memory.allowance();
@@ -346,7 +284,7 @@ public final class HeldTurns {
     /** A turn must not wait for the room that the mail behind it takes. One loan at a time stops an agent that only grows. */
     private boolean mayBorrow(Hold hold, long margin) {
         Resident agent = hold.agent();
-        Loan last = AgentSession.of(agent).loan;
+        Holds.Loan last = AgentSession.of(agent).holds().loan;
         return !hold.timer()
                 && (hold.receiver() == null || hold.receiver() == agent)
                 && (last == null || last.shortage() < shortages || agent.footprint() <= last.repaidAt())
@@ -358,12 +296,13 @@ public final class HeldTurns {
         if (!mayBorrow(hold, 0)) {
             return false;
         }
-        AgentSession stay = AgentSession.of(hold.agent());
+        Holds own = AgentSession.of(hold.agent()).holds();
         // If memory is not short yet, this turn will make it so.
-        Loan loan = new Loan(wasShort ? shortages : shortages + 1, hold.agent().footprint());
+        Holds.Loan loan = new Holds.Loan(
+                wasShort ? shortages : shortages + 1, hold.agent().footprint());
         // Until it commits, the agent's footprint would make it seem repaid.
-        stay.loan = new Loan(loan.shortage(), 0);
-        context.afterCommit(() -> stay.loan = loan);
+        own.loan = new Holds.Loan(loan.shortage(), 0);
+        context.afterCommit(() -> own.loan = loan);
         return true;
     }
 
@@ -393,7 +332,7 @@ public final class HeldTurns {
     @SuppressWarnings("ReferenceEquality") // The very same hold, not an equal one.
     private static boolean current(Hold hold) {
         return hold.agent().session instanceof AgentSession stay
-                && (hold.sender() == null ? stay.hold : stay.passedOver.get(hold.sender())) == hold;
+                && (hold.sender() == null ? stay.hold() : stay.passedOver().get(hold.sender())) == hold;
     }
 
     /** New code may do something smaller. Without the margin, each flicker of room would reload every held agent. */
@@ -420,7 +359,7 @@ public final class HeldTurns {
 
     /** Returned mail may take the very memory that the message ahead of it waits for. */
     private static boolean returnsMayPass(Hold hold) {
-        return hold.cause() == Cause.MESSAGE
+        return hold.cause() == Hold.Cause.MESSAGE
                 && hold.sender() == null
                 && hold.agent().mailbox().returnedFootprint() > 0
                 && Deliveries.mayReorder(hold.agent());
@@ -428,9 +367,9 @@ public final class HeldTurns {
 
     /** A hop, a new session or an operator's resume has given it a copy, which may try for itself. */
     public void attached(Resident agent) {
-        AgentSession stay = AgentSession.of(agent);
-        if (stay.hold != null && !stay.hold.timer()) {
-            stay.hold = null;
+        Holds own = AgentSession.of(agent).holds;
+        if (own != null && own.hold != null && !own.hold.timer()) {
+            own.hold = null;
         }
     }
 
@@ -438,13 +377,13 @@ public final class HeldTurns {
         Resident agent = hold.agent();
         AgentSession stay = AgentSession.of(agent);
         if (hold.sender() != null) {
-            stay.passedOver.remove(hold.sender());
+            stay.holds().passedOver.remove(hold.sender());
             if (stay.loaded && stay.host != null) {
-                stay.host.deliveries.feed(agent);
+                Deliveries.feed(stay.host, agent);
             }
             return;
         }
-        stay.hold = null;
+        stay.holds().hold = null;
         if (returnsMayPass(hold)) {
             stay.returnsAhead = agent.mailbox().returnedFootprint();
         }

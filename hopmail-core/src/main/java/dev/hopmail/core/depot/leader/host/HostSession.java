@@ -33,7 +33,10 @@ public final class HostSession {
     /** The leader's tick at which its map last lacked this host, which had not been removed. */
     public long unknownAt = Integer.MIN_VALUE;
 
-    public final Deliveries deliveries;
+    final DeliveryWindow window = new DeliveryWindow();
+
+    /** Shared with the other hosts' sessions. */
+    final FrameDraft delivery;
 
     private final GroupContext<?> context;
     // This session's turns, by weight.
@@ -44,7 +47,7 @@ public final class HostSession {
     HostSession(String host, FrameDraft delivery, GroupContext<?> context) {
         this.context = context;
         this.host = host;
-        this.deliveries = new Deliveries(this, delivery);
+        this.delivery = delivery;
     }
 
     public boolean shunned() {
@@ -64,7 +67,7 @@ public final class HostSession {
     }
 
     /** That of the process which has the session. */
-    long boot() {
+    public long boot() {
         return uplink == null ? 0 : uplink.boot;
     }
 
@@ -72,7 +75,7 @@ public final class HostSession {
         return uplink == null ? 0 : uplink.link.backlogBytes();
     }
 
-    void send(Frame frame) {
+    public void send(Frame frame) {
         if (uplink != null && inSession()) {
             uplink.link.send(frame, context.gatherNanos());
         }

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.host;
 
-import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
@@ -180,7 +179,7 @@ public final class HostSessions {
         parking.tick();
         loads.admit();
         for (HostSession session : sessions.values()) {
-            session.deliveries.tick(context);
+            Deliveries.tick(session, context);
             if (!session.reloads.isEmpty()) {
                 reload(session);
             }
@@ -202,18 +201,17 @@ public final class HostSessions {
     private void loaded(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
         stay.loaded = true;
-        stay.hopDelay.count(agent, context.env().nanos());
 
         // Word of any backlog goes first, or the host would run the mail without it.
         onLoaded.accept(agent);
-        Objects.requireNonNull(stay.host).deliveries.begin(agent);
+        Deliveries.begin(Objects.requireNonNull(stay.host), agent);
     }
 
     private void unload(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
         stay.loaded = false;
         if (stay.host != null) {
-            stay.host.deliveries.end(agent);
+            Deliveries.end(stay.host, agent);
         }
         earlyDelivery.recall(agent);
     }
@@ -230,16 +228,16 @@ public final class HostSessions {
         }
         if ((stay.handed > 0 && earlyDelivery.settle(agent, entry.peer(sender), entry.seq()) != null)
                 || (!stay.previews.isEmpty() && entry.fromOutside() && EarlyPosts.shown(agent, entry.toEntry()))) {
-            stay.host.deliveries.sent(agent, entry);
+            Deliveries.sent(stay.host, agent, entry);
         } else {
-            stay.host.deliveries.feed(agent);
+            Deliveries.feed(stay.host, agent);
         }
     }
 
     public void consumed(Resident agent, StoredEntry entry) {
         AgentSession stay = AgentSession.of(agent);
         if (stay.loaded && stay.host != null) {
-            stay.host.deliveries.consumed(agent, entry);
+            Deliveries.consumed(stay.host, agent, entry);
         }
     }
 

@@ -1,7 +1,6 @@
 package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.call.Counter;
-import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.parcel.Pieces;

@@ -1,7 +1,6 @@
 package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.api.Limits;
-import dev.hopmail.core.depot.leader.AgentSession;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.ReceiverQueue;
@@ -11,7 +10,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Tells an agent whose handler cannot go on from one that is merely slow. Its time counts from the first look. */
-public final class Stall {
+public final class Stall implements AgentSession.Part {
     private static final long PATIENCE_NANOS = 5_000_000_000L;
     private static final long MOST_RING_GROWTH = 1 << 20;
 
@@ -35,7 +34,7 @@ public final class Stall {
         if (stay.stall == null) {
             stay.stall = new Stall(agent);
         }
-        return stay.stall;
+        return (Stall) stay.stall;
     }
 
     /** Call when a queue that is or was backlogged has changed. */
@@ -64,7 +63,7 @@ public final class Stall {
 
     /** What was last noted so, unless it has had a turn since. */
     public static @Nullable String ringLimit(Resident agent) {
-        Stall stall = agent.session == null ? null : AgentSession.of(agent).stall;
+        Stall stall = agent.session == null ? null : (Stall) AgentSession.of(agent).stall;
         return stall != null && stall.turnsAtRingLimit == agent.turns ? stall.ringLimit : null;
     }
 

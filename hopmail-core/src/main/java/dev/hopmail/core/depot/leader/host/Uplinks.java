@@ -148,7 +148,7 @@ public final class Uplinks {
     }
 
     /** The time for that host's deadlines. It is 0 until the host has said what this member's clock is worth. */
-    long soundMicros(String host) {
+    public long soundMicros(String host) {
         HostClock clock = clocks.get(host);
         return clock == null ? 0 : clock.soundMicros(context.env());
     }

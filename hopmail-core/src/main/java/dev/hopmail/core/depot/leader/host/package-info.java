@@ -1,4 +1,4 @@
-/** Sessions with hosts, and the release of effects. */
+/** Sessions with hosts and agents: loading them, feeding them mail, and taking their turns. */
 @NullMarked
 package dev.hopmail.core.depot.leader.host;
 

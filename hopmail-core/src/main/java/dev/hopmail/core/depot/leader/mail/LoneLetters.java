@@ -1,6 +1,6 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.host.AgentSession;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Long2ObjectHashMap;

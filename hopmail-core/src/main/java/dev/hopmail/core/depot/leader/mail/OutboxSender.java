@@ -3,7 +3,7 @@ package dev.hopmail.core.depot.leader.mail;
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
-import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Stall;
 import dev.hopmail.core.depot.state.CompactRecords;

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.mail;
 
+import dev.hopmail.core.depot.leader.host.Reviewer;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
@@ -13,9 +14,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Asks receivers to bar the mail that an operator has recalled, until each has answered. */
-public final class Recalls {
+public final class Recalls implements Reviewer {
     private static final int REQUESTS_PER_TICK = 256;
     private static final long REPEAT_NANOS = 2_000_000_000L;
 
@@ -23,26 +25,41 @@ public final class Recalls {
     private static final class Round {
         final ArrayDeque<ReceiverQueue> left = new ArrayDeque<>();
         long nextAt;
+
+        /** How many orders its agent had judged, since a new one is acted on at once. */
+        long orders = -1;
     }
 
     private final GroupContext<DepotRecord> context;
     private final Router router;
-    private final Consumer<Resident> answerWaiters;
+    private final Consumer<Resident> wake;
     private final Map<Resident, Round> rounds = new LinkedHashMap<>();
 
-    /** {@code answerWaiters} is given each sender with recalled mail on every tick, until after the last has gone. */
-    public Recalls(GroupContext<DepotRecord> context, Router router, Consumer<Resident> answerWaiters) {
-        this.answerWaiters = answerWaiters;
+    /** {@code wake} is given each sender with recalled mail on every tick, until after the last has gone. */
+    public Recalls(GroupContext<DepotRecord> context, Router router, Consumer<Resident> wake) {
+        this.wake = wake;
         this.context = context;
         this.router = router;
     }
 
-    /** After an order, a landing or a change of leader. */
-    public void review(Resident sender) {
-        if (sender.outbox().hasRecalls()) {
-            rounds.computeIfAbsent(sender, _ -> new Round()).nextAt =
-                    context.env().nanos();
+    @Override
+    public boolean review(Resident sender) {
+        if (!sender.outbox().hasRecalls()
+                || (!rounds.containsKey(sender) && recalled(sender).findAny().isEmpty())) {
+            return false;
         }
+        Round round = rounds.computeIfAbsent(sender, _ -> new Round());
+        if (round.orders == sender.ordersJudged()) {
+            return false;
+        }
+        round.orders = sender.ordersJudged();
+        round.nextAt = context.env().nanos();
+        return true;
+    }
+
+    @Override
+    public boolean polls(Resident sender) {
+        return rounds.containsKey(sender);
     }
 
     public void tick() {
@@ -53,7 +70,7 @@ public final class Recalls {
         rounds.keySet().stream()
                 .filter(sender -> sender.session != null)
                 .toList()
-                .forEach(answerWaiters);
+                .forEach(wake);
         rounds.entrySet().removeIf(each -> !refill(each.getKey(), each.getValue(), now));
         int budget = REQUESTS_PER_TICK;
         for (Map.Entry<Resident, Round> each : List.copyOf(rounds.entrySet())) {
@@ -69,10 +86,12 @@ public final class Recalls {
         if (sender.session == null || !round.left.isEmpty() || now - round.nextAt < 0) {
             return sender.session != null;
         }
-        sender.outbox().queues().stream()
-                .filter(queue -> sender.outbox().recallOf(queue, queue.seq(0)) != null)
-                .forEach(round.left::add);
+        recalled(sender).forEach(round.left::add);
         return !round.left.isEmpty();
+    }
+
+    private static Stream<ReceiverQueue> recalled(Resident sender) {
+        return sender.outbox().queues().stream().filter(queue -> sender.outbox().recallOf(queue, queue.seq(0)) != null);
     }
 
     private void ask(Resident sender, ReceiverQueue queue) {

@@ -1,8 +1,9 @@
 package dev.hopmail.core.depot.leader.mail;
 
 import dev.hopmail.api.Limits;
-import dev.hopmail.core.depot.leader.AgentSession;
-import dev.hopmail.core.depot.leader.MemoryGuard;
+import dev.hopmail.core.depot.leader.host.AgentSession;
+import dev.hopmail.core.depot.leader.host.MemoryGuard;
+import dev.hopmail.core.depot.leader.host.Reviewer;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
@@ -10,7 +11,6 @@ import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.store.Footprint;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +19,7 @@ import java.util.Map;
  * The depots that wait for room in a resident's mailbox, and the calls for more mail as it appears. Their senders are
  * their own business: see {@link Waitlists}.
  */
-public final class RoomRequests {
+public final class RoomRequests implements Reviewer {
     /** What is called for leaves in one burst, and other mail would wait behind a large one. */
     private static final int MOST_MESSAGES = 128;
 
@@ -29,10 +29,20 @@ public final class RoomRequests {
 
     private record Asker(int group, String sender) {}
 
+    /** The requests for one agent, and its calls so far. */
+    private static final class Calls implements AgentSession.Part {
+        final Map<Asker, Envelope> waiting = new LinkedHashMap<>();
+
+        // Its turns, and the time, when mail was last called for it.
+        long calledAtTurn;
+        long calledAtNanos;
+
+        long callsSinceTurn;
+    }
+
     private final GroupContext<DepotRecord> context;
     private final Router router;
     private final MemoryGuard memory;
-    private final Map<Resident, Map<Asker, Envelope>> requests = new HashMap<>();
 
     public RoomRequests(GroupContext<DepotRecord> context, Router router, MemoryGuard memory) {
         this.memory = memory;
@@ -40,25 +50,43 @@ public final class RoomRequests {
         this.router = router;
     }
 
-    public void take(Resident agent, Envelope envelope, Body.RoomRequest request) {
-        requests.computeIfAbsent(agent, _ -> new LinkedHashMap<>())
-                .put(new Asker(request.group(), request.sender()), envelope);
-        review(agent);
+    private static Calls calls(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        if (stay.roomCalls == null) {
+            stay.roomCalls = new Calls();
+        }
+        return (Calls) stay.roomCalls;
     }
 
-    /** Its mailbox or its outbox has shrunk. */
-    public void review(Resident agent) {
-        Map<Asker, Envelope> waiting = requests.isEmpty() ? null : requests.get(agent);
-        if (waiting == null || !(mostlyFree(agent) || !agent.outbox().isEmpty() || agent.ring != null)) {
-            return;
+    public void take(Resident agent, Envelope envelope, Body.RoomRequest request) {
+        calls(agent).waiting.put(new Asker(request.group(), request.sender()), envelope);
+        var _ = review(agent);
+    }
+
+    public static boolean concerns(Resident agent) {
+        return AgentSession.of(agent).roomCalls instanceof Calls calls && !calls.waiting.isEmpty();
+    }
+
+    /** Those who wait repeat their requests, so memory that is freed needs no event. */
+    @Override
+    public boolean polls(Resident agent) {
+        return concerns(agent);
+    }
+
+    @Override
+    public boolean review(Resident agent) {
+        if (!concerns(agent) || !(mostlyFree(agent) || !agent.outbox().isEmpty() || agent.ring != null)) {
+            return false;
         }
+        Map<Asker, Envelope> waiting = calls(agent).waiting;
         // Mail called for at the very edge would itself make memory short, be refused, and be called for again.
         boolean isShort =
                 context.headroom().spare() < memory.margin() && !agent.mailbox().closed();
         boolean mayCall = !isShort || mayCallAtTheEdge(agent);
         if (!mayCall && !memory.wouldConsume(agent) && !mayCallPastHeldMail(agent)) {
-            return;
+            return false;
         }
+        int asked = waiting.size();
         int parts = Math.max(waiting.size(), context.topology().depots().size());
         int messages = Math.clamp(
                 (Limits.MAILBOX_MESSAGES - agent.mailbox().size()) / parts,
@@ -79,24 +107,22 @@ public final class RoomRequests {
                         new RouteFrame.Room(agent.name, asker.sender(), router.placeOf(agent), messages, bytes));
             }
         }
-        if (waiting.isEmpty()) {
-            requests.remove(agent);
-        }
+        return waiting.size() < asked;
     }
 
     /** At the edge other senders' mail is let in, and may keep a busy agent's mailbox from ever being empty. */
     private boolean mayCallAtTheEdge(Resident agent) {
-        AgentSession stay = AgentSession.of(agent);
+        Calls calls = calls(agent);
         return !memory.isShort()
-                && agent.turns != stay.calledAtTurn
-                && context.env().nanos() - stay.calledAtNanos > EDGE_CALL_NANOS;
+                && agent.turns != calls.calledAtTurn
+                && context.env().nanos() - calls.calledAtNanos > EDGE_CALL_NANOS;
     }
 
     private void noteCall(Resident agent) {
-        AgentSession stay = AgentSession.of(agent);
-        stay.callsSinceTurn = agent.turns == stay.calledAtTurn ? stay.callsSinceTurn + 1 : 1;
-        stay.calledAtTurn = agent.turns;
-        stay.calledAtNanos = context.env().nanos();
+        Calls calls = calls(agent);
+        calls.callsSinceTurn = agent.turns == calls.calledAtTurn ? calls.callsSinceTurn + 1 : 1;
+        calls.calledAtTurn = agent.turns;
+        calls.calledAtNanos = context.env().nanos();
     }
 
     /**
@@ -104,10 +130,10 @@ public final class RoomRequests {
      * rare in a cascade that has come to rest.
      */
     private boolean mayCallPastHeldMail(Resident agent) {
-        AgentSession stay = AgentSession.of(agent);
-        long wait = Math.clamp(stay.callsSinceTurn * IDLE_CALL_NANOS / 8, IDLE_CALL_NANOS, RAREST_CALL_NANOS);
-        return (agent.ring != null || !stay.passedOver.isEmpty())
-                && (agent.turns != stay.calledAtTurn || context.env().nanos() - stay.calledAtNanos > wait);
+        Calls calls = calls(agent);
+        long wait = Math.clamp(calls.callsSinceTurn * IDLE_CALL_NANOS / 8, IDLE_CALL_NANOS, RAREST_CALL_NANOS);
+        return (agent.ring != null || !AgentSession.of(agent).passedOver().isEmpty())
+                && (agent.turns != calls.calledAtTurn || context.env().nanos() - calls.calledAtNanos > wait);
     }
 
     /** Calls wait for a quarter of the mailbox, so that each is worth its trip and none is overtaken by other mail. */
@@ -124,10 +150,9 @@ public final class RoomRequests {
     }
 
     /** Sends the requests after an agent that has left. */
-    public void follow(Resident agent) {
-        Map<Asker, Envelope> waiting = requests.isEmpty() ? null : requests.remove(agent);
-        if (waiting != null) {
-            waiting.values().forEach(router::route);
+    public void follow(AgentSession ended) {
+        if (ended.roomCalls instanceof Calls calls) {
+            calls.waiting.values().forEach(router::route);
         }
     }
 }

@@ -1,6 +1,6 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.node.Env;
@@ -47,7 +47,7 @@ final class TimerPasses {
         long wait = waits.getOrDefault(sender, FIRST_WAIT_MICROS);
         AgentSession stay = AgentSession.of(sender);
         Action.SetTimer timer = sender.memory().nextTimer();
-        if (timer == null || env.micros() - timer.dueMicros() < wait || !stay.loaded || stay.hold != null) {
+        if (timer == null || env.micros() - timer.dueMicros() < wait || !stay.loaded || stay.hold() != null) {
             return wait;
         }
         HostSessions.tell(

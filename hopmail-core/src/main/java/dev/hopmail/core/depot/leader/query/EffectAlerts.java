@@ -1,9 +1,9 @@
 package dev.hopmail.core.depot.leader.query;
 
 import dev.hopmail.core.call.DepotStatus;
-import dev.hopmail.core.depot.leader.AgentSession;
-import dev.hopmail.core.depot.leader.HopDelay;
-import dev.hopmail.core.depot.leader.host.Releases;
+import dev.hopmail.core.depot.leader.effect.EffectDispatcher;
+import dev.hopmail.core.depot.leader.hop.Departures;
+import dev.hopmail.core.depot.leader.hop.HopDelay;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Resident;
@@ -32,7 +32,7 @@ final class EffectAlerts {
                         agent.name,
                         subject + " may or may not have acted on " + device + error
                                 + (doubt == null ? "" : "; " + doubt)));
-            } else if (!effect.act().read() && Releases.overdue(agent, effect)) {
+            } else if (!effect.act().read() && EffectDispatcher.overdue(agent, effect)) {
                 alerts.add(new DepotStatus.Alert(
                         "failing-effect",
                         agent.name,
@@ -46,7 +46,7 @@ final class EffectAlerts {
             }
         }
 
-        HopDelay delay = agent.session == null ? null : AgentSession.of(agent).hopDelay;
+        HopDelay delay = agent.session == null ? null : Departures.delayOf(agent);
         String destination = Binding.destination(agent);
         if (delay != null && delay.overdue() && !destination.isEmpty()) {
             String cause =

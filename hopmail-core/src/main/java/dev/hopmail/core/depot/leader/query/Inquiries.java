@@ -9,9 +9,11 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.depot.leader.AgentSession;
-import dev.hopmail.core.depot.leader.MemoryGuard;
 import dev.hopmail.core.depot.leader.hop.Departures;
+import dev.hopmail.core.depot.leader.host.AgentSession;
+import dev.hopmail.core.depot.leader.host.MemoryGuard;
+import dev.hopmail.core.depot.leader.host.Reviewer;
+import dev.hopmail.core.depot.leader.mail.Recalls;
 import dev.hopmail.core.depot.leader.mail.Router;
 import dev.hopmail.core.depot.state.ClientRules;
 import dev.hopmail.core.depot.state.DepotRecord;
@@ -30,12 +32,15 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Clients' requests for residents: reads from confirmed state, proposals for the rest, and whoever must wait. */
-public final class Inquiries {
+public final class Inquiries implements Reviewer {
     // Clients repeat their calls, so a waiter need not last, and the oldest can give way.
     private static final int MAX_WAITERS = 4_096;
 
     /** A call that waits. A read waits until the mailbox has given up {@code taken} entries. */
-    public record Waiter(Resident agent, Envelope envelope, Body.Query query, long taken) {}
+    private record Waiter(Resident agent, Envelope envelope, Body.Query query, long taken) {}
+
+    /** The clients that wait for one of an agent's turns, or for its move. Never empty. */
+    private record Waiters(List<Waiter> list) implements AgentSession.Part {}
 
     private final GroupContext<DepotRecord> context;
     private final Router router;
@@ -44,6 +49,7 @@ public final class Inquiries {
     private final StateCopies copies;
     private final Departures departures;
     private final MapCheck mapCheck;
+    private final Recalls recalls;
 
     public Inquiries(
             GroupContext<DepotRecord> context,
@@ -52,7 +58,9 @@ public final class Inquiries {
             Departures departures,
             MemoryGuard memory,
             StateCopies copies,
-            MapCheck mapCheck) {
+            MapCheck mapCheck,
+            Recalls recalls) {
+        this.recalls = recalls;
         this.mapCheck = mapCheck;
         this.copies = copies;
         this.memory = memory;
@@ -184,8 +192,10 @@ public final class Inquiries {
                 agent.mailbox().taken() + Math.min(ahead, agent.mailbox().size()));
         if (!settle(agent, waiter)) {
             AgentSession stay = AgentSession.of(agent);
-            stay.waiters = stay.waiters.isEmpty() ? new ArrayList<>() : stay.waiters;
-            List<Waiter> waiters = stay.waiters;
+            if (stay.waiters == null) {
+                stay.waiters = new Waiters(new ArrayList<>());
+            }
+            List<Waiter> waiters = ((Waiters) stay.waiters).list();
             // A repeat keeps the first call's place, or a read would never catch up with a busy mailbox.
             Ticket ticket = waiter.query().ticket();
             waiters.removeIf(other -> other.query().ticket().sameCall(ticket) && other.taken() > waiter.taken());
@@ -201,15 +211,34 @@ public final class Inquiries {
         }
     }
 
-    public void review(Resident agent) {
-        List<Waiter> waiters = AgentSession.of(agent).waiters;
-        if (!waiters.isEmpty() && waiters.removeIf(waiter -> settle(agent, waiter)) && waiters.isEmpty()) {
-            AgentSession.of(agent).waiters = List.of();
+    public static boolean concerns(Resident agent) {
+        return AgentSession.of(agent).waiters != null;
+    }
+
+    @Override
+    public boolean review(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        if (!(stay.waiters instanceof Waiters(List<Waiter> waiters))
+                || !waiters.removeIf(waiter -> settle(agent, waiter))) {
+            return false;
         }
+        if (waiters.isEmpty()) {
+            stay.waiters = null;
+        }
+        return true;
+    }
+
+    /** The end of recalled mail is no event, so such an agent is woken on every tick. */
+    @Override
+    public boolean polls(Resident agent) {
+        return recalls.polls(agent);
     }
 
     /** Sends an agent's waiters after it. A read keeps its place in the mailbox. */
-    public void follow(List<Waiter> waiters) {
+    public void follow(AgentSession ended) {
+        if (!(ended.waiters instanceof Waiters(List<Waiter> waiters))) {
+            return;
+        }
         for (Waiter waiter : waiters) {
             Body.Query query = waiter.query();
             if (query.op() instanceof AgentRequest.Look look) {

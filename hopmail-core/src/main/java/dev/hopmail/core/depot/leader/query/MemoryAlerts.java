@@ -2,8 +2,9 @@ package dev.hopmail.core.depot.leader.query;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.DepotStatus;
-import dev.hopmail.core.depot.leader.AgentSession;
+import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HeldTurns;
+import dev.hopmail.core.depot.leader.host.Hold;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.KeptReplies;
 import dev.hopmail.core.depot.state.Resident;
@@ -61,7 +62,7 @@ final class MemoryAlerts {
     }
 
     static void addForAgent(Resident agent, List<DepotStatus.Alert> alerts) {
-        HeldTurns.Hold hold = agent.session == null ? null : shownHold(AgentSession.of(agent));
+        Hold hold = agent.session == null ? null : shownHold(AgentSession.of(agent));
         if (hold != null) {
             Resident receiver = hold.receiver();
             String cause = HeldTurns.outgrows(agent, hold.growth())
@@ -77,10 +78,11 @@ final class MemoryAlerts {
     }
 
     /** That of a turn before that of a timer. */
-    private static HeldTurns.@Nullable Hold shownHold(AgentSession stay) {
-        return stay.passedOver.isEmpty() || (stay.hold != null && !stay.hold.timer())
-                ? stay.hold
-                : stay.passedOver.values().iterator().next();
+    private static @Nullable Hold shownHold(AgentSession stay) {
+        Hold hold = stay.hold();
+        return stay.passedOver().isEmpty() || (hold != null && !hold.timer())
+                ? hold
+                : stay.passedOver().values().iterator().next();
     }
 
     private static String size(long bytes) {

@@ -1,32 +1,36 @@
-package dev.hopmail.core.depot.leader.host;
+package dev.hopmail.core.depot.leader.effect;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.depot.leader.AgentSession;
-import dev.hopmail.core.depot.leader.ReviewPace;
+import dev.hopmail.core.depot.leader.host.AgentSession;
+import dev.hopmail.core.depot.leader.host.HostSession;
+import dev.hopmail.core.depot.leader.host.HostSessions;
+import dev.hopmail.core.depot.leader.host.Reviewer;
+import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Holders;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when each committed effect is tried, tried again or given up, until it has an outcome. */
-public final class Releases {
+public final class EffectDispatcher implements Reviewer {
+    private static final int FEW_DEVICES = 64;
     private static final long FIRST_WAIT_MICROS = 250_000;
     private static final long LONGEST_WAIT_MICROS = 30_000_000;
     private static final long LONGEST_ASKED_WAIT_MICROS = 3_600_000_000L;
@@ -56,82 +60,58 @@ public final class Releases {
         String goBack(Resident agent, String host);
     }
 
-    /** What the leader knows of one agent's effects, for one stay on a host and one session of that host. */
-    public static final class Progress {
-        /** The effects that its host has been told of, or that have a record on the way. */
-        private final Set<Long> busy = new HashSet<>();
-
-        private final Set<Long> reading = new HashSet<>();
-        private final Map<Long, Long> retryNanos = new HashMap<>();
-        /** When each attempt that its host has been told of becomes overdue. */
-        private final Map<Long, Long> dueMicros = new HashMap<>();
-
-        private final Map<Long, Long> startedNanos = new HashMap<>();
-        /** The effects whose last attempt was slow. */
-        private final Set<Long> slow = new HashSet<>();
-
-        private final Set<Long> overdue = new HashSet<>();
-        private @Nullable Long wakeNanos;
-        private @Nullable Long askedNanos;
-        private @Nullable Long awayNanos;
-        private @Nullable RetryLull lull;
-        /** Outlasts the stay and the session. */
-        private final EffectAges ages;
-
-        private Progress(EffectAges ages) {
-            this.ages = ages;
-        }
-    }
-
     private final GroupContext<DepotRecord> context;
     private final WayBack wayBack;
-    private final ReviewPace pace;
+    private final Consumer<Resident> wake;
     private final OpenAttempts openAttempts;
     private final Uplinks uplinks;
 
-    public Releases(GroupContext<DepotRecord> context, WayBack wayBack, OpenAttempts openAttempts, Uplinks uplinks) {
+    public EffectDispatcher(
+            GroupContext<DepotRecord> context,
+            WayBack wayBack,
+            OpenAttempts openAttempts,
+            Uplinks uplinks,
+            Consumer<Resident> wake) {
         this.uplinks = uplinks;
         this.openAttempts = openAttempts;
         this.context = context;
         this.wayBack = wayBack;
-        this.pace = new ReviewPace(context.env(), this::reviewNow);
+        this.wake = wake;
     }
 
-    private static Progress progress(Resident agent) {
-        AgentSession stay = AgentSession.of(agent);
-        if (stay.effects == null) {
-            stay.effects = new Progress(new EffectAges());
-        }
-        return stay.effects;
+    /** Whether a look at each of its devices takes too long to follow every event. */
+    public static boolean hasManyDevices(Resident agent) {
+        return agent.effects.devices() > FEW_DEVICES;
     }
 
-    /** Starts over, for a new host or a new session. */
-    public void restart(Resident agent) {
-        AgentSession stay = AgentSession.of(agent);
-        if (stay.effects != null) {
-            stay.effects = new Progress(stay.effects.ages);
-        }
-        review(agent);
-    }
-
-    /** After a turn, which matters only if it recorded an effect. */
-    public void turned(Resident agent) {
-        if (agent.effects.recorded() != AgentSession.of(agent).effectsSeen) {
-            review(agent);
+    /** Starts over, for a new host or a new session. A review must follow. */
+    public static void restart(Resident agent) {
+        Progress progress = Progress.find(agent);
+        if (progress != null) {
+            progress.restart();
         }
     }
 
-    public void review(Resident agent) {
-        pace.request(agent);
+    /** Whether it has recorded an effect since its last review. */
+    public static boolean hasNewEffects(Resident agent) {
+        return agent.effects.size() > 0 && agent.effects.recorded() != Progress.of(agent).recordedSeen;
     }
 
-    private void reviewNow(Resident agent) {
+    @Override
+    public boolean polls(Resident agent) {
+        Progress progress = Progress.find(agent);
+        return progress != null && progress.wakeNanos != null;
+    }
+
+    @Override
+    public boolean review(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
-        stay.effectsSeen = agent.effects.recorded();
         if (agent.effects.size() == 0 || stay.leaving) {
-            return;
+            return false;
         }
-        Progress progress = progress(agent);
+        Progress progress = Progress.of(agent);
+        long steps = progress.steps;
+        progress.recordedSeen = agent.effects.recorded();
         progress.ages.note(agent.effects, context.env().nanos());
         expire(agent, progress);
         refuseStranded(agent, progress);
@@ -141,7 +121,7 @@ public final class Releases {
         askHolders(agent, progress, heads);
         boolean lull = inLull(agent, progress, heads);
         for (Effects.Pending effect : heads) {
-            if (effect.unknown() || progress.busy.contains(effect.number())) {
+            if (effect.unknown() || progress.busy(effect.number())) {
                 watch(agent, progress, effect);
             } else if (Binding.awaitsOtherHost(agent, effect)) {
                 away = true;
@@ -158,13 +138,14 @@ public final class Releases {
         if (away) {
             wakeIn(agent, progress, POLL_NANOS);
         }
+        return progress.steps != steps;
     }
 
     private boolean inLull(Resident agent, Progress progress, List<Effects.Pending> heads) {
         long now = context.env().nanos();
         boolean underWay = heads.stream()
                 .anyMatch(effect -> !effect.unknown()
-                        && (effect.released() || progress.busy.contains(effect.number()))
+                        && (effect.released() || progress.busy(effect.number()))
                         && retryHoldsDeparture(agent, effect));
         if (underWay && progress.lull == null) {
             progress.lull = new RetryLull(now);
@@ -175,7 +156,9 @@ public final class Releases {
     /** A lull could outlast its deadline. One slow attempt is not yet held against it. */
     private boolean isUrgent(Resident agent, Progress progress, Effects.Pending effect) {
         long deadline = effect.act().deadlineMicros();
-        boolean likelySlow = effect.attempts().failed() > 1 && progress.slow.contains(effect.number());
+        boolean likelySlow = effect.attempts().failed() > 1
+                && progress.phase(effect.number()) instanceof Phase.BackingOff last
+                && last.wasSlow();
         return deadline != 0
                 && deadline - micros(agent, effect) < LONGEST_WAIT_MICROS
                 && Objects.requireNonNull(progress.lull)
@@ -210,12 +193,14 @@ public final class Releases {
 
     /** A connector may never answer. A read can be given up, but a command keeps its true outcome and raises an alert. */
     private void watch(Resident agent, Progress progress, Effects.Pending effect) {
-        Long due = progress.dueMicros.get(effect.number());
-        if (due == null) {
+        if (!(progress.phase(effect.number()) instanceof Phase.UnderWay attempt)) {
             return;
-        } else if (micros(agent, effect) < due) {
+        } else if (micros(agent, effect) < attempt.dueMicros()) {
             wakeIn(agent, progress, LONGEST_SLEEP_NANOS);
-        } else if (progress.overdue.add(effect.number()) && effect.act().read()) {
+            return;
+        }
+        progress.enter(effect.number(), new Phase.Overdue(attempt.startedNanos(), attempt.read()));
+        if (attempt.read()) {
             context.propose(new DepotRecord.Abandon(
                     agent.name, agent.incarnation, effect.number(), true, HostFrame.Performed.DEADLINE_PASSED));
         }
@@ -223,8 +208,8 @@ public final class Releases {
 
     /** Whether its host's connector has had the attempt under way for too long. */
     public static boolean overdue(Resident agent, Effects.Pending effect) {
-        Progress progress = agent.session == null ? null : AgentSession.of(agent).effects;
-        return progress != null && progress.overdue.contains(effect.number());
+        Progress progress = Progress.find(agent);
+        return progress != null && progress.phase(effect.number()) instanceof Phase.Overdue;
     }
 
     private static boolean inSession(Resident agent) {
@@ -242,7 +227,7 @@ public final class Releases {
     }
 
     private long ageMicros(Resident agent, Effects.Pending effect) {
-        return progress(agent).ages.micros(effect.number(), context.env().nanos());
+        return Progress.of(agent).ages.micros(effect.number(), context.env().nanos());
     }
 
     private void expire(Resident agent, Progress progress) {
@@ -259,7 +244,7 @@ public final class Releases {
     /** Not only each device's oldest: one that waited its turn could act on some later visit to its host. */
     private void refuseStranded(Resident agent, Progress progress) {
         for (Effects.Pending effect : agent.effects.newestWhile(
-                queued -> !progress.busy.contains(queued.number()) && whyStranded(agent, queued) != null)) {
+                queued -> !progress.busy(queued.number()) && whyStranded(agent, queued) != null)) {
             abandon(agent, effect, false, Objects.requireNonNull(whyStranded(agent, effect)));
         }
     }
@@ -303,12 +288,17 @@ public final class Releases {
     }
 
     private void abandon(Resident agent, Effects.Pending effect, boolean expired, String reason) {
-        if (progress(agent).busy.add(effect.number())) {
+        Progress progress = Progress.of(agent);
+        if (!progress.busy(effect.number())) {
+            progress.enter(effect.number(), new Phase.Ending());
             context.propose(new DepotRecord.Abandon(agent.name, agent.incarnation, effect.number(), expired, reason));
         }
     }
 
     private void advance(Resident agent, Progress progress, Effects.Pending effect) {
+        Invariant.check(
+                !effect.unknown() && !progress.busy(effect.number()),
+                "an effect has one attempt at a time, and none once unknown");
         if (effect.released()) {
             perform(agent, effect, true);
             return;
@@ -318,19 +308,16 @@ public final class Releases {
             return;
         }
         boolean noRoom = effect.act().read()
-                && (progress.reading.size() >= READS_AT_ONCE || agent.mailbox().full());
+                && (progress.reads() >= READS_AT_ONCE || agent.mailbox().full());
         long wait = noRoom || heldByPause(agent, effect) || heldByDrain(agent, effect)
                 ? POLL_NANOS
                 : nanosUntilRetry(progress, effect);
         if (wait > 0) {
             wakeIn(agent, progress, wait);
         } else {
-            progress.busy.add(effect.number());
-            if (effect.act().read()) {
-                progress.reading.add(effect.number());
-            }
             long now = context.env().nanos();
-            progress.startedNanos.put(effect.number(), now);
+            progress.enter(
+                    effect.number(), new Phase.Releasing(now, effect.act().read()));
             if (progress.lull != null && retryHoldsDeparture(agent, effect)) {
                 progress.lull.retryStarted(effect.number(), now);
             }
@@ -349,7 +336,7 @@ public final class Releases {
         AgentSession stay = AgentSession.of(agent);
         ClusterMap.Host host = context.topology().host(agent.host);
         if (host != null && !host.draining()) {
-            stay.lastBeforeDrain = Long.MAX_VALUE;
+            Progress.of(agent).lastBeforeDrain = Long.MAX_VALUE;
             return stay.parked;
         }
         return stay.parked || !mayStartDuringDrain(agent, effect);
@@ -358,19 +345,26 @@ public final class Releases {
     /** An agent that has yet to run here, or to start an effect, may have come after its host was called safe. */
     private static boolean mayStartDuringDrain(Resident agent, Effects.Pending effect) {
         return (agent.arrival == null || agent.effects.anyReleasedUnder(agent.incarnation))
-                && effect.number() <= AgentSession.of(agent).lastBeforeDrain;
+                && effect.number() <= Progress.of(agent).lastBeforeDrain;
+    }
+
+    private long nanosUntilRetry(Progress progress, Effects.Pending effect) {
+        if (effect.attempts().waitMicros() == 0) {
+            return 0;
+        }
+        Phase.BackingOff backOff = progress.phase(effect.number()) instanceof Phase.BackingOff known
+                ? known
+                : backOff(progress, effect, false);
+        return backOff.retryNanos() - context.env().nanos();
     }
 
     /** The time of the failure is committed, so that an agent that hops does not start its back-off afresh. */
-    private long nanosUntilRetry(Progress progress, Effects.Pending effect) {
-        Effects.Attempts attempts = effect.attempts();
-        if (attempts.waitMicros() == 0) {
-            return 0;
-        }
-        long now = context.env().nanos();
-        long waited = Math.clamp(context.env().micros() - attempts.failedMicros(), 0, attempts.waitMicros());
-        return progress.retryNanos.computeIfAbsent(effect.number(), _ -> now + (attempts.waitMicros() - waited) * 1_000)
-                - now;
+    private Phase.BackingOff backOff(Progress progress, Effects.Pending effect, boolean wasSlow) {
+        long waitMicros = effect.attempts().waitMicros();
+        long waited = Math.clamp(context.env().micros() - effect.attempts().failedMicros(), 0, waitMicros);
+        Phase.BackingOff phase = new Phase.BackingOff(context.env().nanos() + (waitMicros - waited) * 1_000, wasSlow);
+        progress.enter(effect.number(), phase);
+        return phase;
     }
 
     private void wakeIn(Resident agent, Progress progress, long nanos) {
@@ -380,12 +374,9 @@ public final class Releases {
         }
         progress.wakeNanos = due;
         context.env().schedule(nanos, () -> {
-            if (agent.session != null
-                    && AgentSession.of(agent).effects == progress
-                    && progress.wakeNanos != null
-                    && progress.wakeNanos == due) {
+            if (Progress.find(agent) == progress && progress.wakeNanos != null && progress.wakeNanos == due) {
                 progress.wakeNanos = null;
-                review(agent);
+                wake.accept(agent);
             }
         });
     }
@@ -394,7 +385,6 @@ public final class Releases {
     public void released(Resident agent, Effects.Pending effect) {
         long deadline = effect.act().deadlineMicros();
         Holders.Holder holder = effect.attempts().holders().latest();
-        progress(agent).busy.add(effect.number());
         if (deadline != 0 && micros(agent, effect) > deadline) {
             unsent(agent, effect, HostFrame.Performed.Result.LATE, HostFrame.Performed.DEADLINE_PASSED);
         } else if (!inSession(agent) || (holder != null && holder.boot() != boot(agent))) {
@@ -405,6 +395,7 @@ public final class Releases {
     }
 
     private void unsent(Resident agent, Effects.Pending effect, HostFrame.Performed.Result result, String reason) {
+        Progress.of(agent).enter(effect.number(), new Phase.Ending());
         performed(
                 agent,
                 new HostFrame.Performed(
@@ -421,12 +412,17 @@ public final class Releases {
     }
 
     private void perform(Resident agent, Effects.Pending effect, boolean recall) {
-        Progress progress = progress(agent);
-        progress.busy.add(effect.number());
+        Invariant.check(effect.released(), "a host is told only of a committed attempt");
+        Progress progress = Progress.of(agent);
         long deadline = effect.act().deadlineMicros();
         long byDeadline = deadline == 0 ? Long.MAX_VALUE : deadline + OVERDUE_AFTER_DEADLINE_MICROS;
         long byStart = micros(agent, effect) + OVERDUE_AFTER_START_MICROS;
-        progress.dueMicros.put(effect.number(), effect.act().read() ? byDeadline : Math.min(byDeadline, byStart));
+        long started = progress.phase(effect.number()) instanceof Phase.Attempt attempt
+                ? attempt.startedNanos()
+                : context.env().nanos();
+        boolean read = effect.act().read();
+        progress.enter(
+                effect.number(), new Phase.UnderWay(started, read, read ? byDeadline : Math.min(byDeadline, byStart)));
         watch(agent, progress, effect);
         HostSessions.tell(
                 agent,
@@ -455,39 +451,30 @@ public final class Releases {
                 attempt, Math.clamp(attempt.retryAfterMicros(), wait, LONGEST_ASKED_WAIT_MICROS)));
     }
 
+    /** Another may follow. */
     public void attemptEnded(Resident agent, long number) {
-        Progress progress = progress(agent);
-        progress.busy.remove(number);
-        progress.reading.remove(number);
-        progress.retryNanos.remove(number);
-        progress.dueMicros.remove(number);
-        progress.overdue.remove(number);
-        timeAttempt(progress, number);
-        if (progress.awayNanos != null
-                && agent.effects.all().noneMatch(effect -> Binding.awaitsOtherHost(agent, effect))) {
-            progress.awayNanos = null;
-        }
-        review(agent);
-    }
-
-    private void timeAttempt(Progress progress, long number) {
-        long now = context.env().nanos();
-        Long started = progress.startedNanos.remove(number);
-        if (started != null && now - started >= SLOW_ATTEMPT_NANOS) {
-            progress.slow.add(number);
-        } else {
-            progress.slow.remove(number);
-        }
-        if (progress.lull != null) {
-            progress.lull.attemptEnded(number, now);
-        }
+        Progress progress = Progress.of(agent);
+        boolean slow = progress.phase(number) instanceof Phase.Attempt attempt
+                && context.env().nanos() - attempt.startedNanos() >= SLOW_ATTEMPT_NANOS;
+        var _ = backOff(progress, Objects.requireNonNull(agent.effects.get(number)), slow);
+        afterAttempt(agent, progress, number);
     }
 
     public void ended(Resident agent, long number) {
         context.count(Counter.EFFECTS_FINISHED);
-        progress(agent).ages.forget(number);
-        progress(agent).startedNanos.remove(number);
-        attemptEnded(agent, number);
+        Progress progress = Progress.of(agent);
+        progress.forget(number);
+        afterAttempt(agent, progress, number);
+    }
+
+    private void afterAttempt(Resident agent, Progress progress, long number) {
+        if (progress.lull != null) {
+            progress.lull.attemptEnded(number, context.env().nanos());
+        }
+        if (progress.awayNanos != null
+                && agent.effects.all().noneMatch(effect -> Binding.awaitsOtherHost(agent, effect))) {
+            progress.awayNanos = null;
+        }
     }
 
     /** Whether an attempt at the effect is under way or about to be, and not waiting for a retry or another host. */
@@ -496,7 +483,7 @@ public final class Releases {
                 && !Binding.awaitsOtherHost(agent, effect)
                 && ((effect.attempts().failed() == 0 && !heldByPause(agent, effect))
                         || effect.released()
-                        || progress(agent).busy.contains(effect.number()));
+                        || Progress.of(agent).busy(effect.number()));
     }
 
     /**
@@ -509,12 +496,13 @@ public final class Releases {
         if (agent.effects.size() == 0 || stay.host == null || stay.host.down || stay.parked) {
             return false;
         }
-        stay.lastBeforeDrain = Math.min(stay.lastBeforeDrain, agent.effects.recorded());
+        Progress progress = Progress.of(agent);
+        progress.lastBeforeDrain = Math.min(progress.lastBeforeDrain, agent.effects.recorded());
         return agent.effects
                 .headStream()
                 .anyMatch(effect -> (mayStartDuringDrain(agent, effect)
                                 || effect.released()
-                                || progress(agent).busy.contains(effect.number()))
+                                || Progress.of(agent).busy(effect.number()))
                         && active(agent, effect)
                         && Binding.needsThisHost(agent, effect));
     }

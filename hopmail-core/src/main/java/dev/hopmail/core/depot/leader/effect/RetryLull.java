@@ -1,4 +1,4 @@
-package dev.hopmail.core.depot.leader.host;
+package dev.hopmail.core.depot.leader.effect;
 
 import java.util.HashSet;
 import java.util.Set;

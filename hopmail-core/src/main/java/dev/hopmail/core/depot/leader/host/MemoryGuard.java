@@ -1,8 +1,7 @@
-package dev.hopmail.core.depot.leader;
+package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.ServerAnswer;
-import dev.hopmail.core.depot.leader.host.Deliveries;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.Headroom;
@@ -19,7 +18,7 @@ public final class MemoryGuard {
     /** The footprint of the messages whose turns wait. */
     private long heldMail;
 
-    MemoryGuard(GroupContext<?> context) {
+    public MemoryGuard(GroupContext<?> context) {
 
         this.headroom = context.headroom();
     }
@@ -83,7 +82,7 @@ public final class MemoryGuard {
     /** What passes held mail may be held in its turn. So the more of that there is, the less of the last eighth it may take. */
     private boolean mailMayPass(Resident agent) {
         long eighth = headroom.budget() / 8;
-        return AgentSession.of(agent).passedOver.isEmpty()
+        return AgentSession.of(agent).passedOver().isEmpty()
                 ? mailMayMove()
                 : headroom.left() > Math.min(eighth, 4 * heldMail - eighth);
     }
@@ -94,14 +93,14 @@ public final class MemoryGuard {
     }
 
     /** A reading that memory has no room for counts as a failed attempt. */
-    HostFrame.Performed screen(Resident agent, HostFrame.Performed attempt) {
+    public HostFrame.Performed screen(Resident agent, HostFrame.Performed attempt) {
         return attempt.weight() <= LEAST_ALLOWANCE || admits(agent, attempt.weight()) || wouldConsume(agent, "")
                 ? attempt
                 : attempt.failed("its value must wait: " + headroom.shortage());
     }
 
     /** The footprint of the largest agent that may hop in. In steps, since each change is announced. */
-    long largestParcel() {
+    public long largestParcel() {
         // On its way it is here three times: in pieces, joined, and decoded.
         long largest = Math.max(headroom.spare() / 3, headroom.left() > headroom.budget() / 8 ? allowance() : 0);
         // Rounded up, by an eighth at most, so that no agent which fits is turned away.

@@ -1,4 +1,4 @@
-package dev.hopmail.core.depot.leader;
+package dev.hopmail.core.depot.leader.query;
 
 import dev.hopmail.core.route.Envelope;
 import java.nio.ByteBuffer;
@@ -14,15 +14,15 @@ public final class Distributions {
     private final long[] legs = new long[Envelope.MAX_LEGS + 1];
     private final Map<String, Long> flows = new TreeMap<>();
 
-    void applied(long ageMicros) {
+    public void applied(long ageMicros) {
         latency.recordValue(Math.max(0, ageMicros));
     }
 
-    void landed(int count) {
+    public void landed(int count) {
         legs[Math.min(count, Envelope.MAX_LEGS)]++;
     }
 
-    void hopped(String region) {
+    public void hopped(String region) {
         flows.merge(region, 1L, Long::sum);
     }
 

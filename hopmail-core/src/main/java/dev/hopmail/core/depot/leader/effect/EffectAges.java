@@ -1,4 +1,4 @@
-package dev.hopmail.core.depot.leader.host;
+package dev.hopmail.core.depot.leader.effect;
 
 import dev.hopmail.core.depot.state.Effects;
 import java.util.HashMap;

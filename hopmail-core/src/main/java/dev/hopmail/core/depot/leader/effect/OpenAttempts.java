@@ -1,6 +1,7 @@
-package dev.hopmail.core.depot.leader.host;
+package dev.hopmail.core.depot.leader.effect;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Effects;

@@ -1,7 +1,8 @@
-package dev.hopmail.core.depot.leader;
+package dev.hopmail.core.depot.leader.hop;
 
+import dev.hopmail.core.depot.leader.effect.EffectDispatcher;
+import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSession;
-import dev.hopmail.core.depot.leader.host.Releases;
 import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.mail.ReceiverQueue;
@@ -44,7 +45,7 @@ public final class HopDelay {
     private @Nullable String awaited;
 
     /** Its host has just been sent it. A reload does not release a hop that is waiting. */
-    public void count(Resident agent, long now) {
+    void count(Resident agent, long now) {
         if (ownHopWaits(agent)) {
             return;
         }
@@ -66,24 +67,24 @@ public final class HopDelay {
     }
 
     /** A turn was abandoned through no fault of its own, and gets a handler's whole time again. */
-    public void abandoned(long now) {
+    void abandoned(long now) {
         begunNanos = now;
     }
 
     /** A turn that asks for a hop has itself made headway with the mail or the timers, unless it is the arrival. */
-    public void asked(Input.Kind by) {
+    void asked(Input.Kind by) {
         askedBy = askedBy == Input.Kind.ARRIVAL ? askedBy : by;
     }
 
     /** {@code handlerNanos} is how long one handler may run. */
-    public boolean holdBack(Resident agent, long now, long handlerNanos) {
+    boolean holdBack(Resident agent, long now, long handlerNanos) {
         if (!AgentSession.of(agent).loaded && !reloading(agent)) {
             return false;
         }
         boolean patient = now - loadedNanos < PATIENCE_NANOS;
         for (Effects.Pending effect : agent.effects.heads()) {
             if ((patient ? effect.number() <= effectsThrough : firstEffects.contains(effect.number()))
-                    && Releases.active(agent, effect)) {
+                    && EffectDispatcher.active(agent, effect)) {
                 return true;
             }
         }
@@ -121,7 +122,7 @@ public final class HopDelay {
     }
 
     /** The hop is waiting for the agent's own work. Gives how soon time alone may change that, once for each such time. */
-    public OptionalLong held(long now, long handlerNanos) {
+    OptionalLong held(long now, long handlerNanos) {
         unfitNanos = null;
         long since = waitsFor(null, now);
         OptionalLong next = LongStream.of(
@@ -139,7 +140,7 @@ public final class HopDelay {
     }
 
     /** The hop is waiting for that, or for the agent's own work if it is null. Gives when it began to wait. */
-    public long waitsFor(@Nullable String what, long now) {
+    long waitsFor(@Nullable String what, long now) {
         if (heldNanos == null) {
             heldNanos = now;
         }
@@ -149,7 +150,7 @@ public final class HopDelay {
     }
 
     /** Whether the agent has been too large for its destination for long. If that begins now, {@code wake} is told how long. */
-    public boolean longUnfit(boolean fits, long now, LongConsumer wake) {
+    boolean longUnfit(boolean fits, long now, LongConsumer wake) {
         if (fits) {
             unfitNanos = null;
             return false;
@@ -166,7 +167,7 @@ public final class HopDelay {
     }
 
     /** No hop waits any longer. */
-    public void over() {
+    void over() {
         heldNanos = null;
         unfitNanos = null;
         overdue = false;

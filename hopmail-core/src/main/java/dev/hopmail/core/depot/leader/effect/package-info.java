@@ -1,0 +1,5 @@
+/** Attempts at agents' effects, from their commit to their outcome. */
+@NullMarked
+package dev.hopmail.core.depot.leader.effect;
+
+import org.jspecify.annotations.NullMarked;
