@@ -16,6 +16,12 @@ groups:
         annotations:
           summary: "{{ $labels.kind }} {{ $labels.group }} cannot commit. 'hopmail status' names whom it waits for."
 
+      - alert: HopmailGroupHalted
+        expr: max by (kind, group) (hopmail_member_halted) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.kind }} {{ $labels.group }} has lost commits, and serves nothing until a restore. 'hopmail status' names the witness."
+
       - alert: HopmailClusterSilent
         expr: absent(hopmail_group_served)
         for: 15s

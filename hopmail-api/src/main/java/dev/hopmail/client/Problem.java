@@ -29,5 +29,7 @@ public enum Problem {
     /** No answer came in time. The call may or may not have taken effect. */
     TIMEOUT,
     /** The message was saved, but an operator skipped it, so it took no effect. */
-    SKIPPED
+    SKIPPED,
+    /** The group has lost commits, and serves nothing until an operator restores the cluster. */
+    HALTED
 }

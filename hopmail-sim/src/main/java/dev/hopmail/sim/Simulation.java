@@ -56,7 +56,7 @@ public final class Simulation {
         devices.serve(cluster);
         cluster.observe(ledger);
         cluster.observe(ledger.effectsOnce());
-        cluster.network().tap(new NoFalseAlarm());
+        new NoFalseAlarm(cluster).start();
         Nemesis nemesis = new Nemesis(cluster, plan.faults());
         Load load = new Load(stage, cluster);
 

@@ -117,6 +117,10 @@ final class Attempt {
 
     /** Whether one copy could be refused so, and another succeed. */
     boolean mayDifferByCopy(Problem problem) {
+        if (problem == Problem.HALTED) {
+            // As a revocation does, a halt may come between two copies.
+            return mayDifferByCopy(Problem.DENIED);
+        }
         return switch (op()) {
             case AgentRequest.Post _ ->
                 problem == Problem.OVERLOADED || problem == Problem.OUT_OF_ORDER || problem == Problem.DENIED;

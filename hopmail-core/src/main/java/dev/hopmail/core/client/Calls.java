@@ -463,7 +463,7 @@ final class Calls {
 
     private void refused(Attempt call, ServerAnswer.Refused refusal, boolean toOffer, long now) {
         Problem problem = refusal.problem();
-        if (toOffer && problem != Problem.OVERLOADED && problem != Problem.OUT_OF_ORDER) {
+        if (toOffer && problem != Problem.OVERLOADED && problem != Problem.OUT_OF_ORDER && problem != Problem.HALTED) {
             // Only the message itself can tell whether it was saved before.
             wanted(call, now);
             return;

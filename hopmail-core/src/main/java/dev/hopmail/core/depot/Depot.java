@@ -27,6 +27,7 @@ import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.MapCheck;
+import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.route.RouteFrame;
@@ -168,6 +169,8 @@ public final class Depot implements Service<DepotRecord> {
             leader.fromGroup(link.peerGroup(), frame);
         } else if (!fromServer && frame instanceof HostFrame hostFrame) {
             fromHost(link, hostFrame);
+        } else if (fromServer) {
+            Desk.refuseIfHalted(context, frame);
         }
     }
 
@@ -256,6 +259,16 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public void resumeWork() {
         Objects.requireNonNull(leader).windDown().cancel();
+    }
+
+    @Override
+    public long issuedTo(int group) {
+        return machine.rules.state.outbound.issuedTo(group);
+    }
+
+    @Override
+    public long takenFrom(int group) {
+        return machine.rules.state.inbound.takenFrom(group);
     }
 
     @Override

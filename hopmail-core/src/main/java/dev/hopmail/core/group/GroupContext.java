@@ -1,6 +1,7 @@
 package dev.hopmail.core.group;
 
 import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.flow.Grant;
@@ -10,6 +11,8 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link Service} gets from the member that runs it. */
 public interface GroupContext<R> {
@@ -37,8 +40,15 @@ public interface GroupContext<R> {
     /** As {@code ReplicatedLog.landmark}. */
     Landmark landmark();
 
-    /** As {@code ReplicatedLog.lacks}. */
-    boolean lacks(Landmark landmark);
+    /** What callers are told if the group is halted, and otherwise null. */
+    default ServerAnswer.@Nullable Refused haltRefusal() {
+        return null;
+    }
+
+    /** The depots that have yet to show that this group has lost none of its parcels to them. Only while leading. */
+    default Set<Integer> unchecked() {
+        return Set.of();
+    }
 
     /** Adds a record to the next batch. A batch commits whole or not at all. Only while leading. */
     void propose(R record);

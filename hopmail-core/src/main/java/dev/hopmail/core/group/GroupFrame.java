@@ -7,7 +7,9 @@ import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.flow.Grant;
+import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.log.Testimony;
 import dev.hopmail.core.node.Frame;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +23,16 @@ public sealed interface GroupFrame extends Frame {
      * @param boot as in its {@code Landmark}
      */
     @Tag(40)
-    record Leading(long term, List<String> hostsDown, Grant grant, long gatherNanos, boolean hearsYou, long boot)
-            implements GroupFrame, Control {}
+    record Leading(
+            long term,
+            List<String> hostsDown,
+            Grant grant,
+            long gatherNanos,
+            boolean hearsYou,
+            long boot,
+            Landmark seen,
+            long taken)
+            implements GroupFrame, Control, Testimony {}
 
     /** From a follower to the other members. {@code well} is false while its lines make it unfit to lead, and {@code majorityNanos} is its round trip to a majority. */
     @Tag(41)
@@ -96,5 +106,22 @@ public sealed interface GroupFrame extends Frame {
 
     /** From a group's heir to other groups, whose leaders answer with {@link Leading}. */
     @Tag(39)
-    record Scouting() implements GroupFrame, Control {}
+    record Scouting(Landmark seen) implements GroupFrame, Control, Testimony {}
+
+    /** A leader's answer to a {@link Testimony}: a later landmark, to keep in place of the one with that seal. */
+    @Tag(170)
+    record Remember(Landmark landmark, long judgedSeal) implements GroupFrame, Control {
+        @Override
+        public boolean patient() {
+            return true;
+        }
+    }
+
+    /** From a leader with that boot to a depot's, after a cold election. */
+    @Tag(171)
+    record Check(long boot) implements GroupFrame, Control {}
+
+    /** Answers a {@link Check} once all that the depot had taken by then has committed. */
+    @Tag(172)
+    record Checked(long boot, long mapVersion, Landmark seen, long taken) implements GroupFrame, Control, Testimony {}
 }

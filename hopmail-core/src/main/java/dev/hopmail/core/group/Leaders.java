@@ -2,6 +2,7 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.flow.Grant;
+import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import java.util.List;
@@ -50,6 +51,8 @@ final class Leaders {
     }
 
     private final GroupContext<?> context;
+    private final Service<?> service;
+    private final Seen seen;
     private final Peers peers;
     private final Positions positions;
     private final CutNumber cut;
@@ -59,10 +62,12 @@ final class Leaders {
     private long ledSince;
     private long tickedAt;
 
-    Leaders(GroupContext<?> context, Peers peers, Positions positions, CutNumber cut) {
+    Leaders(GroupContext<?> context, Service<?> service, Seen seen, Peers peers, Positions positions, CutNumber cut) {
         this.cut = cut;
         this.positions = positions;
         this.context = context;
+        this.service = service;
+        this.seen = seen;
         this.peers = peers;
     }
 
@@ -247,6 +252,23 @@ final class Leaders {
                 ownGrant,
                 context.gatherNanos(),
                 connected(to),
-                context.landmark().boot());
+                context.landmark().boot(),
+                seen.of(to),
+                service.takenFrom(to));
+    }
+
+    GroupFrame.Scouting scouting(int to) {
+        return new GroupFrame.Scouting(seen.of(to));
+    }
+
+    /** After a commit, since a deposed leader may not know of every parcel, and one may be on its way into the log. */
+    void answer(Peers.Peer from, GroupFrame.Check check) {
+        context.afterCommit(() -> peers.send(
+                from,
+                new GroupFrame.Checked(
+                        check.boot(),
+                        context.topology().map().version(),
+                        seen.of(from.group),
+                        service.takenFrom(from.group))));
     }
 }

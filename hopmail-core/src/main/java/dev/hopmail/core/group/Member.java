@@ -17,7 +17,9 @@ import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.log.MembershipGoal;
 import dev.hopmail.core.log.ReplicatedLog;
+import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.log.StateMachine;
+import dev.hopmail.core.log.Testimony;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -33,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,10 +61,14 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final ReplicatedLog log;
     private final EventLog events;
     private final Hold hold;
+    private final Seen seen;
+    private final Witnesses witnesses;
+    private final CrossCheck crossCheck;
     private Topology topology;
-    // A held leader is in office, but its service does not lead.
+    // A held or halted leader is in office, but its service does not lead.
     private boolean inOffice;
     private boolean leading;
+    private boolean haltNoted;
     private long gatherNanos;
     private @Nullable Handover handover;
 
@@ -74,7 +81,9 @@ public final class Member<R> implements Node, GroupContext<R> {
             Function<GroupContext<R>, Service<R>> services,
             Observer observer,
             Tuning tuning,
-            MemoryBudget memory) {
+            MemoryBudget memory,
+            Seen seen) {
+        this.seen = seen;
         this.env = env;
         this.group = group;
         this.server = server;
@@ -87,12 +96,14 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.service = services.apply(this);
         this.state = new GroupState(service);
         this.cut = new CutNumber(state);
-        this.leaders = new Leaders(this, peers, positions, cut);
+        this.leaders = new Leaders(this, service, seen, peers, positions, cut);
         this.standbyLinks = new StandbyLinks(leaders);
         this.batches = new Batches<>(this, service, positions, state, cut);
         this.headroom = new Headroom(this, memory, () -> service.footprint() + batches.pendingFootprint());
         this.log = logs.create(env, new Fellows(), new Machine());
         this.hold = new Hold(this, service, log);
+        this.witnesses = new Witnesses(this, service, log);
+        this.crossCheck = new CrossCheck(this, leaders, log);
     }
 
     @Override
@@ -117,6 +128,9 @@ public final class Member<R> implements Node, GroupContext<R> {
                 .anyMatch(each -> each.id() == group && !each.leaving().isEmpty());
         ClusterMap map = topology.map();
         log.aimFor(new MembershipGoal(topology.members(group), map.version(), moving, map.leastStamp(group)));
+        if (leading) {
+            crossCheck.review();
+        }
         service.topologyChanged();
     }
 
@@ -157,6 +171,10 @@ public final class Member<R> implements Node, GroupContext<R> {
         }
         if (leading) {
             leaders.tick(service.hostsDown(), service.grant(usualGrant()));
+            crossCheck.tick();
+        } else if (!haltNoted && !log.halted().isEmpty()) {
+            haltNoted = true;
+            event("halted", label(), log.halted());
         }
     }
 
@@ -204,6 +222,9 @@ public final class Member<R> implements Node, GroupContext<R> {
     @Override
     public void receive(Link link, Frame frame) {
         Identity.Role role = link.peer().role();
+        if (frame instanceof Testimony testimony && !witnesses.hear(link, testimony)) {
+            serve(false);
+        }
         if (frame instanceof CallFrame.Call call) {
             answer(link, call);
         } else if (role == Identity.Role.SERVER && link.peerGroup() != Link.SUPERVISOR) {
@@ -238,6 +259,17 @@ public final class Member<R> implements Node, GroupContext<R> {
             case GroupFrame.Marked marked -> fromMember(peer, link, cut.take(link, marked));
             case GroupFrame.MarkSeen seen -> cut.take(link, seen);
             case GroupFrame.MemoryUse use -> headroom.heard(peer.server, use);
+            case GroupFrame.Remember later -> seen.replace(peer.group, later.judgedSeal(), later.landmark());
+            case GroupFrame.Check check -> {
+                if (leading) {
+                    leaders.answer(peer, check);
+                }
+            }
+            case GroupFrame.Checked answer -> {
+                if (leading) {
+                    crossCheck.answered(peer.group, answer);
+                }
+            }
             case GroupFrame.Scouting _ -> {
                 if (leading) {
                     link.send(leaders.announcement(peer.group));
@@ -278,6 +310,8 @@ public final class Member<R> implements Node, GroupContext<R> {
             }
         } else if (leading) {
             service.call(link, call.id(), caller, request);
+        } else if (!log.halted().isEmpty()) {
+            link.send(CallFrame.Return.of(call.id(), Objects.requireNonNull(haltRefusal())));
         } else {
             link.send(new CallFrame.NotLeader(call.id(), Objects.requireNonNullElse(log.leader(), ""), log.term()));
         }
@@ -421,8 +455,16 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     @Override
-    public boolean lacks(Landmark landmark) {
-        return log.lacks(landmark);
+    public ServerAnswer.@Nullable Refused haltRefusal() {
+        String halt = log.halted();
+        return halt.isEmpty()
+                ? null
+                : new ServerAnswer.Refused(Problem.HALTED, label() + " is halted until a restore, since " + halt);
+    }
+
+    @Override
+    public Set<Integer> unchecked() {
+        return crossCheck.unchecked();
     }
 
     @Override
@@ -513,6 +555,24 @@ public final class Member<R> implements Node, GroupContext<R> {
         counters[counter.ordinal()]++;
     }
 
+    /** Starts or ends the service's lead. Either way nobody hears of what was proposed before. */
+    private void serve(boolean serves) {
+        boolean served = leading;
+        leading = serves;
+        handover = null;
+        batches.abandon();
+        if (serves) {
+            positions.lead();
+            leaders.lead();
+            crossCheck.lead();
+            leaders.tick(List.of(), usualGrant());
+            service.lead();
+        } else if (served) {
+            service.follow();
+            leaders.follow();
+        }
+    }
+
     private final class Fellows implements ReplicatedLog.Network {
         @Override
         public void send(String member, LogFrame frame) {
@@ -562,24 +622,12 @@ public final class Member<R> implements Node, GroupContext<R> {
             if (leads == inOffice) {
                 return;
             }
-            boolean led = leading;
             inOffice = leads;
-            leading = leads && log.heldSince() == 0;
-            handover = null;
-            batches.abandon();
             event(
                     leads ? "leader-elected" : "leader-ended",
                     label(),
                     server + (leads ? " leads" : " no longer leads") + ", in term " + log.term());
-            if (leading) {
-                positions.lead();
-                leaders.lead();
-                leaders.tick(List.of(), usualGrant());
-                service.lead();
-            } else if (led) {
-                service.follow();
-                leaders.follow();
-            }
+            serve(leads && log.heldSince() == 0 && witnesses.allowLeading());
         }
     }
 }

@@ -109,6 +109,16 @@ public interface Service<R> {
     /** Undoes {@link #finishWork}, whose callback is dropped. Only while leading. */
     default void resumeWork() {}
 
+    /** The number of its last parcel to that group. */
+    default long issuedTo(int group) {
+        return 0;
+    }
+
+    /** The highest number of a parcel from that group of which anything has landed. */
+    default long takenFrom(int group) {
+        return 0;
+    }
+
     /** Another group has a new leader. Only while leading. */
     default void leaderChanged(int group) {}
 

@@ -27,7 +27,7 @@ final class StandbyLinks {
                 .limit(GROUPS_AT_ONCE)
                 .forEach(due -> {
                     int group = due.getKey();
-                    leaders.ask(group, unanswered.add(group) ? 1 : Leaders.ALL, new GroupFrame.Scouting());
+                    leaders.ask(group, unanswered.add(group) ? 1 : Leaders.ALL, leaders.scouting(group));
                     due.setValue(now + INTERVAL_NANOS);
                 });
     }

@@ -60,6 +60,14 @@ final class Births {
             }
             return;
         }
+        if (!context.unchecked().isEmpty()) {
+            // Any of them may have an agent of this name, which this home has forgotten.
+            refused.accept(new ServerAnswer.Refused(
+                    Problem.OVERLOADED,
+                    "new agents must wait: since its home's servers all restarted, depot "
+                            + context.unchecked().iterator().next() + " has not confirmed which agents it was sent"));
+            return;
+        }
         ClusterMap.Host host =
                 wish.host().isEmpty() ? anyHost() : context.topology().host(wish.host());
         ServerAnswer.Refused refusal = refusal(wish, host);

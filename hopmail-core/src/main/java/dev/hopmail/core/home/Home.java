@@ -16,6 +16,7 @@ import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.roster.MapCheck;
+import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.LastLane;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.store.Footprint;
@@ -177,6 +178,8 @@ public final class Home implements Service<HomeRecord> {
         }
         if (leader != null && link.peer().role() == Identity.Role.SERVER) {
             leader.receive(link.peerGroup(), frame);
+        } else if (link.peer().role() == Identity.Role.SERVER) {
+            Desk.refuseIfHalted(context, frame);
         }
     }
 
@@ -194,6 +197,11 @@ public final class Home implements Service<HomeRecord> {
             leader.tick();
             mapCheck.tick();
         }
+    }
+
+    @Override
+    public long issuedTo(int group) {
+        return outbound.issuedTo(group);
     }
 
     @Override

@@ -5,7 +5,8 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
-import dev.hopmail.core.log.Landmark;
+import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
@@ -41,6 +42,7 @@ final class DepotLinks {
 
     private final Env env;
     private final List<String> seeds;
+    private final Seen seen;
     private final Code code;
     private final Consumer<Link> onLost;
     private final Runnable onCodeReady;
@@ -49,7 +51,6 @@ final class DepotLinks {
     private Consumer<District> onDistrict = _ -> {};
     private @Nullable District district;
     private @Nullable Link seed;
-    private Landmark landmark = Landmark.NONE;
     private long boot;
     private int seedBeats;
     private int lonelyBeats;
@@ -59,10 +60,11 @@ final class DepotLinks {
     private boolean hasCode;
     private String complaint = "";
 
-    DepotLinks(Env env, List<String> seeds, Code code, Consumer<Link> onLost, Runnable onCodeReady) {
+    DepotLinks(Env env, List<String> seeds, Seen seen, Code code, Consumer<Link> onLost, Runnable onCodeReady) {
         this.env = env;
         this.clock = new DepotClock(env);
         this.seeds = seeds;
+        this.seen = seen;
         this.code = code;
         this.onLost = onLost;
         this.onCodeReady = onCodeReady;
@@ -105,11 +107,8 @@ final class DepotLinks {
             adopt(update.district());
         } else if (frame instanceof DepotFrame.Time time) {
             clock.heard(link.peer().name(), time);
-        } else if (frame instanceof DepotFrame.Remember(Landmark later)
-                && later.position().after(landmark.position())) {
-            landmark = later;
-        } else if (frame instanceof DepotFrame.Welcome) {
-            link.send(new HostFrame.Seen(landmark));
+        } else if (frame instanceof GroupFrame.Remember later) {
+            seen.replace(link.peerGroup(), later.judgedSeal(), later.landmark());
         }
     }
 
@@ -199,7 +198,8 @@ final class DepotLinks {
                 clock.correctionMicros(),
                 clock.check(),
                 wantsTime ? env.nanos() : 0,
-                codePending ? (env.nanos() - codeWantedNanos) / 1_000_000_000 : 0);
+                codePending ? (env.nanos() - codeWantedNanos) / 1_000_000_000 : 0,
+                seen.of(known.depot()));
     }
 
     private void hangUp(Line line) {

@@ -4,6 +4,7 @@ import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.log.Terms;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.roster.SupervisorRequest;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -43,12 +44,12 @@ final class Description {
         lastTerm = term;
         HostProfile known = profile;
         if (known != null) {
-            long begun = ++round;
             if (restored && reported.isDone()) {
                 // The roster has gone back to the devices of its backup.
-                report(known, begun);
+                report(known, ++round);
             }
-            env.schedule(reported.isDone() ? REPEAT_NANOS : 0, () -> report(known, begun));
+            // A later session must not call this off, or a run of new leaders would put it off for ever.
+            env.schedule(reported.isDone() ? REPEAT_NANOS : 0, () -> report(Objects.requireNonNull(profile), ++round));
         }
     }
 

@@ -3,6 +3,7 @@ package dev.hopmail.core.host;
 import dev.hopmail.api.Connector;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.HostProfile;
+import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Invariant;
@@ -78,11 +79,12 @@ public final class Host implements Node {
             Map<String, Connector> connectors,
             Handlers handlers,
             List<Long> endedBoots,
+            Seen seen,
             Tuning tuning) {
         this.env = env;
         this.window = new TurnWindow(env, large::turnBytes);
         this.fleet = new FleetView(env, seeds);
-        this.depotLinks = new DepotLinks(env, seeds, code, this::lost, this::codeReady);
+        this.depotLinks = new DepotLinks(env, seeds, seen, code, this::lost, this::codeReady);
         this.lodging = new Lodging(env, handlers, this::send, this::loaded, this::heapOfTurns);
         TurnRoom room = new TurnRoom(env, handlers, lodging, this::finishedTurnBytes);
         this.workshop = new Workshop(env, depotLinks.clock(), name, code, connectors, fleet, room);
@@ -286,7 +288,7 @@ public final class Host implements Node {
                 performer.perform(order);
             }
             case DepotFrame.AskAttempts question -> performer.answer(question);
-            case DepotFrame.Welcome _, DepotFrame.Redistricted _, DepotFrame.Time _, DepotFrame.Remember _ -> {}
+            case DepotFrame.Welcome _, DepotFrame.Redistricted _, DepotFrame.Time _ -> {}
         }
     }
 

@@ -9,14 +9,16 @@ public enum DiskOrigin {
     OWN,
     /** It is a copy, or is older than its machine's evidence, and its group has not vouched for it since. */
     COPY,
-    EMPTY;
+    EMPTY,
+    /** An operator has vouched for it, and its group has not yet. */
+    TRUSTED;
 
     /**
      * Whether a group whose votes came from those disks may have gone back in time. A minority of any kind is repaired by
      * the others, and empty disks without a copy are a group that is being founded.
      */
     static boolean suggestRestore(Collection<DiskOrigin> votes, int voters) {
-        int doubtful = votes.size() - Collections.frequency(votes, OWN);
+        int doubtful = votes.size() - Collections.frequency(votes, OWN) - Collections.frequency(votes, TRUSTED);
         return votes.contains(COPY) && voters - doubtful <= voters / 2;
     }
 }

@@ -34,6 +34,10 @@ final class Lineage {
         trusted = true;
     }
 
+    boolean isTrusted() {
+        return trusted;
+    }
+
     /** Whether to hear that frame. If not, its sender is challenged, and will repeat it. */
     boolean admits(String member, LogFrame frame) {
         long boot = switch (frame) {

@@ -1,6 +1,5 @@
 package dev.hopmail.core.log;
 
-import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.node.Invariant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,8 +13,6 @@ import java.util.function.Predicate;
 
 /** A member's ballot and log: every entry's term, the rolls, the newest entries' data, and how much is durable. */
 final class LocalLog {
-    private static final Codec<MembershipEntry> ROLLS = Codec.of(MembershipEntry.class);
-
     /** A sync that was asked for. Truncation lowers what it will vouch for. */
     private static final class PendingSync {
         long through;
@@ -150,14 +147,6 @@ final class LocalLog {
         return index < base ? term > termAt(base) : index <= commit && term != termAt(index);
     }
 
-    /** Also true if its place has gone into a snapshot. */
-    boolean holds(Landmark landmark) {
-        long index = landmark.position().index();
-        return index < Math.max(1, base)
-                || (holds(index, landmark.position().term())
-                        && rollAt(index).boots().containsValue(landmark.boot()));
-    }
-
     /** The highest index, up to the one given, whose term is at most the one given. Below the base if none is known. */
     long lastAtMost(long index, long term) {
         long found = Math.min(index, last);
@@ -192,7 +181,7 @@ final class LocalLog {
     }
 
     void append(MembershipEntry next) {
-        append(new LogEntry(ballot.term(), true, ROLLS.encode(next)));
+        append(new LogEntry(ballot.term(), true, MembershipEntry.STORED.encode(next)));
     }
 
     /** Copies its data. */
@@ -207,7 +196,7 @@ final class LocalLog {
 
     private void note(LogEntry entry) {
         if (entry.roll()) {
-            roll = ROLLS.decode(entry.data().toBytes());
+            roll = MembershipEntry.STORED.decode(entry.data().toBytes());
             rolls.put(last + 1, roll);
         }
         last++;

@@ -11,6 +11,7 @@ import java.util.List;
  * @param waitingFor why the group cannot commit, naming the members, or empty
  * @param knownLoss why this unverified member is known to lack what it may have promised, or empty
  * @param unheard the voters that a leader has not heard lately
+ * @param halt why the group serves nothing until a restore, naming the witness, or empty
  */
 public record LogStatus(
         long term,
@@ -25,7 +26,8 @@ public record LogStatus(
         long appendedBytes,
         String waitingFor,
         String knownLoss,
-        List<String> unheard) {
+        List<String> unheard,
+        String halt) {
     static final String DISK_FAILS = " has stopped until its disk works again: ";
 
     public boolean diskFails() {

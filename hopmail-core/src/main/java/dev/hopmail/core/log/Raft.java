@@ -166,12 +166,49 @@ public final class Raft implements ReplicatedLog {
 
     @Override
     public Landmark landmark() {
-        return new Landmark(new LogPosition(appliedIndex(), term()), replica().boot);
+        return asLeader().landmark();
     }
 
     @Override
     public boolean lacks(Landmark landmark) {
-        return landmark.position().term() >= restoreStamp() && !replica().log.holds(landmark);
+        LocalLog log = replica().log;
+        return landmark.position().term() >= restoreStamp()
+                && log.roll().history().lacks(landmark, log.end());
+    }
+
+    @Override
+    public boolean sealed(Landmark landmark) {
+        return asLeader().sealed(landmark);
+    }
+
+    @Override
+    public void halt(String reason) {
+        asLeader().halt(reason);
+    }
+
+    @Override
+    public boolean halting() {
+        return !replica().log.roll().halt().isEmpty();
+    }
+
+    @Override
+    public String halted() {
+        return replica().halt();
+    }
+
+    @Override
+    public Checks checks() {
+        return replica().log.roll().checks();
+    }
+
+    @Override
+    public void record(Checks checks) {
+        asLeader().record(checks);
+    }
+
+    private Leader asLeader() {
+        Invariant.check(replica().role() instanceof Leader, "only a leader answers for its log's past");
+        return (Leader) replica().role();
     }
 
     @Override

@@ -138,6 +138,8 @@ final class Replica {
     DiskOrigin origin() {
         if (copied) {
             return DiskOrigin.COPY;
+        } else if (lineage.isTrusted()) {
+            return DiskOrigin.TRUSTED;
         }
         return log.lastIndex() == 0 ? DiskOrigin.EMPTY : DiskOrigin.OWN;
     }
@@ -265,6 +267,11 @@ final class Replica {
         resumption.leaveEvidence();
     }
 
+    /** A halt that has not committed may be a deposed leader's, and come to nothing. */
+    String halt() {
+        return log.rollAt(log.commit()).halt();
+    }
+
     LogStatus status() {
         String fault = storage.fault();
         return new LogStatus(
@@ -280,6 +287,7 @@ final class Replica {
                 log.appendedBytes(),
                 fault.isEmpty() ? role.waitingFor() : self + LogStatus.DISK_FAILS + fault,
                 knownLoss(),
-                role.unheard());
+                role.unheard(),
+                halt());
     }
 }

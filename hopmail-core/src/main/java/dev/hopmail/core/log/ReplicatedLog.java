@@ -86,11 +86,28 @@ public interface ReplicatedLog {
 
     long appliedIndex();
 
-    /** The last entry applied. Only while the state machine has been told that it leads. */
+    /** The last entry applied. Only while the state machine has been told that it leads, as are the next six. */
     Landmark landmark();
 
     /** Whether this log is known to lack that entry, and no restore since has given it up. */
     boolean lacks(Landmark landmark);
+
+    /** Whether a leader of this group issued that landmark. */
+    boolean sealed(Landmark landmark);
+
+    /** Appends a roll that halts the group for good, if it commits. */
+    void halt(String reason);
+
+    /** Whether this log has such a roll. */
+    boolean halting();
+
+    Checks checks();
+
+    /** Appends a roll with those, for later leaders. */
+    void record(Checks checks);
+
+    /** Why the group is halted, or empty if this member knows of no committed halt. */
+    String halted();
 
     /** Commits the end of the hold, and then stands again, in a term of at least that stamp. */
     void release(long stamp);

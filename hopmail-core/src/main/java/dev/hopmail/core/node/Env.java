@@ -14,6 +14,11 @@ public interface Env extends Executor {
     /** Differs with each start of a process, since boot ids and tokens are drawn from it. */
     RandomGenerator random();
 
+    /** A key that cannot be worked out from what {@link #random} has given. A simulation needs only a repeatable one. */
+    default String secret() {
+        return Long.toHexString(random().nextLong());
+    }
+
     /** When this process's certificate runs out, in seconds since 1970. */
     default long certificateExpiry() {
         return Long.MAX_VALUE;

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,7 @@ public final class Inbound {
 
     private static final class Channel {
         long low;
-        final Set<Long> above = new TreeSet<>();
+        final NavigableSet<Long> above = new TreeSet<>();
     }
 
     /** A parcel's first pieces, which lie end to end in an array with room for all, so that the last needs no joining. */
@@ -97,6 +97,16 @@ public final class Inbound {
         Invariant.check(assembly.partial.count() == piece.count(), "a parcel is always cut into the same pieces");
         assembly.add(piece.bytes());
         return piece.index() + 1 < piece.count() ? null : new Slice(assembly.bytes.array(), 0, assembly.bytes.size());
+    }
+
+    /** The highest number of which it has any piece. */
+    public long takenFrom(int source) {
+        Channel channel = channels.get(source);
+        long highest = channel == null ? 0 : channel.above.isEmpty() ? channel.low : channel.above.last();
+        for (Parcel.Id begun : partials.keySet()) {
+            highest = begun.group() == source ? Math.max(highest, begun.number()) : highest;
+        }
+        return highest;
     }
 
     public List<Landed> landed() {

@@ -45,6 +45,11 @@ public final class Outbound {
         return departures;
     }
 
+    /** The last number used on that channel. */
+    public long issuedTo(int target) {
+        return issued.getOrDefault(target, 0L);
+    }
+
     /** The last number used on each channel, for a snapshot. */
     public Map<Integer, Long> issued() {
         return new TreeMap<>(issued);

@@ -72,6 +72,9 @@ public final class Shipper {
     }
 
     public boolean hasCredit(int target, long footprint) {
+        if (context.unchecked().contains(target)) {
+            return false;
+        }
         Debt debt = debts.get(target);
         if (bulky(footprint) && !hasRoom(bulkyBytesMoving(), footprint)) {
             return false;

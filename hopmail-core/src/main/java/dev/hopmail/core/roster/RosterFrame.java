@@ -2,6 +2,8 @@ package dev.hopmail.core.roster;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.log.Landmark;
+import dev.hopmail.core.log.Testimony;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import java.util.List;
@@ -17,7 +19,8 @@ public sealed interface RosterFrame extends Frame {
      * @param formed groups of which it has any log
      */
     @Tag(110)
-    record Watch(long have, List<Integer> settled, List<Integer> formed) implements RosterFrame, Control {}
+    record Watch(long have, List<Integer> settled, List<Integer> formed, Landmark seen)
+            implements RosterFrame, Control, Testimony {}
 
     /**
      * The answer to a heartbeat, which the roster's leader also sends unasked when the map changes.

@@ -2,6 +2,7 @@ package dev.hopmail.core.roster;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Link;
 import java.util.List;
@@ -20,6 +21,7 @@ final class RosterLink {
 
     private final Env env;
     private final String server;
+    private final Seen seen;
     private @Nullable Link link;
     private boolean leads;
     private boolean awaitingPulse;
@@ -29,7 +31,8 @@ final class RosterLink {
     private long leaderVersion;
     private int attempt;
 
-    RosterLink(Env env, String server) {
+    RosterLink(Env env, String server, Seen seen) {
+        this.seen = seen;
         this.env = env;
         this.server = server;
     }
@@ -46,7 +49,7 @@ final class RosterLink {
         // Until the peer is known to lead, each heartbeat could be answered with a whole map.
         if (leads || !awaitingPulse) {
             awaitingPulse = true;
-            link.send(new RosterFrame.Watch(topology.map().version(), settled, formed));
+            link.send(new RosterFrame.Watch(topology.map().version(), settled, formed, seen.of(ClusterMap.ROSTER)));
         }
     }
 

@@ -8,6 +8,9 @@ import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.core.log.Landmark;
+import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Frame;
@@ -35,6 +38,7 @@ public final class ServerSupervisor implements Node {
     private final Env env;
     private final String server;
     private final MapStore store;
+    private final Seen seen;
     private final Members members;
     private final Set<Integer> running = new TreeSet<>();
     private final RosterLink roster;
@@ -54,13 +58,14 @@ public final class ServerSupervisor implements Node {
      *
      * @param seed any map of this cluster, however old; used unless the store has a newer one
      */
-    public ServerSupervisor(Env env, String server, ClusterMap seed, MapStore store, Members members) {
+    public ServerSupervisor(Env env, String server, ClusterMap seed, MapStore store, Seen seen, Members members) {
+        this.seen = seen;
         this.env = env;
         this.server = server;
         this.store = store;
         this.members = members;
         topology = new Topology(firstMap(store.load(), seed));
-        roster = new RosterLink(env, server);
+        roster = new RosterLink(env, server, seen);
         settling = new Settling(env, server, members);
         formed = new FormedGroups(env, members);
         relays = new Relays(env, roster);
@@ -125,7 +130,7 @@ public final class ServerSupervisor implements Node {
     }
 
     private void askForMap(Link link) {
-        link.send(new RosterFrame.Watch(topology.map().version(), List.of(), List.of()));
+        link.send(new RosterFrame.Watch(topology.map().version(), List.of(), List.of(), Landmark.NONE));
     }
 
     private void beat() {
@@ -138,6 +143,7 @@ public final class ServerSupervisor implements Node {
     private void adopt(Topology next) {
         // Saved first: a member's data must never be newer than the map that explains it.
         store.save(next.map());
+        seen.enter(next.map().era());
         tidied &= groupsOf(next).containsAll(groupsOf(topology));
         topology = next;
         tidied &= left().isEmpty();
@@ -214,6 +220,8 @@ public final class ServerSupervisor implements Node {
                 Identity self = new Identity(Identity.Role.SERVER, server);
                 relays.pass(self, new SupervisorRequest.ReadVersion(), this::tidyIfConfirmed);
             }
+        } else if (frame instanceof GroupFrame.Remember later) {
+            seen.replace(link.peerGroup(), later.judgedSeal(), later.landmark());
         } else if (frame instanceof RosterFrame.Ping ping) {
             link.send(new RosterFrame.Pong(ping.sentAt()));
         } else if (frame instanceof RosterFrame.Pong pong) {

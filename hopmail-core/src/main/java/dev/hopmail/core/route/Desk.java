@@ -9,6 +9,7 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import java.util.HashMap;
@@ -85,6 +86,14 @@ public final class Desk {
 
     public void refuse(Ticket ticket, Problem problem, String detail) {
         answer(ticket, new ServerAnswer.Refused(problem, detail), Place.UNKNOWN);
+    }
+
+    /** For a member that does not lead: answers a request that another group has passed on, if no leader ever will. */
+    public static void refuseIfHalted(GroupContext<?> context, Frame frame) {
+        ServerAnswer.Refused refusal = context.haltRefusal();
+        if (refusal != null && frame instanceof Envelope envelope && envelope.body() instanceof Body.Query query) {
+            new Desk(context).answer(query.ticket(), refusal, Place.UNKNOWN);
+        }
     }
 
     public void relay(RouteFrame.Relay relay) {

@@ -3,7 +3,6 @@ package dev.hopmail.core.uplink;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.codec.Tag;
-import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Frame;
 
@@ -31,15 +30,6 @@ public sealed interface DepotFrame extends Frame {
     /** A member's wall clock, in answer to the beat that carried {@code askedNanos}, and whether the host shares it. */
     @Tag(147)
     record Time(long askedNanos, long micros, boolean sameMachine) implements DepotFrame, Control {}
-
-    /** For the host to show to later leaders, unless it has a later one. */
-    @Tag(170)
-    record Remember(Landmark landmark) implements DepotFrame, Control {
-        @Override
-        public boolean patient() {
-            return true;
-        }
-    }
 
     /** Whether the agent's timers must wait, because too much of its mail cannot be sent yet. */
     @Tag(100)

@@ -5,6 +5,7 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.Landmark;
+import dev.hopmail.core.log.Testimony;
 import dev.hopmail.core.node.Frame;
 import java.util.List;
 
@@ -48,8 +49,9 @@ public sealed interface HostFrame extends Frame {
             long correctionMicros,
             Check check,
             long askedNanos,
-            long codeLateSeconds)
-            implements HostFrame, Control {
+            long codeLateSeconds,
+            Landmark seen)
+            implements HostFrame, Control, Testimony {
         public static final long INTERVAL_NANOS = 400_000_000;
 
         /** What its correction rests on. */
@@ -65,10 +67,6 @@ public sealed interface HostFrame extends Frame {
     /** Asks for a pulse once the turns ahead of it have been applied, and so times the queues that they pass. */
     @Tag(78)
     record Ping(long nanos) implements HostFrame {}
-
-    /** Answers every welcome, even one of a term that it knows to be over, with the last {@link DepotFrame.Remember}. */
-    @Tag(171)
-    record Seen(Landmark landmark) implements HostFrame, Control {}
 
     /** Answers a welcome with the copies that the host would like to keep: pairs of an attachment and its last turn. */
     @Tag(71)

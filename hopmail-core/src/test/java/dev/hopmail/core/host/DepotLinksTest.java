@@ -4,17 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Agent;
 import dev.hopmail.core.cluster.District;
+import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.uplink.DepotFrame;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class DepotLinksTest {
     private final List<Runnable> requests = new ArrayList<>();
-    private final DepotLinks links = new DepotLinks(new AtOnce(), List.of(), new SlowCode(), _ -> {}, () -> {});
+    private final DepotLinks links =
+            new DepotLinks(new AtOnce(), List.of(), Seen.in(new HashMap<>()), new SlowCode(), _ -> {}, () -> {});
 
     @Test
     void wordOfAnEarlierRequestDoesNotPassForTheBundleThatIsStillAwaited() {

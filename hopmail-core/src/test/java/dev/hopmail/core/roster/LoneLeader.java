@@ -91,7 +91,7 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
     }
 
     void beat(String server, List<Integer> settled, long have) {
-        roster.receive(stewards.get(server), new RosterFrame.Watch(have, settled, formed));
+        roster.receive(stewards.get(server), new RosterFrame.Watch(have, settled, formed, Landmark.NONE));
         commit();
     }
 
@@ -250,11 +250,6 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
     @Override
     public Landmark landmark() {
         return Landmark.NONE;
-    }
-
-    @Override
-    public boolean lacks(Landmark landmark) {
-        return false;
     }
 
     @Override

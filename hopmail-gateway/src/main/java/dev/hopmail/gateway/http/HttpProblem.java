@@ -41,6 +41,7 @@ public final class HttpProblem extends RuntimeException {
             case RETIRED, TOO_OLD, SKIPPED -> 410;
             case UNKNOWN_TYPE, UNKNOWN_HOST, NUMBER_REUSED -> 422;
             case OVERLOADED -> 429;
+            case HALTED -> 503;
             case TIMEOUT -> 504;
         };
         return new HttpProblem(status, Json.word(problem), detail);

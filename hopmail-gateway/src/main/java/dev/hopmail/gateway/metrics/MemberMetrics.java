@@ -102,6 +102,11 @@ final class MemberMetrics {
                 "Whether the member counts toward a majority",
                 members,
                 m -> m.log().verified());
+        flag(
+                "member_halted",
+                "Whether the member's group has lost commits, and waits for a restore",
+                members,
+                m -> !m.log().halt().isEmpty());
         gauge("member_term", "The member's election term", members, m ->
                 (double) m.log().term());
         gauge("member_applied_index", "The last entry applied", members, m ->

@@ -27,7 +27,7 @@ record StatusView(
         List<Group> groups,
         List<Host> hosts) {
     /** The gravest first. Other kinds follow, and then single hosts, which fail as a matter of routine. */
-    private static final List<String> GRAVE = List.of("group-stalled", "unknown-effect", "server-down");
+    private static final List<String> GRAVE = List.of("halted", "group-stalled", "unknown-effect", "server-down");
 
     record Totals(long agents, long mailbox, long outbox, long effects, long pointers, long parcels) {}
 

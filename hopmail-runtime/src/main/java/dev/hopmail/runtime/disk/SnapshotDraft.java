@@ -30,7 +30,7 @@ final class SnapshotDraft implements AutoCloseable {
 
     void begin(Snapshot snapshot) throws IOException {
         buffer.putInt(SnapshotFile.MAGIC).putInt(DataFolder.VERSION).putInt(salt);
-        add(SnapshotFile.DESCRIPTIONS.encode(snapshot));
+        add(Snapshot.STORED.encode(snapshot));
     }
 
     long bytes() {

@@ -1,6 +1,5 @@
 package dev.hopmail.runtime.disk;
 
-import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.log.Snapshot;
 import dev.hopmail.core.log.Storage.Piece;
@@ -29,7 +28,6 @@ final class SnapshotFile implements AutoCloseable {
     static final int MAGIC = 0x48534E50;
     static final int END = -1;
     static final int HEADER_BYTES = 8;
-    static final Codec<Snapshot> DESCRIPTIONS = Codec.of(Snapshot.class);
 
     private final Disk disk;
     private final Path file;
@@ -66,7 +64,7 @@ final class SnapshotFile implements AutoCloseable {
             throw damaged();
         }
         try {
-            return DESCRIPTIONS.decode(frames.getFirst());
+            return Snapshot.STORED.decode(frames.getFirst());
         } catch (MalformedException e) {
             throw damaged();
         }

@@ -139,6 +139,17 @@ public record ClusterStatus(
                     .max(Comparator.comparingLong(member -> member.log().term()))
                     .orElse(null);
             groups.add(group(group, members, leader));
+            members.stream()
+                    .map(member -> member.log().halt())
+                    .filter(halt -> !halt.isEmpty())
+                    .findFirst()
+                    .ifPresent(
+                            halt -> alerts.add(
+                                    new DepotStatus.Alert(
+                                            "halted",
+                                            group.label(),
+                                            halt
+                                                    + ". It serves nothing until hopmail restore: see \"A halted group\" in docs/backup.md")));
             for (MemberStatus member : members) {
                 String why = whyOut(member, leader);
                 if (!why.isEmpty() && state(member, leader) == State.BEHIND) {

@@ -9,6 +9,7 @@ import dev.hopmail.core.home.Home;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.log.Raft;
 import dev.hopmail.core.log.ReplicatedLog;
+import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.log.Storage;
 import dev.hopmail.core.node.MemoryBudget;
 import dev.hopmail.core.node.Observer;
@@ -31,6 +32,7 @@ final class RunningMembers implements Members {
     private final String server;
     private final Network network;
     private final FileStorage storage;
+    private final Seen seen;
     private final Observer observer;
     private final Tuning tuning;
     private final MemoryBudget memory = MemoryBudget.ofHeap(Runtime.getRuntime().maxMemory());
@@ -38,10 +40,11 @@ final class RunningMembers implements Members {
 
     private record Running(NodeLoop loop, Member<?> member) {}
 
-    RunningMembers(String server, Network network, FileStorage storage, Observer observer, Tuning tuning) {
+    RunningMembers(String server, Network network, FileStorage storage, Seen seen, Observer observer, Tuning tuning) {
         this.server = server;
         this.network = network;
         this.storage = storage;
+        this.seen = seen;
         this.observer = observer;
         this.tuning = tuning;
     }
@@ -58,9 +61,12 @@ final class RunningMembers implements Members {
                 : network.loop(thread, group.id());
         ReplicatedLog.Factory log = Raft.factory(disk, server, group.founders());
         Member<?> member = switch (group.kind()) {
-            case ROSTER -> new Member<>(loop, group.id(), server, topology, log, Roster::new, observer, tuning, memory);
-            case HOME -> new Member<>(loop, group.id(), server, topology, log, Home::new, observer, tuning, memory);
-            case DEPOT -> new Member<>(loop, group.id(), server, topology, log, Depot::new, observer, tuning, memory);
+            case ROSTER ->
+                new Member<>(loop, group.id(), server, topology, log, Roster::new, observer, tuning, memory, seen);
+            case HOME ->
+                new Member<>(loop, group.id(), server, topology, log, Home::new, observer, tuning, memory, seen);
+            case DEPOT ->
+                new Member<>(loop, group.id(), server, topology, log, Depot::new, observer, tuning, memory, seen);
         };
         running.put(group.id(), new Running(loop, member));
         loop.start(member);

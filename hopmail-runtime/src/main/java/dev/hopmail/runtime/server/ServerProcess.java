@@ -1,6 +1,7 @@
 package dev.hopmail.runtime.server;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Link;
@@ -9,6 +10,7 @@ import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.ServerSupervisor;
 import dev.hopmail.runtime.disk.EraFolders;
 import dev.hopmail.runtime.disk.FileStorage;
+import dev.hopmail.runtime.disk.SeenFile;
 import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Network;
@@ -89,10 +91,11 @@ public final class ServerProcess implements AutoCloseable {
         eras.enter(files.identity().era());
         network.awaitNodes();
         eras.heard(files.identity().next());
-        members = new RunningMembers(name, network, files, settings.observer(), settings.tuning());
+        Seen seen = SeenFile.open(settings.data());
+        members = new RunningMembers(name, network, files, seen, settings.observer(), settings.tuning());
         NodeLoop loop = network.loop("steward", Link.SUPERVISOR);
         supervisor = loop;
-        ServerSupervisor steward = new ServerSupervisor(loop, name, settings.seed(), maps, members);
+        ServerSupervisor steward = new ServerSupervisor(loop, name, settings.seed(), maps, seen, members);
         if (settings.exit() != null) {
             steward.allowRestart(settings.exit());
         }

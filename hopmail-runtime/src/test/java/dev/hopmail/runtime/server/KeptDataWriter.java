@@ -10,6 +10,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Planner;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.log.Storage;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
@@ -27,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -94,7 +96,8 @@ class KeptDataWriter {
             Network network = new Network(Credentials.load(folder.credentials(server.name())));
             FileStorage files = FileStorage.open(
                     folder.data(server.name()), network.credentials().owner(), new DiskFaults());
-            RunningMembers members = new RunningMembers(server.name(), network, files, Observer.NONE, Tuning.DEFAULT);
+            RunningMembers members = new RunningMembers(
+                    server.name(), network, files, Seen.in(new HashMap<>()), Observer.NONE, Tuning.DEFAULT);
             network.listen(server.address());
             for (ClusterMap.Group group : map.groups()) {
                 members.start(group, new Topology(map), eager(files.group(group.id()), wanted));

@@ -1,18 +1,26 @@
 package dev.hopmail.sim.check;
 
-import dev.hopmail.core.log.Landmark;
-import dev.hopmail.core.node.Frame;
-import dev.hopmail.core.uplink.DepotFrame;
-import dev.hopmail.sim.world.Network;
-import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.World;
 
-/** No fault within the assumptions makes a depot believe that it has gone back. */
-public final class NoFalseAlarm implements Network.Tap {
-    @Override
-    public boolean admit(SimMachine from, SimMachine to, Frame frame, int bytes) {
-        if (frame instanceof DepotFrame.Remember(Landmark landmark) && landmark.equals(landmark.lost())) {
-            throw new Violation("NoFalseAlarm", from.name() + " believes that it has lost what " + to.name() + " saw");
+/** No fault within the assumptions halts a group. A halt never ends, so a look now and then misses none. */
+public final class NoFalseAlarm {
+    private final SimCluster cluster;
+
+    public NoFalseAlarm(SimCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    public void start() {
+        for (SimServer server : cluster.servers()) {
+            server.members().values().forEach(running -> {
+                var refusal = running.member().haltRefusal();
+                if (refusal != null) {
+                    throw new Violation("NoFalseAlarm", refusal.detail());
+                }
+            });
         }
-        return true;
+        cluster.world().after(100 * World.MILLI, this::start);
     }
 }

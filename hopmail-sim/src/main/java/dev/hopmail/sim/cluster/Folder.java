@@ -3,6 +3,7 @@ package dev.hopmail.sim.cluster;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.MemoryStorage;
+import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.roster.MapStore;
 import dev.hopmail.sim.world.World;
@@ -20,6 +21,7 @@ public final class Folder implements MapStore {
     private final int snapshotBytes;
     private final SortedMap<Integer, MemoryStorage> disks = new TreeMap<>();
     private final Map<Integer, LogPosition> left = new TreeMap<>();
+    private final Map<Integer, Seen.Kept> seen = new TreeMap<>();
     private @Nullable ClusterMap map;
     /** As in a real folder's identity. */
     Era era = Era.NONE;
@@ -41,6 +43,11 @@ public final class Folder implements MapStore {
     @Override
     public void save(ClusterMap newer) {
         map = newer;
+    }
+
+    /** By group, the landmarks that its server has saved. */
+    public Map<Integer, Seen.Kept> seen() {
+        return seen;
     }
 
     public Folder empty() {
@@ -75,6 +82,7 @@ public final class Folder implements MapStore {
         copy.era = era;
         copy.next = next;
         copy.left.putAll(left);
+        copy.seen.putAll(seen);
         disks.forEach((group, disk) -> copy.disks.put(group, how.apply(disk)));
         return copy;
     }

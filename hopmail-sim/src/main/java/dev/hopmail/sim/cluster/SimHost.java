@@ -6,6 +6,7 @@ import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.host.Code;
 import dev.hopmail.core.host.Handlers;
 import dev.hopmail.core.host.Host;
+import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -16,7 +17,9 @@ import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ public final class SimHost {
     private final Software software;
     private final SimMachine machine;
     private final List<Long> boots = new ArrayList<>();
+    private final Map<Integer, Seen.Kept> seen = new TreeMap<>();
     private Era era = Era.NONE;
     private boolean blockingAllowed;
     private CompletableFuture<?> codeFetched = CompletableFuture.completedFuture(null);
@@ -44,6 +48,11 @@ public final class SimHost {
 
     public SimMachine machine() {
         return machine;
+    }
+
+    /** By group, the landmarks on its disk. */
+    public Map<Integer, Seen.Kept> seen() {
+        return seen;
     }
 
     public boolean ready() {
@@ -126,6 +135,7 @@ public final class SimHost {
                 software.connectors().apply(process),
                 new Threads(process),
                 ended,
+                Seen.in(seen),
                 cluster.shape().tuning());
         boots.add(host.boot());
         node.run(host);

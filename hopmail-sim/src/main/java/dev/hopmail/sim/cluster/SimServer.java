@@ -13,6 +13,7 @@ import dev.hopmail.core.home.Home;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.log.Raft;
+import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Identity;
@@ -123,7 +124,8 @@ public final class SimServer {
         long stoppedFor = eras.stopped() ? folder.next.number() : 0;
         eras.onOutranked(_ -> process.background(World.MILLI, () -> follow(eras, stoppedFor)));
         SimNode thread = process.newNode(Link.SUPERVISOR);
-        steward = new ServerSupervisor(thread, machine.name(), seed, folder, new Crew(process));
+        Seen seen = Seen.in(folder.seen());
+        steward = new ServerSupervisor(thread, machine.name(), seed, folder, seen, new Crew(process, seen));
         thread.run(steward);
     }
 
@@ -167,10 +169,12 @@ public final class SimServer {
 
     private final class Crew implements Members {
         private final SimProcess process;
+        private final Seen seen;
 
         private final MemoryBudget memory = new MemoryBudget(memoryBytes);
 
-        Crew(SimProcess process) {
+        Crew(SimProcess process, Seen seen) {
+            this.seen = seen;
             this.process = process;
         }
 
@@ -203,7 +207,8 @@ public final class SimServer {
                     },
                     cluster.observer(),
                     cluster.shape().tuning(),
-                    memory);
+                    memory,
+                    seen);
             running.put(group.id(), new Running(thread, member, made.getFirst()));
             thread.run(member);
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -151,7 +152,8 @@ class MembershipScenariosTest {
                         0,
                         HostFrame.Beat.Check.NONE,
                         0,
-                        0));
+                        0,
+                        Landmark.NONE));
                 link.send(frame);
             }
 

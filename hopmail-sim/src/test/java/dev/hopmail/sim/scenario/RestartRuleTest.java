@@ -2,7 +2,6 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.log.DiskOrigin;
 import dev.hopmail.core.log.LogEntry;
@@ -82,7 +81,7 @@ class RestartRuleTest {
 
     private static LogEntry rollNaming(long boot) {
         MembershipEntry roll = new MembershipEntry(VOTERS, List.of(), Map.of("a", boot));
-        return new LogEntry(1, true, Codec.of(MembershipEntry.class).encode(roll));
+        return new LogEntry(1, true, MembershipEntry.STORED.encode(roll));
     }
 
     private LogFrame.VoteRequest stand() {

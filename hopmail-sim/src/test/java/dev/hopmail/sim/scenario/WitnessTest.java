@@ -1,24 +1,34 @@
 package dev.hopmail.sim.scenario;
 
-import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.LogPosition;
-import dev.hopmail.core.restore.Restoration.Claim;
-import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.log.MemoryStorage;
+import dev.hopmail.core.log.Seen;
+import dev.hopmail.core.log.Testimony;
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.SimMachine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Servers that have gone back and cannot tell. A host that kept running can, and says so. */
+/** Servers that have gone back and cannot tell. One host or other server that can halts their group. */
 class WitnessTest {
-    private final Rig rig = new Rig();
+    private final Rig rig = new Rig(2, 1, Tuning.DEFAULT);
     private final List<SimServer> servers = rig.cluster.servers();
     private final int depot = rig.depotOf("host-1");
 
@@ -39,25 +49,27 @@ class WitnessTest {
         });
     }
 
-    private boolean servesInSilence() {
-        rig.runSeconds(30);
-        return rig.cluster.leader(depot).isPresent() && rig.alerts().isEmpty();
+    private String halt(int group) {
+        return Images.halt(rig.cluster, group);
     }
 
-    /** Unless the depot does not serve, or has raised an alert. */
-    private void expectAcknowledgedMail() {
-        if (servesInSilence()) {
-            assertThat(rig.diary("a")).containsExactly("copied", "acknowledged");
-        }
+    private void expectHaltBy(String witness) {
+        rig.runSeconds(10);
+        assertThat(halt(depot)).startsWith(witness);
+        Receipt receipt = rig.await(rig.newClient().sender("ops/new").send("a", "refused"));
+        assertThat(receipt.acknowledged()).isFalse();
+        assertThat(receipt.problem()).isEqualTo(Problem.HALTED);
+        assertThat(receipt.detail()).contains("halted until a restore", witness);
     }
 
-    private void expectAcknowledgedMailWithoutWitnesses() {
-        restartHosts();
-        if (servesInSilence()) {
-            List<String> diary = rig.diary("a");
-
-            rightBehaviour(() -> assertThat(diary).containsExactly("copied", "acknowledged"));
-        }
+    private void expectService() {
+        rig.send("a", "served");
+        assertThat(rig.awaitDiary("a", 2)).containsExactly("copied", "served");
+        rig.cluster
+                .founding()
+                .map()
+                .groups()
+                .forEach(group -> assertThat(halt(group.id())).isEmpty());
     }
 
     private void saveFirstMail() {
@@ -66,14 +78,18 @@ class WitnessTest {
         rig.awaitDiary("a", 1);
     }
 
+    private void saveSecondMail() {
+        rig.send("a", "acknowledged");
+        rig.awaitDiary("a", 2);
+    }
+
     private void putImagesBack(int lostTerms) {
         saveFirstMail();
         List<Folder> images = servers.stream().map(each -> each.folder().copy()).toList();
         for (int i = 0; i < lostTerms; i++) {
             cutPower();
         }
-        rig.send("a", "acknowledged");
-        rig.awaitDiary("a", 2);
+        saveSecondMail();
 
         for (int i = 0; i < servers.size(); i++) {
             servers.get(i).machine().cutPower();
@@ -95,8 +111,7 @@ class WitnessTest {
                 .forEach((group, disk) -> disk.leaveEvidence(Objects.requireNonNull(
                         resumed.folder().disks().get(group).evidence())));
         rig.cluster.restart(resumed.machine());
-        rig.send("a", "acknowledged");
-        rig.awaitDiary("a", 2);
+        saveSecondMail();
 
         witness.machine().kill();
         resumed.machine().kill();
@@ -105,70 +120,53 @@ class WitnessTest {
         rig.cluster.restart(absent.machine());
     }
 
-    @Test
-    void imagesOfEveryDiskLoseNoMailInSilence() {
-        putImagesBack(0);
-        expectAcknowledgedMail();
-    }
-
-    @Test
-    void aMachineThatResumesFromASnapshotWithItsMemoryLosesNoMailInSilence() {
-        resumeFromASnapshot();
-        expectAcknowledgedMail();
-        assertThat(rig.alerts()).contains("went-back host-1");
-    }
-
-    @Test
-    void aHostThatHasSeenLaterTermsWaitsUntilItIsRestartedAndTheAlertSaysSo() {
-        putImagesBack(4);
-        rig.runSeconds(10);
-        rig.await(rig.newClient().sender("ops/new").send("a", "waits"));
-        rig.runSeconds(10);
-        assertThat(rig.diary("a")).containsExactly("copied");
-        assertThat(rig.depots().stream().flatMap(each -> each.alerts().stream()))
-                .anyMatch(alert -> alert.detail().contains("may run no agent until you act"));
-
-        restartHosts();
-        assertThat(rig.awaitDiary("a", 2)).containsExactly("copied", "waits");
-    }
-
-    @KnownIssue
-    void imagesOfEveryDiskAreNoticedWhenNoHostKeptRunning() {
-        putImagesBack(0);
-        expectAcknowledgedMailWithoutWitnesses();
-    }
-
-    @KnownIssue
-    void aResumedMachineIsNoticedWhenNoHostKeptRunning() {
-        resumeFromASnapshot();
-        expectAcknowledgedMailWithoutWitnesses();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1, 4})
-    void theAlertOutlastsSnapshotsAndElectionsUntilTheRestoreIsFinished(int lostTerms) {
-        putImagesBack(lostTerms);
-        rig.runSeconds(5);
-        assertThat(rig.alerts()).contains("went-back host-1");
-        for (int i = 0; i < lostTerms; i++) {
-            cutPower();
-        }
-        growTheLog(60, 20_000);
-        cutPower();
-        assertThat(rig.alerts()).contains("went-back host-1");
-
-        new Backup(rig.cluster).putBack();
-        Backup.step(rig.cluster, Claim.BACKUP);
-        rig.runSeconds(10);
-        assertThat(rig.alerts()).isEmpty();
-    }
-
     private void growTheLog(int letters, int bytes) {
-        var sender = rig.newClient().sender("ops/new");
+        var sender = rig.newClient().sender("ops/grows");
         for (int i = 0; i < letters; i++) {
             assertThat(rig.await(sender.send("a", "x".repeat(bytes))).acknowledged())
                     .isTrue();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 4})
+    void imagesOfEveryDiskAreHaltedByAHost(int lostTerms) {
+        putImagesBack(lostTerms);
+        expectHaltBy("host-1");
+    }
+
+    @Test
+    void aMachineThatResumesFromASnapshotWithItsMemoryIsHalted() {
+        resumeFromASnapshot();
+        expectHaltBy("host-1");
+    }
+
+    @Test
+    void imagesOfEveryDiskAreNoticedWhenNoHostKeptRunning() {
+        putImagesBack(0);
+        restartHosts();
+        expectHaltBy("host-1");
+    }
+
+    @Test
+    void aResumedMachineIsNoticedWhenNoHostKeptRunning() {
+        resumeFromASnapshot();
+        restartHosts();
+        expectHaltBy("host-1");
+    }
+
+    @Test
+    void aHaltOutlastsItsWitnessAndElectionsAndTrustDisk() {
+        putImagesBack(1);
+        expectHaltBy("host-1");
+        rig.machine("host-1").kill();
+        cutPower();
+        for (SimServer server : servers) {
+            rig.await(rig.client.callMember(server.machine().name(), depot, new ServerRequest.TrustDisk(true)));
+        }
+        rig.leaderOf(rig.home()).machine().kill();
+
+        expectHaltBy("host-1");
     }
 
     @Test
@@ -177,20 +175,135 @@ class WitnessTest {
         Runnable rejoin = rig.isolate(rig.machine("host-1"));
         growTheLog(40, 1);
         rejoin.run();
-        rig.runSeconds(20);
+        expectHaltBy("host-1");
+    }
 
-        assertThat(rig.alerts()).contains("went-back host-1");
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aLateWitnessIsJudgedAfterSnapshotsAndElectionsHaveCoveredItsEntry(int lostTerms) {
+        putImagesBack(lostTerms);
+        Runnable rejoin = rig.isolate(rig.machine("host-1"));
+        growTheLog(60, 20_000);
+        cutPower();
+        growTheLog(60, 20_000);
+        cutPower();
+        assertThat(halt(depot)).isEmpty();
+
+        rejoin.run();
+        expectHaltBy("host-1");
+    }
+
+    @Test
+    void aLateWitnessOfNoLossStopsNothing() {
+        saveFirstMail();
+        Runnable rejoin = rig.isolate(rig.machine("host-1"));
+        rig.create("b", "host-1");
+        var sender = rig.newClient().sender("ops/grows");
+        for (int i = 0; i < 120; i++) {
+            rig.await(sender.send("b", "x".repeat(20_000)));
+            if (i % 40 == 0) {
+                cutPower();
+            }
+        }
+        rejoin.run();
+        rig.runSeconds(10);
+        expectService();
+    }
+
+    @Test
+    void anotherGroupsServerIsAWitnessAfterItsOwnRestart() {
+        saveFirstMail();
+        Images images = new Images(rig.cluster, depot);
+        saveSecondMail();
+        rig.machine("host-1").kill();
+        images.putBack();
+        expectHaltBy("server-");
+    }
+
+    @Test
+    void aGroupWhoseDisksWereAllEmptiedDoesNotServeAsANewOne() {
+        saveFirstMail();
+        servers.forEach(server -> server.machine().cutPower());
+        servers.forEach(server -> server.folder().put(depot, new MemoryStorage(1)));
+        startServers();
+        expectHaltBy("server-");
+    }
+
+    @Test
+    void aRosterThatHasLostAnOrderIsHalted() {
+        Images images = new Images(rig.cluster, ClusterMap.ROSTER);
+        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Revoke("host:nobody")));
+        rig.runSeconds(2);
+        images.putBack();
+        rig.runSeconds(10);
+
+        assertThat(halt(ClusterMap.ROSTER)).contains("saw it commit");
+        assertThatThrownBy(() -> rig.await(rig.newClient().call(ClusterMap.ROSTER, new RosterRequest.ReadMap())))
+                .hasFieldOrPropertyWithValue("problem", Problem.HALTED);
+    }
+
+    @Test
+    void nothingIsAcknowledgedWhileTheHaltIsOnItsWayToTheFollowers() {
+        putImagesBack(0);
+        Runnable rejoin = rig.isolate(rig.machine("host-1"));
+        growTheLog(1, 1);
+        SimServer leader = rig.leaderOf(depot);
+        rig.onDisksOf(depot, disk -> disk.syncDelay(500_000_000, 500_000_000));
+        boolean[] heard = {false};
+        rig.network.tap((from, to, frame, _) -> {
+            heard[0] |= from.name().equals("host-1") && to.equals(leader.machine()) && frame instanceof Testimony;
+            return true;
+        });
+        rejoin.run();
+        rig.world.runUntil(() -> heard[0], 10_000_000_000L);
+        rig.runSeconds(0.01);
+
+        assertThat(halt(depot)).isEmpty();
+        assertThat(rig.cluster.leader(depot)).isEmpty();
+    }
+
+    @Test
+    void aDeposedLeaderThatMeetsItsSuccessorsWitnessHaltsNothing() {
+        saveFirstMail();
+        SimServer deposed = rig.leaderOf(depot);
+        List<SimMachine> others =
+                new ArrayList<>(servers.stream().map(SimServer::machine).toList());
+        others.remove(deposed.machine());
+        Runnable rejoin = rig.network.partition(List.of(deposed.machine()), others, true);
+        Objects.requireNonNull(deposed.machine().process()).pause(6_000_000_000L);
+        rig.runSeconds(7);
+        assertThat(deposed.members().get(depot).member().logStatus().lastIndex())
+                .isGreaterThan(deposed.members().get(depot).member().logStatus().appliedIndex());
+
+        rejoin.run();
+        rig.runSeconds(15);
+        expectService();
     }
 
     @Test
     void aHostThatLiesStopsNothing() {
         saveFirstMail();
-        Landmark never = new Landmark(new LogPosition(1_000_000, 1_000_000), 1);
-        rig.network.forge((_, frame) -> frame instanceof HostFrame.Seen ? new HostFrame.Seen(never) : frame);
+        SimHost liar = rig.cluster.host("host-1");
+        long seal = liar.seen().get(depot).landmark().seal();
+        liar.machine().kill();
+        Landmark never = new Landmark(new LogPosition(1_000_000, 1_000_000), 1, seal);
+        liar.seen().put(depot, new Seen.Kept(0, never));
+        rig.cluster.restart(liar.machine());
         cutPower();
 
-        assertThat(rig.alerts()).contains("went-back host-1");
-        rig.send("a", "served");
-        assertThat(rig.awaitDiary("a", 2)).containsExactly("copied", "served");
+        expectService();
+        assertThat(liar.seen().get(depot).landmark()).isNotEqualTo(never);
+    }
+
+    @Test
+    void aLandmarkOfAnotherEraIsVoid() {
+        saveFirstMail();
+        Landmark never = new Landmark(new LogPosition(1_000_000, 1_000_000), 1, 1);
+        long era = rig.cluster.founding().map().era();
+        servers.forEach(server -> server.folder().seen().put(depot, new Seen.Kept(era - 1, never)));
+        rig.drop(frame -> frame instanceof GroupFrame.Remember);
+        cutPower();
+
+        expectService();
     }
 }

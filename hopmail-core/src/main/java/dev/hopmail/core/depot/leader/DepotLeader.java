@@ -32,7 +32,6 @@ import dev.hopmail.core.depot.leader.host.MemoryGuard;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.leader.host.WindDown;
-import dev.hopmail.core.depot.leader.host.Witnesses;
 import dev.hopmail.core.depot.leader.mail.Mailroom;
 import dev.hopmail.core.depot.leader.mail.OutboxSender;
 import dev.hopmail.core.depot.leader.mail.Recalls;
@@ -111,7 +110,6 @@ public final class DepotLeader implements DepotEvents {
     private final LargeRoom largeRoom;
     private final StateCopies copies;
     private final HostSessions hosts;
-    private final Witnesses witnesses;
     private final WindDown windDown;
     private final Shipper shipper;
     private final Reports reports;
@@ -157,7 +155,6 @@ public final class DepotLeader implements DepotEvents {
         intake = new Intake(state, lookahead, pool, this::takeTurn, this::takeEnvelope);
         mailroom = new Mailroom(context, router, earlyDelivery, memory);
         hosts = new HostSessions(context, state, earlyDelivery, this::loaded);
-        witnesses = new Witnesses(context);
         windDown = new WindDown(context, hosts, admission);
         shipper = new Shipper(
                 context,
@@ -369,10 +366,8 @@ public final class DepotLeader implements DepotEvents {
         switch (screened) {
             case null -> {}
             case HostFrame.Beat _ -> {
-                witnesses.update(uplink);
                 uplink.link.send(admission.pulse(session), Frame.PATIENCE_NANOS);
             }
-            case HostFrame.Seen seen -> witnesses.judge(uplink, seen.landmark());
             case HostFrame.Ping(long nanos) -> admission.pulseOnceApplied(session, nanos);
             case HostFrame.Offer offer -> {
                 if (offer.term() == context.term()) {
@@ -550,7 +545,6 @@ public final class DepotLeader implements DepotEvents {
         admission.addAlerts(heldBack);
         rescue.addAlerts(heldBack);
         uplinks.addAlerts(heldBack);
-        witnesses.addAlerts(heldBack);
         outboxes.addAlerts(heldBack);
         ReachAlerts.add(context, heldBack);
         return Census.status(context, state, hosts, distributions, rescue.returnsDue(), ofAgents, heldBack);

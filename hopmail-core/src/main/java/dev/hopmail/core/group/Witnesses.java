@@ -1,0 +1,73 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.log.Landmark;
+import dev.hopmail.core.log.ReplicatedLog;
+import dev.hopmail.core.log.Testimony;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Compares the log with what hosts and other servers remember of it, which shows a rollback that no member can see.
+ *
+ * <p>A leader that lacks a commit has lost it or has been deposed, so it stops serving at once. It then appends a halt,
+ * which settles the matter, since a deposed leader's entry never commits.
+ */
+final class Witnesses {
+    private record Witness(Identity identity, int group) {}
+
+    private final GroupContext<?> context;
+    private final Service<?> service;
+    private final ReplicatedLog log;
+    private final Map<Witness, Testimony> unjudged = new LinkedHashMap<>();
+
+    Witnesses(GroupContext<?> context, Service<?> service, ReplicatedLog log) {
+        this.context = context;
+        this.service = service;
+        this.log = log;
+    }
+
+    /** False if this member leads, and must stop serving. A follower keeps each witness's last word for when it is elected. */
+    boolean hear(Link link, Testimony testimony) {
+        Witness witness = new Witness(link.peer(), isServer(link.peer()) ? link.peerGroup() : Link.SUPERVISOR);
+        if (!context.leading()) {
+            unjudged.put(witness, testimony);
+            return true;
+        }
+        if (!bearsOut(witness, testimony)) {
+            return false;
+        }
+        Landmark latest = log.landmark();
+        if (!latest.equals(testimony.seen())) {
+            link.send(new GroupFrame.Remember(latest, testimony.seen().seal()));
+        }
+        return true;
+    }
+
+    /** Whether a new leader may serve. */
+    boolean allowLeading() {
+        boolean allowed = !log.halting()
+                && unjudged.entrySet().stream().allMatch(each -> bearsOut(each.getKey(), each.getValue()));
+        unjudged.clear();
+        return allowed;
+    }
+
+    private static boolean isServer(Identity identity) {
+        return identity.role() == Identity.Role.SERVER;
+    }
+
+    /** Servers are believed without a seal, since a group whose disks were all emptied has lost its key too. */
+    private boolean bearsOut(Witness witness, Testimony testimony) {
+        String name = witness.identity().name();
+        boolean server = isServer(witness.identity());
+        Landmark seen = testimony.seen();
+        if (log.lacks(seen) && (server || log.sealed(seen))) {
+            log.halt("%s saw it commit entry %d in term %d, which it has lost"
+                    .formatted(name, seen.position().index(), seen.position().term()));
+        } else if (server && testimony.taken() > service.issuedTo(witness.group())) {
+            log.halt("%s has its parcel %d, which it has lost".formatted(name, testimony.taken()));
+        }
+        return !log.halting();
+    }
+}
