@@ -84,7 +84,7 @@ public final class Jvm {
             String mainClass,
             List<String> arguments) {
         List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(Path.of(javaHome(), "bin", "java").toString());
         command.addAll(flags(profile));
         if (extraFlags.stream().anyMatch(Jvm::namesCollector)) {
             command.removeIf(Jvm::namesCollector);
@@ -109,6 +109,12 @@ public final class Jvm {
         command.addAll(List.of("-cp", classPath, mainClass));
         command.addAll(arguments);
         return command;
+    }
+
+    /** The launcher's may be a link that an update of the JDK has since pointed elsewhere. */
+    private static String javaHome() {
+        String named = lib() == null ? null : System.getenv("JAVA_HOME");
+        return named != null && Files.isSymbolicLink(Path.of(named)) ? named : System.getProperty("java.home");
     }
 
     /** Jars' names change when a release is installed in this one's place, so a child lists the folder again. */

@@ -11,6 +11,7 @@ import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.List;
 import org.slf4j.Logger;
 
 /**
@@ -18,6 +19,10 @@ import org.slf4j.Logger;
  * code because parsing XML would slow every host's start.
  */
 public final class LogSetup extends ContextAwareBase implements Configurator {
+    // The level is for Hopmail, agents and their libraries. These would drown them.
+    private static final List<String> OWN_LIBRARIES =
+            List.of("io.netty", "io.javalin", "org.eclipse.jetty", "io.micrometer", "com.digitalpetri");
+
     @Override
     public ExecutionStatus configure(LoggerContext context) {
         if (System.getProperty("logback.configurationFile") != null
@@ -34,9 +39,9 @@ public final class LogSetup extends ContextAwareBase implements Configurator {
         appender.setEncoder(encoder);
         appender.start();
         context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(appender);
-        context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
         String level = System.getProperty("hopmail.log", System.getenv("HOPMAIL_LOG"));
-        context.getLogger("dev.hopmail").setLevel(Level.toLevel(level, Level.INFO));
+        context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.toLevel(level, Level.INFO));
+        OWN_LIBRARIES.forEach(library -> context.getLogger(library).setLevel(Level.WARN));
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
     }
 

@@ -92,7 +92,11 @@ public final class HostCommand implements Callable<Integer> {
             throws InterruptedException {
         KnownServers known = new KnownServers(servers, process.folder.folder().knownServers(process.name));
         known.followFile();
-        BundleCode code = BundleCode.over(new BuiltInCode(), network, known.addresses());
+        BundleCode code = BundleCode.over(
+                new BuiltInCode(),
+                network,
+                known.addresses(),
+                process.folder.folder().data(process.name).resolve("bundles"));
         HostProcess host = HostProcess.start(network, known.addresses(), code, devices, health, lock, tuning);
         host.describe(profile);
         ShutdownDrain drain = new ShutdownDrain(network, known.addresses(), host::agents, host::performing);

@@ -28,7 +28,7 @@ public final class Headroom {
     private long reportAt;
 
     /** {@code held} gives what this member holds, with what it has proposed. */
-    Headroom(GroupContext<?> context, MemoryBudget budget, LongSupplier held) {
+    public Headroom(GroupContext<?> context, MemoryBudget budget, LongSupplier held) {
         this.context = context;
         this.budget = budget;
         this.held = held;

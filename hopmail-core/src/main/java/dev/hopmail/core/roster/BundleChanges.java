@@ -4,6 +4,7 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.group.Headroom;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -19,18 +20,46 @@ final class BundleChanges {
         this.shelf = decision.state.shelf;
     }
 
-    void put(RosterRequest.PutPiece piece) {
+    void put(RosterRequest.PutPiece piece, Headroom headroom) {
         if (!SHA_256.matcher(piece.sha256()).matches()) {
             throw new IllegalArgumentException("a bundle's digest must be 64 lower-case hexadecimal digits");
         }
         if (piece.index() < 0
-                || piece.index() >= Bundle.MAX_BYTES / Bundle.PIECE_BYTES
+                || piece.jarBytes() > Bundle.MAX_BYTES
+                || piece.index() >= Math.ceilDiv(piece.jarBytes(), Bundle.PIECE_BYTES)
                 || piece.bytes().length > Bundle.PIECE_BYTES) {
             throw new IllegalArgumentException("a bundle is at most " + (Bundle.MAX_BYTES >> 20) + " MiB, in pieces of "
                     + Bundle.PIECE_BYTES + " bytes");
         }
         if (shelf.withDigest(piece.sha256()).isEmpty()) {
+            makeRoom(piece, headroom);
             decision.records.add(new RosterRecord.Uploaded(piece.sha256(), piece.index(), piece.bytes()));
+        }
+    }
+
+    /**
+     * Every member keeps the jar in its heap. It must leave agents an eighth of the budget, unless it is small: a fix
+     * for the agents that have filled the memory must still get in.
+     */
+    private void makeRoom(RosterRequest.PutPiece piece, Headroom headroom) {
+        long needed = piece.jarBytes() - shelf.uploaded(piece.sha256());
+        long room = headroom.spare() - headroom.budget() / 8;
+        if (needed <= room) {
+            return;
+        }
+        RosterAnswer.Bundles kept = decision.state.bundles();
+        long freed = shelf.clearable(piece.sha256(), kept.active(), kept.previous());
+        long small = headroom.budget() / 32;
+        if (needed > room + freed && piece.jarBytes() > small) {
+            long largest = Math.max(small, room + freed + shelf.uploaded(piece.sha256()));
+            throw new HopmailException(
+                    Problem.CONFLICT,
+                    "the jar has " + Math.ceilDiv(piece.jarBytes(), 1 << 20)
+                            + " MiB, and the roster's servers have room for " + (largest >> 20) + " MiB: "
+                            + headroom.shortage() + "; give them a larger heap, or deploy a smaller jar");
+        }
+        if (freed > 0) {
+            decision.records.add(new RosterRecord.Cleared(piece.sha256()));
         }
     }
 

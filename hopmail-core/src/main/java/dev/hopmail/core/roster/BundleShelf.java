@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -95,6 +96,36 @@ final class BundleShelf {
                 stored.remove(bundle.sha256());
             }
         }
+    }
+
+    /** Drops all but that upload, those two versions and the newest. */
+    void clear(String upload, long active, long previous) {
+        for (Bundle bundle : droppable(active, previous)) {
+            bundles.remove(bundle.version());
+            stored.remove(bundle.sha256());
+        }
+        uploads.keySet().retainAll(Set.of(upload));
+    }
+
+    /** What {@link #clear} would free. */
+    long clearable(String upload, long active, long previous) {
+        return droppable(active, previous).stream().mapToLong(Bundle::bytes).sum()
+                + uploads.keySet().stream().mapToLong(this::uploaded).sum()
+                - uploaded(upload);
+    }
+
+    private List<Bundle> droppable(long active, long previous) {
+        return bundles.values().stream()
+                .filter(bundle -> bundle.version() != active
+                        && bundle.version() != previous
+                        && bundle.version() != bundles.lastKey())
+                .toList();
+    }
+
+    /** About how many bytes of that upload are here. */
+    long uploaded(String sha256) {
+        TreeMap<Integer, byte[]> pieces = uploads.get(sha256);
+        return pieces == null ? 0 : (long) Bundle.PIECE_BYTES * pieces.size();
     }
 
     List<RosterRecord> asRecords() {

@@ -231,7 +231,7 @@ public final class Roster implements Service<RosterRecord> {
     private Supplier<Answer> decide(Decision decision, Request request) {
         switch (request) {
             case RosterRequest.Revoke revoke -> new AccessChanges(decision).revoke(revoke.entry());
-            case RosterRequest.PutPiece piece -> new BundleChanges(decision).put(piece);
+            case RosterRequest.PutPiece piece -> new BundleChanges(decision).put(piece, context.headroom());
             case SupervisorRequest.Stopping stopping -> {
                 new HostChanges(decision, watchers.up()).stopping(decision.caller, stopping.stopping());
                 if (stopping.stopping() && !decision.records.isEmpty()) {

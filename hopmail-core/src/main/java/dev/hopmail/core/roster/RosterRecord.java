@@ -59,6 +59,10 @@ public sealed interface RosterRecord {
     @Tag(6)
     record Stored(Bundle bundle) implements RosterRecord {}
 
+    /** Makes room for an upload: drops the other uploads, and the versions that no rollback needs. */
+    @Tag(14)
+    record Cleared(String upload) implements RosterRecord {}
+
     @Tag(7)
     record Activated(long version) implements RosterRecord {}
 

@@ -72,7 +72,7 @@ public sealed interface RosterRequest extends Request {
 
     /** Stores one piece of a jar. Every piece but the last has {@link Bundle#PIECE_BYTES}. */
     @Tag(57)
-    record PutPiece(String sha256, int index, byte[] bytes) implements RosterRequest {}
+    record PutPiece(String sha256, int jarBytes, int index, byte[] bytes) implements RosterRequest {}
 
     /**
      * Makes an uploaded jar the active bundle. Answered with {@link RosterAnswer.Bundles}. A jar that is stored already

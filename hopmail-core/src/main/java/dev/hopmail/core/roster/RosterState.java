@@ -87,6 +87,7 @@ final class RosterState {
             }
             case RosterRecord.Uploaded piece -> shelf.put(piece);
             case RosterRecord.Stored stored -> shelf.store(stored.bundle());
+            case RosterRecord.Cleared cleared -> shelf.clear(cleared.upload(), map().bundle(), previousBundle);
             case RosterRecord.Activated activated -> activate(activated.version());
             case RosterRecord.Audited audited -> audit.add(audited.entry(), false);
             case RosterRecord.HostAudited audited -> audit.add(audited.entry(), true);

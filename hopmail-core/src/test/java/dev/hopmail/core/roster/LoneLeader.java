@@ -17,6 +17,7 @@ import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.MemoryBudget;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 import java.util.ArrayDeque;
@@ -257,9 +258,12 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
         return 1;
     }
 
+    long budgetBytes = 1L << 30;
+    long agentsBytes;
+
     @Override
     public Headroom headroom() {
-        throw new AssertionError("the roster's size has limits of its own");
+        return new Headroom(this, new MemoryBudget(budgetBytes), () -> roster.footprint() + agentsBytes);
     }
 
     @Override

@@ -358,8 +358,14 @@ class RosterTest {
                 HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
         for (int i = 0; i < piecesToSend; i++) {
             int from = i * Bundle.PIECE_BYTES;
-            leader.ask(new RosterRequest.PutPiece(
-                    sha256, i, Arrays.copyOfRange(jar, from, Math.min(jar.length, from + Bundle.PIECE_BYTES))));
+            Answer put = leader.ask(new RosterRequest.PutPiece(
+                    sha256,
+                    jar.length,
+                    i,
+                    Arrays.copyOfRange(jar, from, Math.min(jar.length, from + Bundle.PIECE_BYTES))));
+            if (put instanceof ServerAnswer.Refused) {
+                return put;
+            }
         }
         return leader.ask(new RosterRequest.Deploy(sha256, jar.length, "app.jar", List.of("Type" + number), true));
     }
@@ -368,6 +374,40 @@ class RosterTest {
         byte[] jar = new byte[Bundle.PIECE_BYTES + 10];
         new SplittableRandom(number).nextBytes(jar);
         return jar;
+    }
+
+    @Test
+    void oldVersionsAndAbandonedUploadsMakeRoomForAJar() throws NoSuchAlgorithmException {
+        leader.budgetBytes = 10L * Bundle.PIECE_BYTES;
+        deploy(99, 1);
+
+        for (int number = 1; number <= 6; number++) {
+            assertThat(deploy(number, 2)).isInstanceOf(RosterAnswer.Bundles.class);
+            assertThat(leader.headroom().spare()).isPositive();
+        }
+
+        assertThat(((RosterAnswer.Bundles) leader.ask(new RosterRequest.ListBundles())).bundles())
+                .extracting(Bundle::version)
+                .containsExactly(4L, 5L, 6L);
+    }
+
+    @Test
+    void aJarThatDoesNotFitIsRefusedAtItsFirstPieceAndDropsNothing() throws NoSuchAlgorithmException {
+        for (int number = 1; number <= 3; number++) {
+            deploy(number, 2);
+        }
+        leader.budgetBytes = 8L * Bundle.PIECE_BYTES / 2;
+        long held = leader.roster.footprint();
+
+        assertThat(refusal(deploy(4, 1))).contains("larger heap");
+        assertThat(leader.roster.footprint()).isEqualTo(held);
+    }
+
+    @Test
+    void aSmallJarGetsInThoughAgentsHaveFilledTheMemory() throws NoSuchAlgorithmException {
+        leader.agentsBytes = leader.budgetBytes;
+
+        assertThat(deploy(1, 2)).isInstanceOf(RosterAnswer.Bundles.class);
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,12 +27,16 @@ public final class BundleCode implements Code {
     private static final Duration PIECE_TIMEOUT = Duration.ofMinutes(2);
     private static final long MOST_BACKOFF_MILLIS = 10_000;
 
-    private record Loaded(long version, Map<String, Class<? extends Agent>> types) {
-        static final Loaded NONE = new Loaded(0, Map.of());
+    private record Loaded(
+            long version,
+            Map<String, Class<? extends Agent>> types,
+            @Nullable Path jar) {
+        static final Loaded NONE = new Loaded(0, Map.of(), null);
     }
 
     private final Code builtIn;
     private final Download.Source source;
+    private final JarFolder jars;
     private final List<Runnable> waiting = new ArrayList<>();
     private volatile Loaded current = Loaded.NONE;
 
@@ -42,14 +47,15 @@ public final class BundleCode implements Code {
     private int erasLeft;
     private final CompletableFuture<String> runaway = new CompletableFuture<>();
 
-    BundleCode(Code builtIn, Download.Source source) {
+    BundleCode(Code builtIn, Path folder, Download.Source source) {
+        this.jars = new JarFolder(folder);
         this.builtIn = builtIn;
         this.source = source;
     }
 
-    /** Fetches bundles from whichever of those servers answers. */
-    public static BundleCode over(Code builtIn, Network network, List<String> seeds) {
-        return new BundleCode(builtIn, new Download.Source() {
+    /** Fetches bundles from whichever of those servers answers, into a folder that is this process's alone. */
+    public static BundleCode over(Code builtIn, Network network, List<String> seeds, Path folder) {
+        return new BundleCode(builtIn, folder, new Download.Source() {
             // Started on first use, so that a host without a bundle pays nothing.
             private @Nullable SupervisorCaller stewards;
 
@@ -80,6 +86,8 @@ public final class BundleCode implements Code {
     @Override
     public synchronized void forget() {
         erasLeft++;
+        delete(current.jar());
+        delete(previous.jar());
         current = Loaded.NONE;
         previous = Loaded.NONE;
         wanted = 0;
@@ -137,6 +145,9 @@ public final class BundleCode implements Code {
         List<Runnable> ready;
         synchronized (this) {
             Loaded next = atHand(fetchedInEra == erasLeft ? fetched : null);
+            if (fetched != null && !fetched.equals(next)) {
+                delete(fetched.jar());
+            }
             if (next == null) {
                 if (!fetching) {
                     fetching = true;
@@ -145,6 +156,9 @@ public final class BundleCode implements Code {
                 return;
             }
             if (next.version() != current.version()) {
+                if (!next.equals(previous)) {
+                    delete(previous.jar());
+                }
                 previous = current;
                 current = next;
                 Values.forgetClasses();
@@ -169,6 +183,12 @@ public final class BundleCode implements Code {
         return erasLeft;
     }
 
+    private static void delete(@Nullable Path jar) {
+        if (jar != null && !jar.toFile().delete()) {
+            LOG.warn("cannot delete {}", jar);
+        }
+    }
+
     private synchronized long wanted() {
         return wanted;
     }
@@ -180,9 +200,15 @@ public final class BundleCode implements Code {
         for (long backoffMillis = 200;
                 fetched == null && version == wanted() && atHand(null) == null;
                 backoffMillis = Math.min(2 * backoffMillis, MOST_BACKOFF_MILLIS)) {
+            Path jar = null;
             try {
-                fetched = new Loaded(version, Download.load(source, version, () -> version == wanted()));
+                jar = jars.newFile();
+                fetched = new Loaded(version, Download.load(source, version, jar, () -> version == wanted()), jar);
             } catch (IOException | RuntimeException e) {
+                delete(jar);
+                if (e instanceof IOException) {
+                    jars.failed();
+                }
                 LOG.warn("cannot load bundle {} yet, so bundle {} stays: {}", version, bundle(), e.toString());
                 Download.pause(backoffMillis + ThreadLocalRandom.current().nextLong(backoffMillis));
             }

@@ -1,7 +1,6 @@
 package dev.hopmail.runtime.bundle;
 
 import dev.hopmail.api.Agent;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -9,8 +8,6 @@ import java.lang.reflect.Modifier;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URL;
-import java.net.URLConnection;
-import java.net.URLStreamHandler;
 import java.nio.file.Path;
 import java.security.CodeSigner;
 import java.security.CodeSource;
@@ -42,12 +39,13 @@ final class BundleLoader extends ClassLoader implements AutoCloseable {
             "org.slf4j.");
 
     private final JarFile jar;
-    // Libraries ask where they were loaded from, and do not expect null.
-    private final ProtectionDomain domain = new ProtectionDomain(new CodeSource(url(""), (CodeSigner[]) null), null);
+    private final ProtectionDomain domain;
 
     BundleLoader(Path file) throws IOException {
         super("bundle", getPlatformClassLoader());
         jar = new JarFile(file.toFile(), false, JarFile.OPEN_READ, Runtime.version());
+        // Libraries ask where they were loaded from.
+        domain = new ProtectionDomain(new CodeSource(file.toUri().toURL(), (CodeSigner[]) null), null);
     }
 
     /**
@@ -140,36 +138,31 @@ final class BundleLoader extends ClassLoader implements AutoCloseable {
         }
     }
 
-    // A jar: URL would open the file again by its name, and a host's copy has none.
+    /** An ordinary {@code jar:} URL, which libraries may rebuild from its text, list or mount. */
     @Override
     protected @Nullable URL findResource(String name) {
-        return jar.getJarEntry(name) == null ? null : url(name);
-    }
-
-    private URL url(String name) {
+        JarEntry entry = jar.getJarEntry(name);
+        if (entry == null) {
+            return null;
+        }
         try {
-            return URL.of(new URI("bundle", null, "/" + name, null), new URLStreamHandler() {
-                @Override
-                protected URLConnection openConnection(URL url) {
-                    return new URLConnection(url) {
-                        @Override
-                        public void connect() {}
-
-                        @Override
-                        public InputStream getInputStream() throws IOException {
-                            // From the URL, which may have been made relative to this one, as a schema's import is.
-                            JarEntry entry = jar.getJarEntry(
-                                    URI.create(url.getFile()).getPath().substring(1));
-                            if (entry == null) {
-                                throw new FileNotFoundException(url.toString());
-                            }
-                            return jar.getInputStream(entry);
-                        }
-                    };
-                }
-            });
+            String path = entry.isDirectory() ? name : entry.getRealName();
+            return new URI("jar:" + domain.getCodeSource().getLocation() + "!"
+                            + new URI(null, null, "/" + path, null).toASCIIString())
+                    .toURL();
         } catch (IOException | URISyntaxException e) {
             throw new IllegalStateException("no URL for the resource " + name, e);
+        }
+    }
+
+    /** Not by its URL, which would open the jar again and check the signatures that shading has made void. */
+    @Override
+    public @Nullable InputStream getResourceAsStream(String name) {
+        JarEntry entry = getParent().getResource(name) == null ? jar.getJarEntry(name) : null;
+        try {
+            return entry == null ? super.getResourceAsStream(name) : jar.getInputStream(entry);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -47,7 +47,7 @@ public final class Bundles {
         int bytes = (int) Files.size(jar);
         try (InputStream in = Files.newInputStream(jar)) {
             for (int index = 0; index < Math.ceilDiv(bytes, Bundle.PIECE_BYTES); index++) {
-                operator.ask(new RosterRequest.PutPiece(sha256, index, in.readNBytes(Bundle.PIECE_BYTES)));
+                operator.ask(new RosterRequest.PutPiece(sha256, bytes, index, in.readNBytes(Bundle.PIECE_BYTES)));
             }
         }
         return change(new RosterRequest.Deploy(sha256, bytes, name, types, dropTypes));

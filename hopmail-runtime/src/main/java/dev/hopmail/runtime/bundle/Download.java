@@ -26,31 +26,26 @@ final class Download {
 
     private Download() {}
 
-    static Map<String, Class<? extends Agent>> load(Source source, long version, BooleanSupplier stillWanted)
+    static Map<String, Class<? extends Agent>> load(Source source, long version, Path file, BooleanSupplier stillWanted)
             throws IOException {
         RosterAnswer.Piece first = source.fetch(version, 0);
         Bundle bundle = first.bundle();
-        Path file = Files.createTempFile("hopmail-bundle-", ".jar");
-        try {
-            try (OutputStream out = Files.newOutputStream(file)) {
-                out.write(first.bytes());
-                for (int index = 1; index < bundle.pieces(); index++) {
-                    if (!stillWanted.getAsBoolean()) {
-                        throw new IOException("another version is wanted now");
-                    }
-                    pause(ThreadLocalRandom.current().nextInt(MOST_PAUSE_MILLIS));
-                    out.write(source.fetch(version, index).bytes());
+        try (OutputStream out = Files.newOutputStream(file)) {
+            out.write(first.bytes());
+            for (int index = 1; index < bundle.pieces(); index++) {
+                if (!stillWanted.getAsBoolean()) {
+                    throw new IOException("another version is wanted now");
                 }
+                pause(ThreadLocalRandom.current().nextInt(MOST_PAUSE_MILLIS));
+                out.write(source.fetch(version, index).bytes());
             }
-            String sha256 = Jars.sha256(file);
-            if (!sha256.equals(bundle.sha256())) {
-                throw new IOException("its SHA-256 is " + sha256 + ", not " + bundle.sha256());
-            }
-            // The jar stays open without its name, and is closed once its classes have been collected.
-            return new BundleLoader(file).agents(bundle.agentTypes()::contains);
-        } finally {
-            Files.deleteIfExists(file);
         }
+        String sha256 = Jars.sha256(file);
+        if (!sha256.equals(bundle.sha256())) {
+            throw new IOException("its SHA-256 is " + sha256 + ", not " + bundle.sha256());
+        }
+        // The jar is closed once its classes have been collected.
+        return new BundleLoader(file).agents(bundle.agentTypes()::contains);
     }
 
     static void pause(long millis) {

@@ -20,7 +20,11 @@ import org.slf4j.LoggerFactory;
 public class ChildProcess implements AutoCloseable {
     private static final Path SETPRIV = Path.of("/usr/bin/setpriv");
 
-    private record Run(Process process, CompletableFuture<Void> ready, CompletableFuture<Integer> exited) {}
+    /** As a shell says that it could not run a command. */
+    private static final int NOT_LAUNCHED = 127;
+
+    /** {@code process} is null if it could not be launched. */
+    private record Run(@Nullable Process process, CompletableFuture<Void> ready, CompletableFuture<Integer> exited) {}
 
     private final String name;
     private final Supplier<List<String>> command;
@@ -42,10 +46,17 @@ public class ChildProcess implements AutoCloseable {
         return log;
     }
 
-    /** Starts the process, unless it is running. */
+    /** Starts the process, unless it is running. A launch that fails looks like a process that ended at once. */
     public synchronized void start() {
-        if (!running()) {
+        if (running()) {
+            return;
+        }
+        try {
             launch(_ -> false);
+        } catch (IllegalStateException | OutOfMemoryError e) {
+            // The latter is how the JVM says that the system allows it no more threads.
+            latest = new Run(null, CompletableFuture.failedFuture(e), CompletableFuture.completedFuture(NOT_LAUNCHED));
+            note(String.valueOf(e.getMessage()));
         }
     }
 
@@ -62,7 +73,7 @@ public class ChildProcess implements AutoCloseable {
         } catch (CompletionException e) {
             throw new IllegalStateException("cannot start " + name + ": " + e.getCause(), e);
         }
-        return latest().process();
+        return process();
     }
 
     /** The kernel kills the child when the thread that started it ends, so that thread is this one. */
@@ -72,38 +83,47 @@ public class ChildProcess implements AutoCloseable {
             // A paused child cannot notice that its input has closed.
             line.addAll(List.of(SETPRIV.toString(), "--pdeathsig", "KILL"));
         }
-        line.addAll(command.get());
-        Run run;
+        Process process;
         try {
             Files.createDirectories(Objects.requireNonNull(log.toAbsolutePath().getParent()));
-            Process process = new ProcessBuilder(line)
+            line.addAll(command.get());
+            process = new ProcessBuilder(line)
                     .redirectError(ProcessBuilder.Redirect.appendTo(log.toFile()))
                     .start();
-            run = new Run(process, new CompletableFuture<>(), new CompletableFuture<>());
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
             started.completeExceptionally(e);
             return;
         }
+        Run run = new Run(process, new CompletableFuture<>(), new CompletableFuture<>());
         started.complete(run);
-        read(run, reports);
-        int status = run.process().onExit().join().exitValue();
+        read(process, run, reports);
+        int status = process.onExit().join().exitValue();
         run.ready()
                 .completeExceptionally(new IllegalStateException(
                         name + " ended with status " + status + " before it was ready: see " + log));
         run.exited().complete(status);
     }
 
-    private void read(Run run, Predicate<String> reports) {
-        try (BufferedReader lines = run.process().inputReader(StandardCharsets.UTF_8)) {
+    private void read(Process process, Run run, Predicate<String> reports) {
+        try (BufferedReader lines = process.inputReader(StandardCharsets.UTF_8)) {
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                 if (line.endsWith(ParentProcess.READY)) {
                     run.ready().complete(null);
                 } else if (!reports.test(line)) {
-                    Files.writeString(log, line + "\n", StandardOpenOption.APPEND);
+                    note(line);
                 }
             }
         } catch (IOException e) {
             LoggerFactory.getLogger(ChildProcess.class).debug("no more output from {}", name, e);
+        }
+    }
+
+    /** A full disk must not end the reading of its output. */
+    private void note(String line) {
+        try {
+            Files.writeString(log, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        } catch (IOException e) {
+            LoggerFactory.getLogger(ChildProcess.class).warn("{}: {}; cannot write {}", name, line, log);
         }
     }
 
@@ -119,17 +139,17 @@ public class ChildProcess implements AutoCloseable {
 
     public final boolean running() {
         Run run = latest;
-        return run != null && run.process().isAlive();
+        return run != null && run.process() != null && run.process().isAlive();
     }
 
     public final long pid() {
-        return latest().process().pid();
+        return process().pid();
     }
 
     /** SIGKILL. Returns once the process has gone. */
     public final void kill() {
         if (running()) {
-            Process process = latest().process();
+            Process process = process();
             process.toHandle().destroyForcibly();
             process.onExit().join();
         }
@@ -139,8 +159,12 @@ public class ChildProcess implements AutoCloseable {
     public void stop() {
         if (running()) {
             // Through the handle, which leaves the child's input open while it winds down.
-            latest().process().toHandle().destroy();
+            process().toHandle().destroy();
         }
+    }
+
+    private Process process() {
+        return Objects.requireNonNull(latest().process(), "the process could not be launched");
     }
 
     private Run latest() {

@@ -1,6 +1,8 @@
 package dev.hopmail.runtime.cluster;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.hopmail.runtime.Jvm;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Which of a cluster's processes a {@link ProcessGroup} runs, and their command lines. */
 public final class Launch<G extends ProcessGroup<?>> {
+    private static final long LEAST_HOST_HEAP_BYTES = 256 << 20;
+
     private final Function<Launch<?>, G> group;
     final ClusterFolder folder;
     private final List<Path> classPath = new ArrayList<>();
@@ -97,13 +101,27 @@ public final class Launch<G extends ProcessGroup<?>> {
         return commandLine(name, Jvm.Profile.SERVER, serverJvm, List.of("server", "--restartable"), serverArguments);
     }
 
-    List<String> host(String name, ClusterFile file) {
+    List<String> host(String name, ClusterFile file, int hosts) {
         // Given its seeds, a host need not load a TOML parser. Connector settings may be secret, so they stay in the
         // file.
         List<String> command = file.connectors().isEmpty()
                 ? List.of("host", "--seeds", String.join(",", file.seeds()))
                 : List.of("host");
-        return commandLine(name, hostProfile, hostJvm, command, hostArguments);
+        List<String> jvm = new ArrayList<>(hostJvm);
+        if (hostProfile == Jvm.Profile.HOST && hosts > 1) {
+            jvm.addFirst("-XX:MaxRAMPercentage=" + heapPercentOfEach(hosts, machineBytes()));
+        }
+        return commandLine(name, hostProfile, jvm, command, hostArguments);
+    }
+
+    /** Hosts share the half that one would take, but each keeps enough for the largest agent. */
+    private static long heapPercentOfEach(long hosts, long machineBytes) {
+        return Math.clamp(Math.ceilDiv(100 * LEAST_HOST_HEAP_BYTES, machineBytes), Math.max(1, 50 / hosts), 50);
+    }
+
+    /** Or its container's. */
+    private static long machineBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 
     private List<String> commandLine(

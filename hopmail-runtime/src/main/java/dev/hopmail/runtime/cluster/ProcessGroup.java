@@ -45,6 +45,7 @@ public class ProcessGroup<P extends ChildProcess> implements AutoCloseable {
     private final Semaphore startSlots =
             new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors()));
     private volatile @Nullable ClusterFile latest;
+    private volatile int hostCount;
     private boolean whole;
     private boolean closed;
 
@@ -85,8 +86,9 @@ public class ProcessGroup<P extends ChildProcess> implements AutoCloseable {
                 map.hosts().stream()
                         .filter(host -> launch.runs(host.name(), host.machine()))
                         .map(ClusterMap.Host::name),
-                name -> launch.host(name, Objects.requireNonNull(latest)),
+                name -> launch.host(name, Objects.requireNonNull(latest), hostCount),
                 added);
+        hostCount = hosts.size();
         whole = servers.size() == map.servers().size();
         return added;
     }

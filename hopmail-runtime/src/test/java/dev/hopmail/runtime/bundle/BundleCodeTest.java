@@ -13,10 +13,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.constant.ClassDesc;
+import java.net.JarURLConnection;
+import java.net.URI;
 import java.net.URL;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.jar.JarFile;
@@ -31,6 +36,9 @@ class BundleCodeTest {
     private byte[] bytes;
     private Path jar;
     private String sha256;
+
+    @TempDir
+    Path kept;
 
     @BeforeEach
     void makeJar(@TempDir Path folder) throws IOException {
@@ -59,7 +67,7 @@ class BundleCodeTest {
 
     @Test
     void eachVersionHasItsOwnClassesAndARollbackFetchesNothing() {
-        BundleCode code = new BundleCode(new BuiltInCode(), (version, _) -> piece(version, bytes));
+        BundleCode code = new BundleCode(new BuiltInCode(), kept, (version, _) -> piece(version, bytes));
 
         require(code, 1).join();
         Class<?> first = code.instantiate("Relay").getClass();
@@ -73,7 +81,7 @@ class BundleCodeTest {
 
     @Test
     void aBundleSeesTheApiAndItsOwnResourcesButNotTheHost() throws Exception {
-        BundleCode code = new BundleCode(new BuiltInCode(), (version, _) -> piece(version, bytes));
+        BundleCode code = new BundleCode(new BuiltInCode(), kept, (version, _) -> piece(version, bytes));
         require(code, 1).join();
         Class<?> relay = code.instantiate("Relay").getClass();
 
@@ -86,12 +94,63 @@ class BundleCodeTest {
     }
 
     @Test
+    void aResourceCanBeReopenedListedAndMounted() throws Exception {
+        BundleCode code =
+                new BundleCode(new BuiltInCode(), kept.resolve("a b#c"), (version, _) -> piece(version, bytes));
+        require(code, 1).join();
+        Class<?> relay = code.instantiate("Relay").getClass();
+        URI resource = URI.create(relay.getResource("Sample.class").toString());
+
+        try (InputStream reopened = resource.toURL().openStream();
+                FileSystem _ = FileSystems.newFileSystem(resource, Map.of())) {
+            assertThat(reopened.readAllBytes()).startsWith(0xCA, 0xFE).isEqualTo(Files.readAllBytes(Path.of(resource)));
+        }
+        assertThat(((JarURLConnection) resource.toURL().openConnection())
+                        .getJarFile()
+                        .size())
+                .isGreaterThan(2);
+        assertThat(Path.of(relay.getProtectionDomain()
+                        .getCodeSource()
+                        .getLocation()
+                        .toURI()))
+                .hasBinaryContent(bytes);
+    }
+
+    @Test
+    void onlyTheLastTwoJarsAreKept() throws IOException {
+        Files.writeString(kept.resolve("bundle-1.jar"), "of a process that was killed");
+        BundleCode code = new BundleCode(new BuiltInCode(), kept, (version, _) -> piece(version, bytes));
+
+        for (long version : List.of(1, 2, 1, 3, 4, 3)) {
+            require(code, version).join();
+            assertThat(code.instantiate("Relay")
+                            .getClass()
+                            .getResource("Sample.class")
+                            .openStream())
+                    .isNotEmpty();
+        }
+
+        assertThat(kept.toFile().list()).hasSize(2);
+    }
+
+    @Test
+    void aHostWithoutADiskRunsItsBundle() {
+        BundleCode code =
+                new BundleCode(new BuiltInCode(), jar.resolve("no folder"), (version, _) -> piece(version, bytes));
+
+        require(code, 1).join();
+
+        assertThat(code.instantiate("Relay").getClass().getResource("Sample.class"))
+                .isNotNull();
+    }
+
+    @Test
     void aJarWithAnotherDigestIsFetchedAgainAndNotLoaded() {
         byte[] altered = bytes.clone();
         // The time of the first entry, so that the jar still opens.
         altered[10] ^= 1;
-        BundleCode code =
-                new BundleCode(new BuiltInCode(), (version, _) -> piece(version, fetches.isEmpty() ? altered : bytes));
+        BundleCode code = new BundleCode(
+                new BuiltInCode(), kept, (version, _) -> piece(version, fetches.isEmpty() ? altered : bytes));
 
         require(code, 1).join();
 
@@ -100,8 +159,8 @@ class BundleCodeTest {
 
     @Test
     void aVersionThatCannotBeHadDoesNotHoldUpTheNext() {
-        BundleCode code =
-                new BundleCode(new BuiltInCode(), (version, _) -> piece(version, version == 1 ? new byte[1] : bytes));
+        BundleCode code = new BundleCode(
+                new BuiltInCode(), kept, (version, _) -> piece(version, version == 1 ? new byte[1] : bytes));
 
         CompletableFuture<Void> stuck = require(code, 1);
         assertThat(code.bundle()).isZero();

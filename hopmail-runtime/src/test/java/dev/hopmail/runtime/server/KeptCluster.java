@@ -66,7 +66,11 @@ final class KeptCluster implements AutoCloseable {
         };
         for (ClusterMap.Host host : map.hosts()) {
             Network network = network(host.name());
-            BundleCode code = BundleCode.over(new BuiltInCode(), network, map.seeds());
+            BundleCode code = BundleCode.over(
+                    new BuiltInCode(),
+                    network,
+                    map.seeds(),
+                    folder.data(host.name()).resolve("bundles"));
             hosts.add(HostProcess.start(network, map.seeds(), code, Map.of(CONNECTOR, connector), null));
         }
         hosts.forEach(host -> host.ready().join());

@@ -255,7 +255,7 @@ class RestoreTest {
         String digest =
                 HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
         ClientNode client = rig.newClient();
-        rig.await(client.call(ClusterMap.ROSTER, new RosterRequest.PutPiece(digest, 0, jar)));
+        rig.await(client.call(ClusterMap.ROSTER, new RosterRequest.PutPiece(digest, jar.length, 0, jar)));
         rig.await(client.call(ClusterMap.ROSTER, new RosterRequest.Deploy(digest, 1, "app.jar", List.of(), false)));
         return ((RosterAnswer.Bundles) rig.await(client.call(ClusterMap.ROSTER, new RosterRequest.ListBundles())))
                 .active();

@@ -27,7 +27,7 @@ record RosterDesk(Rig rig) {
         try {
             String digest = HexFormat.of()
                     .formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
-            ask(new RosterRequest.PutPiece(digest, 0, jar));
+            ask(new RosterRequest.PutPiece(digest, jar.length, 0, jar));
             ask(new RosterRequest.Deploy(digest, 1, "app.jar", List.of(types), false));
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError(e);
