@@ -8,6 +8,6 @@
 
 **Fix.** `Payload.of` sorts their members by their JSON (`SaltedOrder`), unless the result would be read as another value. State and devices' commands are not sorted. Nor is any collection that 0.3.0 spelt alike in each JVM, so its repeat across the upgrade still matches. [That leaves a case](../order-of-hash-tables.md).
 
-**Test.** `SaltedOrderTest`, and the script.
+**Test.** `SortedSetsTest`, and the script.
 
 **Cost.** Agents' mail is sorted too, so that a value has one payload. On a busy machine a record with a set of five took 0.8 to 0.9 µs to write, where it took 0.5 to 0.7. A class that is read back at each write is read twice if it holds such a collection. What 0.3.0 saved of these collections is still unlikely to match a repeat.

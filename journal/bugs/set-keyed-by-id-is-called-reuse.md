@@ -8,6 +8,6 @@
 
 **Fix.** Only the fields that `hashCode` may read count.
 
-**Test.** `SaltedOrderTest.soIsATableWhoseKeysLeaveTheirEnumOutOfTheirHash`, and the script.
+**Test.** `SortedSetsTest`, and the script.
 
 **Cost.** A `hashCode` that calls its own class's methods is still taken to read every field. The changelog's upgrade step covers that.
