@@ -70,7 +70,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Getters that change](changing-getters.md) |
 | | [Deadlines that no clock can keep](undecidable-clocks.md) |
 | | [Group numbers after a restore](reused-group-numbers.md) |
-| | [An HTTP order whose caller left unheard](unheard-hang-ups.md) |
+| | [Late HTTP orders](late-http-orders.md) |
 | | [A home that has lost creations](home-that-lost-creations.md) |
 | | [Getters of transient fields](transient-getters.md) |
 | | [The order of hash tables](order-of-hash-tables.md) |

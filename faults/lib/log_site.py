@@ -11,6 +11,7 @@ import threading
 import time
 from pathlib import Path
 
+import orders
 from trial import Broken, run, until  # noqa: E402,F401
 
 CONTROL = "--control" in sys.argv[2:]
@@ -118,11 +119,9 @@ class Site:
         """Gives (status, answer). The status is 0 if there was no answer."""
         link = http.client.HTTPSConnection(self.trial.address, self.trial.port, context=self.trial.tls, timeout=timeout)
         try:
-            link.request(method, path, None if body is None else json.dumps(body),
-                         self.header | ({"Content-Type": "application/json"} if body is not None else {}))
-            answer = link.getresponse()
-            text = answer.read()
-            return answer.status, json.loads(text) if text[:1] == b"{" else {}
+            status, text = orders.exchange(link, method, path, None if body is None else json.dumps(body),
+                                           self.header | ({"Content-Type": "application/json"} if body is not None else {}))
+            return status, json.loads(text) if text[:1] == b"{" else {}
         except (OSError, http.client.HTTPException):
             return 0, {}
         finally:

@@ -6,7 +6,7 @@
 
 **Cause.** An order is bound to its agent's count of orders, which a gateway learns only when it reads the request.
 
-**Fix.** Once it has a count, the gateway reads the caller's connection, and drops the order if that has ended. A caller that still waits then has had no later order answered before that count. [A hang-up that does not arrive](../unheard-hang-ups.md) is not seen.
+**Fix.** Once it has a count, the gateway reads the caller's connection, and drops the order if that has ended. A caller that still waits then has had no later order answered before that count. [A hang-up that does not arrive](../late-http-orders.md) is not seen.
 
 **Test.** `LateOrderTest.anOrderWhoseCallerHasHungUpIsNotGiven`, and `CallerConnectionTest`, which was written with its class.
 

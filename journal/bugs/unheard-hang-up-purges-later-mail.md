@@ -6,7 +6,7 @@
 
 **Cause.** The server took a request that it had just read for one that had just come. This was first thought to have no fix, since a caller that still waits sends the same bytes. That overlooked that the server may refuse both.
 
-**Fix.** A gateway looks at its clock four times a second. After a gap of 3 s it gives no order from a connection that was then open, answers 504, and closes it. [An order that the line holds up](../unheard-hang-ups.md) is still not seen.
+**Fix.** A gateway looks at its clock four times a second. After a gap of 3 s it gives no order from a connection that was then open, answers 504, and closes it. [An order that the line holds up](../late-http-orders.md) is still not seen.
 
 **Test.** `CallerConnectionTest.oneWhoseConnectionWasOpenDuringAFreezeMayHaveLeftAndIsToldToUseAnother`, and the script of this name, which failed without the fix.
 

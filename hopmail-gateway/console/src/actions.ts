@@ -1,5 +1,5 @@
 import { describe, inDoubt } from "./api";
-import { type Child, el } from "./dom";
+import { type Child, el, openDialog } from "./dom";
 import type { Caller } from "./model";
 
 export interface Action {
@@ -9,7 +9,7 @@ export interface Action {
   fields?: Child[];
   danger?: boolean;
   /** Resolves to the words that report success, or to something that the dialog stays open to show. */
-  perform: () => Promise<string | HTMLElement>;
+  perform: (closed: AbortSignal) => Promise<string | HTMLElement>;
 }
 
 /**
@@ -37,6 +37,7 @@ export function ask(action: Action): void {
   const confirm = el("button", { className: action.danger ? "danger" : "primary" }, action.label);
   const cancel: HTMLElement = el("button", { type: "button", onclick: () => dialog.close() }, "Cancel");
   const result = el("div", { role: "status" });
+  const closed = new AbortController();
   const onsubmit = async (event: Event) => {
     event.preventDefault();
     confirm.disabled = true;
@@ -45,9 +46,9 @@ export function ask(action: Action): void {
     problem.textContent = "";
     result.textContent = "Sent. Closing this does not stop it.";
     try {
-      const outcome = await action.perform();
+      const outcome = await action.perform(closed.signal);
       if (typeof outcome === "string" || !dialog.open) {
-        toast(typeof outcome === "string" ? outcome : (outcome.textContent ?? ""));
+        toast(typeof outcome === "string" ? outcome : ((outcome.querySelector("p") ?? outcome).textContent ?? ""));
         dialog.close();
       } else {
         result.replaceChildren(outcome);
@@ -55,7 +56,7 @@ export function ask(action: Action): void {
       }
     } catch (error) {
       result.textContent = "";
-      problem.textContent = describe(error) + (inDoubt(error) ? " It may or may not have taken effect." : "");
+      problem.textContent = explain(error);
       confirm.disabled = false;
       if (!dialog.open) {
         toast(`${action.label}: ${problem.textContent}`, true);
@@ -72,9 +73,14 @@ export function ask(action: Action): void {
     result,
     el("div", "buttons", cancel, confirm),
   );
-  const dialog: HTMLDialogElement = el("dialog", { onclose: () => dialog.remove() }, form);
-  document.body.append(dialog);
-  dialog.showModal();
+  const dialog = openDialog(form);
+  dialog.addEventListener("close", () => closed.abort());
+}
+
+function explain(error: unknown): string {
+  const words = describe(error);
+  const said = words.includes("taken effect");
+  return inDoubt(error) && !said ? `${words} It may or may not have taken effect.` : words;
 }
 
 function toast(text: string, failed = false): void {

@@ -10,6 +10,10 @@ export class ApiError extends Error {
     readonly status: number,
     detail: string,
     readonly code = "",
+    /** `etag` names a lane that someone holds, and `outcome` is what became of a message. */
+    readonly more: { etag?: string; outcome?: string } = {},
+    /** A read has no effect to be in doubt about. */
+    readonly read = false,
   ) {
     super(detail);
   }
@@ -20,43 +24,64 @@ const POLL_MILLIS = 20_000;
 /** Some actions wait for the cluster twice. */
 const PATIENCE_MILLIS = 35_000;
 
+/** The latest ETag of each path that was read, and when its request left. */
+const tags = new Map<string, { tag: string; askedAt: number }>();
+
+export function lastTag(path: string): string | undefined {
+  return tags.get(path)?.tag;
+}
+
+/** What to say when nothing answers, which proves nothing about the cluster. */
+const UNANSWERED =
+  location.protocol === "http:"
+    ? "The command “hopmail console” does not answer. If it has stopped, start it again and open its new link."
+    : `The server at ${location.host} does not answer. Any other server has this console too.`;
+
 /** Calls the API. A body that is a string is sent as it is. */
 export async function call<T>(
   method: string,
   path: string,
   body?: object | string,
-  patienceMillis = PATIENCE_MILLIS,
+  { tag = "", patienceMillis = PATIENCE_MILLIS } = {},
 ): Promise<T> {
   const token = localStorage.getItem(TOKEN);
+  const read = method === "GET";
+  const askedAt = performance.now();
   const unanswered = () => {
-    throw new ApiError(0, "The console's server did not answer.");
+    throw new ApiError(0, UNANSWERED, "", {}, read);
   };
   const response = await fetch(path, {
     method,
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    headers: { ...(token && { Authorization: `Bearer ${token}` }), ...(tag && { "If-Match": tag }) },
     body: typeof body === "object" ? JSON.stringify(body) : body,
     signal: AbortSignal.timeout(patienceMillis),
   }).catch(unanswered);
   const text = await response.text().catch(unanswered);
   const answer = text ? JSON.parse(text, path === STATUS_PATH ? undefined : keepDigits) : undefined;
   if (!response.ok) {
-    throw new ApiError(response.status, answer?.detail ?? response.statusText, answer?.code);
+    throw new ApiError(response.status, answer?.detail ?? response.statusText, answer?.code, answer, read);
+  }
+  const offered = response.headers.get("ETag");
+  if (read && offered && askedAt > (tags.get(path)?.askedAt ?? -1)) {
+    tags.set(path, { tag: offered, askedAt });
   }
   return answer as T;
 }
 
 /** Reads something that is read again soon, so a hung connection is given up early. */
 export function poll<T>(path: string): Promise<T> {
-  return call<T>("GET", path, undefined, POLL_MILLIS);
+  return call<T>("GET", path, undefined, { patienceMillis: POLL_MILLIS });
 }
 
 /** Whether the request may have taken effect although it failed. */
 export function inDoubt(error: unknown): boolean {
-  return error instanceof ApiError && (error.status === 0 || error.status >= 500 || error.code === "fenced");
+  return (
+    error instanceof ApiError && !error.read && (error.status === 0 || error.status >= 500 || error.code === "fenced")
+  );
 }
 
 /** Where the browser can, keeps the text of a number that a double would change, such as a hash or a price. */
-function keepDigits(_key: string, value: unknown, context?: { source?: string }): unknown {
+export function keepDigits(_key: string, value: unknown, context?: { source?: string }): unknown {
   const changed = typeof value === "number" && String(value) !== context?.source;
   const json = JSON as JSON & { rawJSON?: (text: string) => unknown };
   return changed && context?.source && json.rawJSON ? json.rawJSON(context.source) : value;

@@ -31,6 +31,19 @@ export function card(title: string, ...children: Child[]): HTMLElement {
   return el("section", { className: "card", ariaLabel: title }, el("h2", "", title), ...children);
 }
 
+export function openDialog(form: HTMLFormElement): HTMLDialogElement {
+  const dialog: HTMLDialogElement = el("dialog", { onclose: () => dialog.remove() }, form);
+  document.body.append(dialog);
+  dialog.showModal();
+  return dialog;
+}
+
+/** Shows something to read, in a dialog. */
+export function display(...children: Child[]): void {
+  const buttons = el("div", "buttons", el("button", "", "Close"));
+  openDialog(el("form", { method: "dialog", className: "reading" }, ...children, buttons));
+}
+
 export function empty(text: string): HTMLElement {
   return el("p", "empty", text);
 }

@@ -1,7 +1,8 @@
 import { actionButton } from "./actions";
-import { call } from "./api";
+import { STATUS_PATH } from "./api";
 import { counted } from "./format";
 import type { Caller, Host } from "./model";
+import { orderer } from "./orders";
 
 /** Drains these hosts or, if all are draining, lets them take agents again. */
 export function drainButton(caller: Caller, what: string, hosts: Host[]): HTMLElement {
@@ -10,13 +11,13 @@ export function drainButton(caller: Caller, what: string, hosts: Host[]): HTMLEl
   return actionButton(
     caller,
     draining ? "Drain" : "Undo drain",
-    () => ({
+    (order = orderer(STATUS_PATH)) => ({
       question: draining
         ? `Move every agent off ${what} (${counted(hosts.length, "host")}) and admit no more? Any that asked to stay will be parked.`
         : `Let agents onto ${what} again?`,
       danger: draining,
       perform: async () => {
-        await call("POST", draining ? "/v1/drain" : "/v1/undrain", { hosts: names });
+        await order(draining ? "/v1/drain" : "/v1/undrain", { hosts: names });
         // A host that is down stays out of service, so this claims no more than the order did.
         return draining ? `Draining ${what}` : `The drain of ${what} is undone. Hosts that are up take agents again.`;
       },

@@ -19,6 +19,15 @@ export function repeat(task: () => Promise<void>, signal: AbortSignal, intervalM
   void run();
 }
 
+export type Cause = "sign-in" | "connection" | "cluster" | "silence";
+
+function causeOf(error: unknown): Cause {
+  if (!(error instanceof ApiError) || error.status === 0) {
+    return "connection";
+  }
+  return error.status === 401 ? "sign-in" : "cluster";
+}
+
 export type Moment = Pick<Status, "totals" | "rates">;
 
 /** The cluster's status, polled once for all pages. */
@@ -28,8 +37,8 @@ export class Feed {
   readonly history: Moment[] = [];
   /** Why `latest` is out of date, or an empty string. */
   trouble = "";
-  /** Whether the trouble is this browser's sign-in, and not the cluster. */
-  signedOut = false;
+  /** Where the trouble lies. Only an answer can put it in the cluster. */
+  cause: Cause = "silence";
   private readonly watchers = new Set<(status: Status) => void>();
   private expiry: ReturnType<typeof setTimeout> | undefined;
 
@@ -41,7 +50,7 @@ export class Feed {
         poll<Status>(STATUS_PATH).then(
           (status) => this.accept(status),
           (error) => {
-            this.signedOut = error instanceof ApiError && error.status === 401;
+            this.cause = causeOf(error);
             this.report(describe(error));
           },
         ),
@@ -62,7 +71,7 @@ export class Feed {
       return;
     }
     this.latest = status;
-    this.signedOut = false;
+    this.cause = "silence";
     this.history.push({ totals: status.totals, rates: status.rates });
     this.history.splice(0, this.history.length - HISTORY);
     this.expectNews();

@@ -1,6 +1,6 @@
 import { describe, poll, redeemLink } from "./api";
 import { badge, el, fill } from "./dom";
-import { Feed } from "./feed";
+import { type Cause, Feed } from "./feed";
 import { href } from "./links";
 import type { Caller, Status } from "./model";
 import type { Page } from "./page";
@@ -21,6 +21,12 @@ const PAGES = new Map<string, Page>([
   ["audit", auditPage],
 ]);
 const TABS = ["overview", "agents", "hosts", "cluster", "events", "audit"];
+const CAUSES: Record<Cause, { badge: string; banner: string }> = {
+  "sign-in": { badge: "Signed out", banner: "You are signed out" },
+  connection: { badge: "Not connected", banner: "This page has lost its connection" },
+  cluster: { badge: "Out of reach", banner: "The cluster is out of reach" },
+  silence: { badge: "No news", banner: "This page is waiting for news" },
+};
 
 function brand(): HTMLElement {
   return el("a", { className: "brand", href: href("overview") }, el("img", { src: "icon.svg", alt: "" }), "Hopmail");
@@ -36,11 +42,11 @@ function searchBox(): HTMLElement {
   return el("form", { className: "search", onsubmit }, input);
 }
 
-function health(status: Status, { trouble, signedOut }: Feed): HTMLElement {
-  if (signedOut) {
-    return badge("degraded", "Signed out");
+function health(status: Status, { trouble, cause }: Feed): HTMLElement {
+  if (trouble) {
+    return badge(cause === "cluster" ? "stalled" : "degraded", CAUSES[cause].badge);
   }
-  if (trouble || status.servers.every((server) => !server.up)) {
+  if (status.servers.every((server) => !server.up)) {
     return badge("stalled", "Out of reach");
   }
   if (status.groups.some((group) => group.health === "stalled")) {
@@ -58,8 +64,7 @@ function start(caller: Caller): void {
   fill(document.body, el("header", "", brand(), cluster, tabs, searchBox(), who), banner, main);
 
   const feed: Feed = new Feed((trouble) => {
-    const cause = feed.signedOut ? "You are signed out" : "The cluster is out of reach";
-    banner.textContent = trouble && `${cause}, so what you see is out of date. ${trouble}`;
+    banner.textContent = trouble && `${CAUSES[feed.cause].banner}, so what you see is out of date. ${trouble}`;
     document.body.classList.toggle("stale", trouble !== "");
   });
   feed.watch((status) => {

@@ -134,7 +134,7 @@ export interface Diagnosis {
 
 export interface Retried {
   agent: string;
-  outcome: "passed" | "failed" | "unknown" | "resumed";
+  outcome: "passed" | "failed" | "unknown" | "resumed" | "stale";
   detail: string;
 }
 

@@ -5,7 +5,7 @@ import { launch } from "./browser";
 
 const [link = "", hostile = "", screenshots = ".", gateway = "", credentials = ""] = process.argv.slice(2);
 const browser = await launch();
-const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+const page = await (await browser.newContext({ viewport: { width: 1440, height: 900 } })).newPage();
 page.setDefaultTimeout(60_000);
 const faults: string[] = [];
 page.on("pageerror", (error) => faults.push(error.message));
@@ -56,7 +56,10 @@ function elsewhere(path: string, body: object = {}): Promise<number> {
   return page.evaluate(
     async ([path, body]) => {
       const headers = { Authorization: `Bearer ${localStorage.getItem("hopmail-token")}` };
-      return (await fetch(path, { method: "POST", headers, body })).status;
+      const post = (tag: string | null) =>
+        fetch(path, { method: "POST", headers: { ...headers, "If-Match": tag ?? "" }, body });
+      const seen = await (path === "/v1/lanes" ? post(null) : fetch(path.replace(/\/\w+$/, ""), { headers }));
+      return (await post(seen.headers.get("ETag"))).status;
     },
     [path, JSON.stringify(body)] as const,
   );
@@ -203,6 +206,88 @@ async function neverDoublesASendInDoubt(): Promise<void> {
   await dialog.getByRole("button", { name: "Close" }).click();
 }
 
+const trip = (number: number) => ({ Kind: "Reading", Value: `{"number": ${number}}` });
+
+async function closeDialog(): Promise<void> {
+  await dialog.getByRole("button", { name: "Close" }).click();
+  await dialog.waitFor({ state: "detached" });
+}
+
+async function neverDoublesASendWhoseLaneIsSlowToOpen(): Promise<void> {
+  await openAgent("meter-08");
+  // Both wait for the lane.
+  let release = await hang("**/v1/lanes");
+  await confirm("Send", trip(1));
+  await closeDialog();
+  await confirm("Send", trip(1));
+  await release();
+  await see(/Saved.* as message 1\b/, "dialog [role]");
+  await see(/Saved.* as message 1\b/, ".toast");
+  await closeDialog();
+
+  // The first ends unseen, before the repeat.
+  release = await hang("**/v1/lanes");
+  await confirm("Send", trip(2));
+  await closeDialog();
+  await release();
+  await see("Saved as message 2", ".toast");
+  await page.reload();
+  await act("Send", trip(2), "Saved earlier, as message 2");
+
+  // A second tab promises, and the first then settles it.
+  release = await hang("**/v1/lanes");
+  await confirm("Send", trip(3));
+  const second = await page.context().newPage();
+  await second.goto(page.url());
+  await second.getByRole("button", { name: "Send" }).click();
+  await second.getByText("cannot double").waitFor();
+  await second.screenshot({ path: `${screenshots}/pending-send.png` });
+  await release();
+  await see("Saved as message 3", "dialog [role]");
+  await closeDialog();
+  await second.getByRole("dialog").getByRole("button", { name: "Send" }).click();
+  await second.getByText("Saved earlier, as message 3").waitFor();
+  await second.getByRole("button", { name: "Close" }).click();
+  await second.getByRole("dialog").waitFor({ state: "detached" });
+  await second.close();
+
+  // An earlier message does not land behind a later one.
+  release = await hang("**/v1/lanes");
+  await confirm("Send", trip(4));
+  await closeDialog();
+  await confirm("Send", trip(5));
+  await release();
+  await see("Saved as message 4", "dialog [role]");
+  await see("was not sent", ".toast.failed");
+  await closeDialog();
+
+  // Once its fate has been seen, the same content is a new message.
+  await act("Send", trip(5), "Saved as message 5");
+  await see(/\[\s*1,\s*2,\s*3,\s*5,\s*5\s*]/, card("State"));
+}
+
+async function neverGivesALateOrder(): Promise<void> {
+  await openAgent("meter-09");
+  const release = await hang("**/pause");
+  await confirm("Pause");
+  assert.equal(await elsewhere("/v1/agents/meter-09/resume"), 204);
+  await release();
+  await see("Another order came first", "dialog");
+  await closeDialog();
+  await see("running", ".title");
+}
+
+async function showsALongValueWhole(): Promise<void> {
+  await openAgent("meter-10");
+  await act("Send", { Kind: "Note", Value: `"${"long ".repeat(2000)}end"` }, "Saved");
+  await page.locator(card("State")).getByRole("button", { name: "Show all 10,005 characters" }).waitFor();
+  await shoot("long-value");
+  await page.locator(card("State")).getByRole("button", { name: "Show all" }).click();
+  await see(/long end"$/, "dialog");
+  await shoot("whole-value");
+  await closeDialog();
+}
+
 async function showsNumbersAsTheyAreStored(): Promise<void> {
   await openAgent("meter-04");
   const stored = /99999999999999\.99,\s*19\.90,\s*1e\+?400,\s*5\.0000000000000000001/i;
@@ -306,11 +391,13 @@ async function drainsARegion(): Promise<void> {
 
 async function saysWhenItIsOutOfDate(): Promise<void> {
   await page.context().setOffline(true);
-  await see("out of date");
+  await see(/out of date.*“hopmail console” does not answer/, ".banner");
+  await see("Not connected", "header");
+  await shoot("disconnected");
   await page.context().setOffline(false);
   await page.getByText("out of date").waitFor({ state: "hidden" });
   const release = await hang("**/v1/**");
-  await see("Out of reach", "header");
+  await see("No news", "header");
   await see("out of date");
   await release();
   await page.getByText("out of date").waitFor({ state: "hidden" });
@@ -334,6 +421,9 @@ try {
     showsWhatAnAgentWaitsFor,
     neverOffersToCancelWhatWasSent,
     neverDoublesASendInDoubt,
+    neverDoublesASendWhoseLaneIsSlowToOpen,
+    neverGivesALateOrder,
+    showsALongValueWhole,
     showsNumbersAsTheyAreStored,
     marksOldAndUnknownFigures,
     avoidsDeadEnds,

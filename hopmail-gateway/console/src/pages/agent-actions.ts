@@ -1,7 +1,8 @@
 import { type Action, actionButton, ask, field } from "../actions";
-import { agentPath, call } from "../api";
+import { agentPath } from "../api";
 import { el } from "../dom";
 import type { Agent, Failure } from "../model";
+import { orderer } from "../orders";
 import type { Visit } from "../page";
 import { sending } from "./sending";
 
@@ -16,11 +17,11 @@ interface Order {
 }
 
 function orderButton({ caller }: Visit, agent: string, { label, verb, question, done, body, danger }: Order) {
-  const perform = async () => {
-    await call("POST", `${agentPath(agent)}/${verb}`, body);
-    return done;
+  const action = () => {
+    const order = orderer(agentPath(agent));
+    return { question, danger, perform: () => order(`${agentPath(agent)}/${verb}`, body).then(() => done) };
   };
-  return actionButton(caller, label, () => ({ question, danger, perform }), JSON.stringify(body ?? {}));
+  return actionButton(caller, label, action, JSON.stringify(body ?? {}));
 }
 
 export function agentButtons(visit: Visit, { name, phase }: Agent, failure: Failure | null): HTMLElement[] {
@@ -103,12 +104,13 @@ export function effectButtons(visit: Visit, agent: string, { id: effect, unknown
 
 function moving(agent: string, hosts: string[]): Omit<Action, "label"> {
   const host = el("input", { required: true, autocomplete: "off" });
+  const order = orderer(agentPath(agent));
   host.setAttribute("list", "hosts");
   return {
     question: `Move ${agent}, with its state and mailbox.`,
     fields: [field("Host", host), el("datalist", { id: "hosts" }, ...hosts.map((value) => el("option", { value })))],
     perform: async () => {
-      const now = await call<{ host: string }>("POST", `${agentPath(agent)}/move`, { host: host.value.trim() });
+      const now = await order<{ host: string }>(`${agentPath(agent)}/move`, { host: host.value.trim() });
       return `Moved to ${now.host}`;
     },
   };

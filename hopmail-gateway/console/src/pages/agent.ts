@@ -1,5 +1,5 @@
 import { agentPath, describe, poll } from "../api";
-import { badge, card, el, empty, fill, table } from "../dom";
+import { badge, card, display, el, empty, fill, table } from "../dom";
 import { repeat } from "../feed";
 import { bytes, clock, count } from "../format";
 import { hostLink } from "../links";
@@ -45,7 +45,7 @@ export const agentPage: Page = (visit) => {
     problem.textContent = describe(error);
   };
   const readState = async () =>
-    fill(state, ...stateList(await poll<AgentState>(`${agentPath(name)}/state?wait=false`)));
+    fill(state, ...stateList(name, await poll<AgentState>(`${agentPath(name)}/state?wait=false`)));
   const show = async ([agent, diagnosis]: [Agent, Diagnosis]) => {
     details.hidden = false;
     problem.textContent = agent.problem;
@@ -66,7 +66,7 @@ export const agentPage: Page = (visit) => {
     fill(skipped, skippedTable(visit, name, diagnosis));
     if (agent.stateBytes <= LIVE_STATE_BYTES) {
       await readState().catch((error) => fill(state, el("p", "problem", describe(error))));
-    } else if (!state.querySelector("button")) {
+    } else if (!state.querySelector(":scope > button")) {
       const asOfNow = () =>
         el("p", "muted", `As read at ${clock(new Date().toISOString())}. It is not kept up to date.`);
       const onclick = () => readState().then(() => state.prepend(read, asOfNow()), complain);
@@ -122,11 +122,22 @@ function mailboxTable({ waiting, mailbox }: Agent) {
   ];
 }
 
-function stateList({ values }: AgentState) {
+function stateList(name: string, { values }: AgentState) {
   const entries = Object.entries(values);
-  const rows = entries.slice(0, KEYS_SHOWN).map(([key, value]) => [key, valueView(value)]);
+  const list = (shown: typeof entries) =>
+    table(
+      ["Key", "Value"],
+      shown.map(([key, value]) => [key, valueView(value)]),
+      "The state is empty.",
+    );
+  const onclick = () =>
+    poll<AgentState>(`${agentPath(name)}/state?wait=false`).then(
+      (now) => display(list(Object.entries(now.values))),
+      (error) => display(el("p", "problem", describe(error))),
+    );
   return [
-    table(["Key", "Value"], rows, "The state is empty."),
-    entries.length > KEYS_SHOWN && empty(`and ${count(entries.length - KEYS_SHOWN)} more keys`),
+    list(entries.slice(0, KEYS_SHOWN)),
+    entries.length > KEYS_SHOWN &&
+      el("div", "buttons", el("button", { type: "button", onclick }, `Show all ${count(entries.length)} keys`)),
   ];
 }

@@ -71,20 +71,19 @@ function retrying({ prefix = "", type = "", host = "", phase = "" }: Record<stri
   return {
     question: `Retry every agent that a failure has paused${among.map((words) => words && `, ${words}`).join("")}?`,
     fields: [field("Only if the error contains", error)],
-    perform: async () => {
+    perform: async (closed: AbortSignal) => {
       if (phase && phase !== "paused") {
         return el("p", "", `Nothing was retried: the list shows only ${phase} agents, and a failure pauses an agent.`);
       }
       const retried: Retried[] = [];
       for (let after: string | null = ""; after !== null; ) {
-        const page: { agents: Retried[]; next: string | null } = await call("POST", "/v1/retry", {
-          prefix,
-          type,
-          host,
-          error: error.value,
-          after,
-        });
-        retried.push(...page.agents);
+        const query = new URLSearchParams({ prefix, type, host, error: error.value, after });
+        const page: { agents: object[]; next: string | null } = await call("GET", `/v1/retry?${query}`);
+        if (closed.aborted) {
+          // The listing may have come long after the click, with tags that follow the operator's later orders.
+          throw new Error(`It stopped after ${counted(retried.length, "agent")}, since its dialog was closed.`);
+        }
+        retried.push(...(await call<{ agents: Retried[] }>("POST", "/v1/retry", page)).agents);
         after = page.next;
       }
       const ended = (outcome: string) => count(retried.filter((each) => each.outcome === outcome).length);
@@ -94,6 +93,8 @@ function retrying({ prefix = "", type = "", host = "", phase = "" }: Record<stri
         `${ended("passed")} passed, ${ended("failed")} failed again, ${ended("unknown")} did not answer.`,
         retried.some((each) => each.outcome === "resumed") &&
           ` ${ended("resumed")} resumed without the turn, whose timer was cancelled or set again.`,
+        retried.some((each) => each.outcome === "stale") &&
+          ` ${ended("stale")} were left alone, since another order came first.`,
       );
     },
   };

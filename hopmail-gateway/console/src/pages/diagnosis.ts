@@ -1,5 +1,5 @@
 import { agentPath, call, describe } from "../api";
-import { badge, type Child, el, table } from "../dom";
+import { badge, type Child, display, el, table } from "../dom";
 import { bytes, clock, count } from "../format";
 import { agentLink } from "../links";
 import type { Agent, Diagnosis, Failure } from "../model";
@@ -18,10 +18,7 @@ function readButton(agent: string, { id }: Failure): HTMLElement {
       ],
       (error) => [el("p", "problem", describe(error))],
     );
-    const form = el("form", { method: "dialog" }, ...shown, el("div", "buttons", el("button", "", "Close")));
-    const dialog: HTMLDialogElement = el("dialog", { onclose: () => dialog.remove() }, form);
-    document.body.append(dialog);
-    dialog.showModal();
+    display(...shown);
   };
   return el("button", { type: "button", value: id, onclick }, "Read");
 }

@@ -1,56 +1,106 @@
-/** A send whose fate is not known. */
-export interface Doubt {
+import { keepDigits } from "../api";
+
+/** One message that the operator has asked to send, however often they repeat it. */
+export interface Send {
+  id: string;
+  /** Digests of the lane and of the message. */
+  lane: string;
+  content: string;
+  /** The last number under which it may have left, or 0 if it has not left. */
   number: number;
+  /** When the operator last asked for it. */
+  time: number;
+  /** Whether the operator knows its fate, so that the same content is now a new message. */
+  settled: boolean;
+}
+
+export interface Typed {
   kind: string;
   value: string;
 }
 
+const PREFIX = "hopmail-send-";
+/** Cookies go with every request, and a server takes 8 KiB of headers. */
+const SENDS_KEPT = 48;
 /** Storage is small, and the text is kept only to save typing. */
-const CHARS_KEPT = 100_000;
+const CHARS_KEPT = 50_000;
 /** The longest that browsers allow. */
 const COOKIE_SECONDS = 400 * 86_400;
 
 /**
- * Keeps one lane's doubt beyond its dialog and its tab. The number is in a cookie, which unlike local storage is shared
- * between ports: a console that is started again has another.
+ * The sends of this browser, oldest first. They outlast dialogs and tabs. Each is a cookie, which unlike local storage is
+ * shared between ports: a console that is started again has another.
  */
-export class DoubtStore {
-  private readonly key: string;
+export function sends(): Send[] {
+  return document.cookie
+    .split("; ")
+    .filter((cookie) => cookie.startsWith(PREFIX))
+    .map((cookie) => {
+      const [id = "", lane = "", content = "", number, time, settled] = cookie.slice(PREFIX.length).split(/[=.]/);
+      return { id, lane, content, number: Number(number), time: Number(time), settled: settled === "1" };
+    })
+    .sort((a, b) => a.time - b.time);
+}
 
-  constructor(cluster: string, sender: string, agent: string) {
-    this.key = encodeURIComponent(`hopmail-send ${cluster} ${sender} ${agent}`);
-  }
+export function find(id: string): Send | undefined {
+  return sends().find((send) => send.id === id);
+}
 
-  get(): Doubt | null {
-    const cookie = document.cookie.split("; ").find((each) => each.startsWith(`${this.key}=`));
-    if (!cookie) {
-      return null;
-    }
-    const number = Number(cookie.slice(this.key.length + 1));
-    const typed: Doubt | null = JSON.parse(localStorage.getItem(this.key) ?? "null");
-    return typed?.number === number ? typed : { number, kind: "", value: "" };
+/** Makes it the latest send. Throws if the browser does not keep it. */
+export function record(send: Omit<Send, "time">, typed: Typed): Send {
+  const others = sends().filter((other) => other.id !== send.id);
+  const kept = { ...send, time: Math.max(Date.now(), (others.at(-1)?.time ?? 0) + 1) };
+  const expendable = [...others.filter((other) => other.settled), ...others.filter((other) => !other.settled)];
+  for (const old of expendable.slice(0, Math.max(0, others.length + 1 - SENDS_KEPT))) {
+    localStorage.removeItem(PREFIX + old.id);
+    write(old, 0);
   }
+  localStorage.setItem(
+    PREFIX + send.id,
+    JSON.stringify(typed.value.length > CHARS_KEPT ? { ...typed, value: "" } : typed),
+  );
+  write(kept, COOKIE_SECONDS);
+  if (find(send.id)?.time !== kept.time) {
+    throw new Error("Nothing was sent. This browser keeps no cookie for the console, so a repeat could double.");
+  }
+  return kept;
+}
 
-  /** Throws if the browser does not keep it. */
-  set(doubt: Doubt): void {
-    const value = doubt.value.length > CHARS_KEPT ? "" : doubt.value;
-    localStorage.setItem(this.key, JSON.stringify({ ...doubt, value }));
-    this.setCookie(doubt.number, COOKIE_SECONDS);
-    if (this.get()?.number !== doubt.number) {
-      throw new Error("This browser keeps no cookie for the console, so a repeat could double.");
-    }
+/** Changes only those fields, since another tab may have changed the rest. */
+export function update(id: string, change: Partial<Send>): void {
+  const send = find(id);
+  if (send) {
+    write({ ...send, ...change }, COOKIE_SECONDS);
   }
+  if (change.settled) {
+    localStorage.removeItem(PREFIX + id);
+  }
+}
 
-  /** Unless a later send has replaced it. */
-  remove(doubt: Doubt | null): void {
-    if (doubt && this.get()?.number === doubt.number) {
-      localStorage.removeItem(this.key);
-      this.setCookie(doubt.number, 0);
-    }
-  }
+export function typedFor({ id }: Send): Typed | null {
+  return JSON.parse(localStorage.getItem(PREFIX + id) ?? "null");
+}
 
-  private setCookie(number: number, seconds: number): void {
-    // biome-ignore lint/suspicious/noDocumentCookie: the Cookie Store API is asynchronous, and older browsers lack it.
-    document.cookie = `${this.key}=${number}; Path=/; SameSite=Strict; Max-Age=${seconds}`;
+function write({ id, lane, content, number, time, settled }: Send, seconds: number): void {
+  const value = [lane, content, number, time, Number(settled)].join(".");
+  // biome-ignore lint/suspicious/noDocumentCookie: the Cookie Store API is asynchronous, and older browsers lack it.
+  document.cookie = `${PREFIX}${id}=${value}; Path=/; SameSite=Strict; Max-Age=${seconds}`;
+}
+
+/** The same for messages that the gateway stores alike, which is without white space and with their keys sorted. */
+export function contentDigest({ kind, value }: Typed): string {
+  const sorted = (key: string, each: unknown, context?: { source?: string }) =>
+    each && typeof each === "object" && !Array.isArray(each)
+      ? Object.fromEntries(Object.entries(each).sort(([a], [b]) => (a < b ? -1 : 1)))
+      : keepDigits(key, each, context);
+  return digest(kind, JSON.parse(value, sorted));
+}
+
+/** FNV-1a. The browser's own digests are asynchronous, and a send is recorded before anything else can happen. */
+export function digest(...parts: unknown[]): string {
+  let hash = 0xcbf29ce484222325n;
+  for (const byte of new TextEncoder().encode(JSON.stringify(parts))) {
+    hash = BigInt.asUintN(64, (hash ^ BigInt(byte)) * 0x100000001b3n);
   }
+  return hash.toString(36);
 }

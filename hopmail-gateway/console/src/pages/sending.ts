@@ -4,83 +4,154 @@ import { el } from "../dom";
 import type { Message } from "../model";
 import type { Visit } from "../page";
 import { messageView } from "../values";
-import { DoubtStore } from "./doubts";
+import { contentDigest, digest, find, record, type Send, sends, type Typed, typedFor, update } from "./doubts";
 
 const ADVICE = "It may be saved. Send the same message again from this browser, at this host name: it cannot double.";
+/** Tabs and operators that share a lane take it from each other. */
+const MOST_OPENINGS = 8;
 
+interface Lane {
+  agent: string;
+  sender: string;
+}
+
+interface Saved {
+  number: number;
+  path: string;
+  earlier: boolean;
+}
+
+/** A failure that leaves nothing to gain from a repeat. Its words say what became of the message. */
+class Final extends Error {}
+
+/**
+ * A send is recorded before its lane opens, and is settled only when the operator closes a dialog that shows its fate.
+ * Until then the same content, from any tab, is the same message.
+ */
 export function sending({ caller }: Visit, agent: string): Action {
-  const sender = `${caller.name}/console`;
-  const store = new DoubtStore(caller.authority, sender, agent);
-  // Kept here too, since another tab may settle it while this dialog still gives the advice.
-  let doubt = store.get();
-  const settle = () => {
-    store.remove(doubt);
-    doubt = null;
-  };
+  const lane = { agent, sender: `${caller.name}/console` };
+  const laneKey = digest(caller.authority, lane.sender, agent);
+  const ofLane = () => sends().filter((send) => send.lane === laneKey);
+  const last = ofLane().at(-1);
+  const doubt = last?.settled === false ? last : undefined;
+  // What this dialog has promised not to double, even if another tab settles it meanwhile.
+  let promised = doubt;
+  const draft = doubt && typedFor(doubt);
   const placeholder = "The message's class, such as Reading";
-  const kind = el("input", { required: true, placeholder, value: doubt?.kind ?? "" });
-  const value = el("textarea", { required: true, value: doubt?.value || "{}", rows: 5, spellcheck: false });
+  const kind = el("input", { required: true, placeholder, value: draft?.kind ?? "" });
+  const value = el("textarea", { required: true, value: draft?.value || "{}", rows: 5, spellcheck: false });
 
-  const send = async () => {
-    doubt ??= store.get();
-    // Spliced as text, since parsing would round numbers.
-    const body = `{"kind":${JSON.stringify(kind.value.trim())},"value":${value.value}}`;
-    // Opening fences every earlier attempt, so a number that is still free was never saved.
-    const lane = await call<{ id: string; next: number }>("POST", "/v1/lanes", { agent, sender });
-    const path = (number: number) => `/v1/lanes/${lane.id}/messages/${number}`;
-    let earlier = "";
-    if (doubt && doubt.number < lane.next) {
-      const { number } = doubt;
-      const refusal = await call("PUT", path(number), body).then(() => "", lasting);
-      settle();
-      if (!refusal) {
-        return saved(`Saved earlier, as message ${number}. It was not sent again.`, path(number));
+  const perform = async (closed: AbortSignal) => {
+    const typed = { kind: kind.value.trim(), value: value.value };
+    const content = contentDigest(typed);
+    const known = ofLane();
+    const repeated =
+      promised?.content === content
+        ? (find(promised.id) ?? promised)
+        : known.findLast((send) => send.content === content && !send.settled);
+    const fresh = { id: crypto.randomUUID().slice(0, 8), lane: laneKey, content, number: 0 };
+    const send = record({ ...(repeated ?? fresh), settled: false }, typed);
+    const settleOnClose = () => closed.addEventListener("abort", () => update(send.id, { settled: true }));
+    try {
+      const saved = await deliver(lane, send, typed);
+      settleOnClose();
+      return savedView(saved, repeated ? undefined : known.at(-1));
+    } catch (error) {
+      const now = find(send.id);
+      const neverLeft = !repeated && now?.number === 0 && now.time === send.time;
+      if (error instanceof Final || neverLeft) {
+        promised = undefined;
+        if (!closed.aborted || neverLeft) {
+          update(send.id, { settled: true });
+        }
+        throw new Error(error instanceof Final ? error.message : `${describe(error)} This message was not sent.`);
       }
-      if (refusal === "too-old") {
-        throw new Error(`Message ${number} was saved too long ago to tell whether it was this one.`);
-      }
-      earlier = `Message ${number}, which was in doubt, was saved with other content. `;
+      // The advice must hold from now on, whatever another tab has shown.
+      promised = send;
+      update(send.id, { settled: false });
+      throw new Error(`${describe(error)} ${ADVICE}`);
     }
-    const fresh = { number: lane.next, kind: kind.value, value: value.value };
-    doubt = null;
-    store.set(fresh);
-    doubt = fresh;
-    await call("PUT", path(lane.next), body).catch((error) => {
-      if (!inDoubt(error)) {
-        settle();
-      }
-      throw error;
-    });
-    settle();
-    return saved(`${earlier}Saved as message ${lane.next}.`, path(lane.next));
   };
   return {
     label: "Send",
-    question: `Send ${agent} a message from @${sender}.${doubt ? ` The last one had no answer. ${ADVICE}` : ""}`,
+    question: `Send ${agent} a message from @${lane.sender}.${doubt ? ` You have not seen how the last one ended. ${ADVICE}` : ""}`,
     fields: [field("Kind", kind), field("Value, as JSON", value)],
-    perform: async () => {
-      JSON.parse(value.value);
-      return send().catch((error) => {
-        const advice = store.get()?.number === doubt?.number ? ADVICE : "It may be saved: see the later Send's answer.";
-        throw new Error(`${describe(error)} ${doubt ? advice : "This message was not sent now."}`);
-      });
-    },
+    perform,
   };
 }
 
-/** The code of a refusal that ends the doubt about a number. Any other failure is thrown on. */
-function lasting(error: unknown): string {
-  if (error instanceof ApiError && ["number-reused", "too-old"].includes(error.code)) {
-    return error.code;
+async function deliver(lane: Lane, send: Send, { kind, value }: Typed): Promise<Saved> {
+  // Spliced as text, since parsing would round numbers.
+  const body = `{"kind":${JSON.stringify(kind)},"value":${value}}`;
+  let tag = "";
+  for (let openings = 1; ; openings++) {
+    try {
+      const before = find(send.id)?.number;
+      const opened = await call<{ id: string; next: number }>("POST", "/v1/lanes", lane, { tag });
+      tag = opened.id;
+      return await deliverIn(opened, send, before, body);
+    } catch (error) {
+      if (!(error instanceof ApiError && (error.more.etag || error.code === "fenced")) || openings === MOST_OPENINGS) {
+        throw error;
+      }
+      tag = error.more.etag || tag;
+      await new Promise((resume) => setTimeout(resume, (openings - 1) * 100 * Math.random()));
+    }
   }
-  throw error;
 }
 
-function saved(words: string, path: string): HTMLElement {
+/** Opening has fenced every earlier attempt, so a number that is still free was never saved. */
+async function deliverIn(
+  { id, next }: { id: string; next: number },
+  send: Send,
+  before: number | undefined,
+  body: string,
+): Promise<Saved> {
+  const put = async (number: number, earlier: boolean) => {
+    const path = `/v1/lanes/${id}/messages/${number}`;
+    await call("PUT", path, body);
+    return { number, path, earlier };
+  };
+  if (before && before < next) {
+    try {
+      return await put(before, true);
+    } catch (error) {
+      if (error instanceof ApiError && !inDoubt(error) && error.more.outcome === "unknown") {
+        throw new Final(
+          `Message ${before} was saved too long ago to tell whether it was this one. Look at the agent first, since sending it again could double it.`,
+        );
+      }
+      if (!(error instanceof ApiError && error.code === "number-reused")) {
+        throw error;
+      }
+    }
+  }
+  if (find(send.id)?.number !== before) {
+    throw new ApiError(409, "Another tab is sending this message.", "fenced");
+  }
+  if (sends().findLast((other) => other.lane === send.lane)?.id !== send.id) {
+    throw new Final("This message was not sent, since it would have arrived behind a later one.");
+  }
+  update(send.id, { number: next });
+  return put(next, false).catch((error) => {
+    throw inDoubt(error) ? error : new Final(`${describe(error)} This message was not sent.`);
+  });
+}
+
+/** `previous` is the lane's send before this one. */
+function savedView({ number, path, earlier }: Saved, previous: Send | undefined): HTMLElement {
+  const other = previous && find(previous.id);
+  const note =
+    other && !other.settled && other.number > 0 && other.number < number
+      ? `Message ${other.number}, which was in doubt, was saved with other content. `
+      : "";
+  const words = earlier
+    ? `Saved earlier, as message ${number}. It was not sent again.`
+    : `${note}Saved as message ${number}.`;
   const reply = el("div", "", "Waiting for its reply…");
   poll<Message | undefined>(`${path}/reply`).then(
     (message) => reply.replaceChildren(message ? messageView(message) : "Handled, with no reply."),
-    (error) => reply.replaceChildren(`No reply: ${describe(error)}`),
+    (error) => reply.replaceChildren(`No reply has come, but the message is saved: ${describe(error)}`),
   );
   return el("div", "stack", el("p", "", words), reply);
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * An agent as its depot sees it.
  *
  * @param problem why it is paused or held up, or empty
+ * @param orders how many of operators' orders it has obeyed or refused
  * @param trail its latest hops, oldest first
  * @param waiting the head of its mailbox; empty in listings, as are {@code trail} and {@code effects}
  */
@@ -27,7 +28,8 @@ public record AgentInfo(
         long stateBytes,
         List<Hop> trail,
         List<Waiting> waiting,
-        List<PendingEffect> effects) {
+        List<PendingEffect> effects,
+        long orders) {
     /** The order is part of the wire format. */
     public enum Phase {
         RUNNING,

@@ -82,7 +82,7 @@ class ApiTest {
         refusals.add(admin.call("PUT", lane + "/5", NOTE).expect(409, "out-of-order"));
         assertThat(refusals)
                 .allSatisfy(refusal -> assertThat(refusal.at("/outcome")).isEqualTo("not-saved"));
-        assertThat(admin.post("/v1/lanes", "{'agent':'refusing'}").at("/next")).isEqualTo("2");
+        assertThat(admin.open("{'agent':'refusing'}").at("/next")).isEqualTo("2");
     }
 
     @Test
@@ -91,16 +91,16 @@ class ApiTest {
         String agent = "/v1/agents/stuck";
         admin.call("PUT", lane + "/1", "{'kind':'Wait','value':{}}").expect(201);
         admin.get(agent + "/state").expect(200);
-        admin.post(agent + "/recall", "{'receiver':'typo'}").expect(409, "conflict");
-        admin.post(agent + "/recall", "{'receiver':'nobody','discard':true}").expect(204);
+        admin.order(agent + "/recall", "{'receiver':'typo'}").expect(409, "conflict");
+        admin.order(agent + "/recall", "{'receiver':'nobody','discard':true}").expect(204);
 
-        admin.post(agent + "/pause", "").expect(204);
+        admin.order(agent + "/pause", "").expect(204);
         admin.call("PUT", lane + "/2", NOTE).expect(201);
-        admin.post(agent + "/purge", "").expect(204);
+        admin.order(agent + "/purge", "").expect(204);
         assertThat(admin.get(agent).at("/mailbox")).isEqualTo("0");
 
         assertThat(admin.get(agent + "/lanes").at("/lanes")).isEqualTo("[{\"sender\":\"admin\",\"last\":2}]");
-        admin.post(agent + "/close-lanes", "{'sender':'admin'}").expect(204);
+        admin.order(agent + "/close-lanes", "{'sender':'admin'}").expect(204);
         assertThat(admin.get(agent + "/lanes").at("/lanes")).isEqualTo("[]");
     }
 
@@ -185,8 +185,8 @@ class ApiTest {
                 .expect(422, "unknown-host");
         admin.meter("taken");
         admin.post("/v1/agents", "{'name':'taken','type':'Meter'}").expect(409, "name-taken");
-        assertThat(admin.post("/v1/bundles", "text").expect(400).at("/detail")).contains("not a jar");
-        admin.post("/v1/drain", "{'hosts':['nowhere']}").expect(422, "unknown-host");
+        assertThat(admin.order("/v1/bundles", "text").expect(400).at("/detail")).contains("not a jar");
+        admin.order("/v1/drain", "{'hosts':['nowhere']}").expect(422, "unknown-host");
     }
 
     @Test
@@ -212,34 +212,45 @@ class ApiTest {
         String id = diagnosis.at("/failure/id");
         assertThat(diagnosis.at("/failure/content/kind")).isEqualTo("Poison");
         assertThat(diagnosis.at("/failure/error")).contains("Meter.onMessage");
-        ada.post(agent + "/retry", "").expect(409, "conflict");
-        assertThat(ada.post("/v1/retry", "{'prefix':'troubled','error':'cannot read'}")
+        ada.order(agent + "/retry", "").expect(409, "conflict");
+        assertThat(ada.call(
+                                "POST",
+                                "/v1/retry",
+                                ada.get("/v1/retry?prefix=troubled&error=cannot+read")
+                                        .text()
+                                        .getBytes(StandardCharsets.UTF_8))
                         .at("/agents/0/outcome"))
                 .isEqualTo("failed");
-        assertThat(ada.post("/v1/retry", "{'prefix':'troubled','error':'another'}")
+        assertThat(ada.call(
+                                "POST",
+                                "/v1/retry",
+                                ada.get("/v1/retry?prefix=troubled&error=another")
+                                        .text()
+                                        .getBytes(StandardCharsets.UTF_8))
                         .at("/agents"))
                 .isEqualTo("[]");
         assertThat(ada.get("/v1/events?limit=10000").text())
                 .contains("leader-elected", "\"kind\":\"paused\",\"subject\":\"troubled\"");
-        ada.post(agent + "/skip", "").expect(400);
-        ada.post(agent + "/skip", "{'id':'0000000000000000'}").expect(409, "conflict");
-        ada.post(agent + "/skip", "{'id':'" + id + "'}").expect(204);
-        ada.post(agent + "/skip", "{'id':'" + id + "'}").expect(204);
+        ada.order(agent + "/skip", "").expect(400);
+        ada.order(agent + "/skip", "{'id':'0000000000000000'}").expect(409, "conflict");
+        ada.order(agent + "/skip", "{'id':'" + id + "'}").expect(204);
+        ada.order(agent + "/skip", "{'id':'" + id + "'}").expect(204);
         ada.get(lane + "/1/reply").expect(410, "skipped");
         assertThat(ada.get(agent + "/failures/" + id).at("/content/value")).isEqualTo("0");
         String effect = await(
                         () -> ada.get(agent),
                         seen -> seen.at("/effects/0/unknown").equals("true"))
                 .at("/effects/0/id");
-        ada.post(agent + "/withdraw", "{'effect':'" + effect + "'}").expect(409, "conflict");
+        ada.order(agent + "/withdraw", "{'effect':'" + effect + "'}").expect(409, "conflict");
         assertThat(ada.get(agent + "/diagnosis").at("/commands/0/content/value"))
                 .isEqualTo("open");
-        ada.post(agent + "/resolve", "{'effect':'" + effect + "','acted':true}").expect(204);
-        ada.post(agent + "/pause", "").expect(204);
-        ada.post(agent + "/resume", "").expect(204);
-        assertThat(ada.post(agent + "/move", "{'host':'host-5'}").at("/host")).isEqualTo("host-5");
+        ada.order(agent + "/resolve", "{'effect':'" + effect + "','acted':true}")
+                .expect(204);
+        ada.order(agent + "/pause", "").expect(204);
+        ada.order(agent + "/resume", "").expect(204);
+        assertThat(ada.order(agent + "/move", "{'host':'host-5'}").at("/host")).isEqualTo("host-5");
         assertThat(ada.get(agent).at("/effects")).isEqualTo("[]");
-        ada.post(agent + "/retire", "").expect(204);
+        ada.order(agent + "/retire", "").expect(204);
         ada.call("PUT", lane + "/3", NOTE).expect(410, "retired");
         assertThat(admin.get("/v1/audit")
                         .json()
@@ -352,17 +363,17 @@ class ApiTest {
 
     @Test
     void membershipChanges() throws Exception {
-        admin.post("/v1/hosts", "{'hosts':[{'name':'extra','region':'region-1','machine':'local'}]}")
+        admin.order("/v1/hosts", "{'hosts':[{'name':'extra','region':'region-1','machine':'local'}]}")
                 .expect(204);
         await(() -> admin.get("/v1/status"), seen -> seen.at("/hosts").contains("extra"));
-        admin.call("DELETE", "/v1/hosts/extra", "").expect(409, "conflict");
-        admin.post("/v1/drain", "{'hosts':['extra']}").expect(202);
+        admin.order("DELETE", "/v1/hosts/extra", "").expect(409, "conflict");
+        admin.order("/v1/drain", "{'hosts':['extra']}").expect(202);
         await(() -> admin.get("/v1/drain"), seen -> seen.at("/safe").equals("true"));
-        admin.call("DELETE", "/v1/hosts/extra", "").expect(204);
+        admin.order("DELETE", "/v1/hosts/extra", "").expect(204);
         String address = Ports.free(1).getFirst();
-        admin.post("/v1/servers", "{'name':'spare','address':'" + address + "','region':'region-1','machine':'local'}")
+        admin.order("/v1/servers", "{'name':'spare','address':'" + address + "','region':'region-1','machine':'local'}")
                 .expect(204);
-        admin.call("DELETE", "/v1/servers/spare", "").expect(202);
+        admin.order("DELETE", "/v1/servers/spare", "").expect(202);
         await(() -> admin.get("/v1/status"), seen -> !seen.text().matches(".*\"(extra|spare)\".*"));
         assertThat(admin.get("/v1/bundles").at("/active")).isEqualTo("1");
     }

@@ -16,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Calls a gateway, and checks every exchange against the OpenAPI document. */
 final class Caller {
-    record Answer(int status, String contentType, String text) {
+    record Answer(int status, String contentType, String text, String etag) {
         JsonNode json() {
             return Json.MAPPER.readTree(text);
         }
@@ -58,6 +58,25 @@ final class Caller {
         return call("POST", path, json);
     }
 
+    /** Gives an order to the agent in that path, or else to the cluster, with the tag that it has now. */
+    Answer order(String method, String path, String json) {
+        return call(method, path, json, "If-Match", tag(path));
+    }
+
+    Answer order(String path, String json) {
+        return order("POST", path, json);
+    }
+
+    Answer deploy(String path, byte[] jar) {
+        return call("POST", path, jar, "If-Match", tag(path));
+    }
+
+    String tag(String path) {
+        boolean own = path.startsWith("/v1/agents/") || path.endsWith("/trust-disk");
+        return get(own ? path.substring(0, path.lastIndexOf('/')) : "/v1/bundles")
+                .etag();
+    }
+
     /** Single quotes in the JSON stand for double ones. */
     Answer call(String method, String path, String json, String... headers) {
         return call(method, path, json.replace('\'', '"').getBytes(UTF_8), headers);
@@ -75,7 +94,8 @@ final class Caller {
             Answer answer = new Answer(
                     response.statusCode(),
                     response.headers().firstValue("Content-Type").orElse(""),
-                    response.body());
+                    response.body(),
+                    response.headers().firstValue("ETag").orElse(""));
             if (!method.equals("HEAD")) {
                 Contract.check(method, uri.getRawPath(), body, answer);
             }
@@ -92,7 +112,12 @@ final class Caller {
     }
 
     String lane(String agent) {
-        return "/v1/lanes/"
-                + post("/v1/lanes", "{'agent':'" + agent + "'}").expect(201).at("/id") + "/messages";
+        return "/v1/lanes/" + open("{'agent':'" + agent + "'}").expect(201).at("/id") + "/messages";
+    }
+
+    /** Opens a lane, and takes it over if it is open. */
+    Answer open(String json) {
+        Answer first = post("/v1/lanes", json);
+        return first.status() == 428 ? call("POST", "/v1/lanes", json, "If-Match", first.etag()) : first;
     }
 }

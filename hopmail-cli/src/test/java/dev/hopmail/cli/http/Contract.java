@@ -15,8 +15,7 @@ import tools.jackson.databind.JsonNode;
 /** Holds an exchange to the OpenAPI document. */
 final class Contract {
     private static final String ID = "urn:hopmail:openapi";
-    private static final String TEXT =
-            new String(Document.resource("", "/openapi.json").plain(), StandardCharsets.UTF_8);
+    static final String TEXT = new String(Document.resource("", "/openapi.json").plain(), StandardCharsets.UTF_8);
     private static final JsonNode DOCUMENT = Json.MAPPER.readTree(TEXT);
     private static final SchemaRegistry SCHEMAS = SchemaRegistry.withDefaultDialect(
             SpecificationVersion.DRAFT_2020_12, registry -> registry.schemas(Map.of(ID, TEXT)));
@@ -40,6 +39,9 @@ final class Contract {
         assertThat(answer.text().isEmpty())
                 .as(response)
                 .isEqualTo(!DOCUMENT.at(response).has("content"));
+        assertThat(answer.etag().isEmpty() || DOCUMENT.at(response + "/headers").has("ETag"))
+                .as(response)
+                .isTrue();
         if (DOCUMENT.at(response + JSON_SCHEMA).isObject()) {
             conforms(response + JSON_SCHEMA, answer.json());
         }

@@ -45,7 +45,7 @@ final class Grid implements AutoCloseable {
     }
 
     Grid deployMeter() throws IOException {
-        admin.call("POST", "/v1/bundles", Jars.ofClasses(Meter.class)).expect(200);
+        admin.deploy("/v1/bundles", Jars.ofClasses(Meter.class)).expect(200);
         return this;
     }
 

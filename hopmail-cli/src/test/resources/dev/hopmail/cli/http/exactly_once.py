@@ -23,12 +23,12 @@ tls.load_cert_chain(f"{folder}/cert.pem", f"{folder}/key.pem")
 deadline = time.monotonic() + 180
 
 
-def call(method, path, body=None):
+def call(method, path, body=None, headers={}):
     """Repeats a request, at any gateway, until it succeeds or may not be retried."""
     while time.monotonic() < deadline:
         connection = http.client.HTTPSConnection(random.choice(gateways), context=tls, timeout=30)
         try:
-            connection.request(method, path, body and json.dumps(body))
+            connection.request(method, path, body and json.dumps(body), headers)
             response = connection.getresponse()
             answer = json.load(response)
             if response.status < 300:
@@ -44,7 +44,7 @@ def call(method, path, body=None):
 
 def send_all(index):
     chance = random.Random(index)
-    lane = call("POST", "/v1/lanes", {"agent": "meter", "sender": f"admin/{index}"})
+    lane = call("POST", "/v1/lanes", {"agent": "meter", "sender": f"admin/{index}"}, {"Idempotency-Key": os.urandom(8).hex()})
     outcomes = collections.Counter()
     number = lane["next"]
     while number <= MESSAGES:

@@ -125,7 +125,9 @@ public sealed interface AgentRequest extends Request {
         DISCARD,
         PURGE,
         /** As RESOLVE_NOT_ACTED, with the operator's word that every host that may still send it is off. */
-        RESOLVE_HOST_IS_OFF
+        RESOLVE_HOST_IS_OFF,
+        /** Is always refused. It stands in for an order that a leader has refused, so that this is counted. */
+        DECLINE
     }
 
     /**
@@ -140,6 +142,9 @@ public sealed interface AgentRequest extends Request {
             @Since(4) long after) implements Op {
         /** Only learns the count, from {@link AgentAnswer.Count}. */
         public static final long UNCOUNTED = -1;
+
+        /** How many of its latest orders' fates an agent keeps. */
+        public static final int REMEMBERED = 32;
 
         public boolean counted() {
             return after != UNCOUNTED;

@@ -35,6 +35,9 @@ final class Attempt {
     /** The request opens a lane from whoever holds it, and so is repeated with each epoch that it is told. */
     boolean takesOver;
 
+    /** The request opens a lane, and its caller hears of another holder as an answer. */
+    boolean reportsHolder;
+
     long passingNanos = Long.MAX_VALUE;
     long timeoutNanos;
 
@@ -103,6 +106,10 @@ final class Attempt {
     /** Whose turn it waits for in a {@link Window}. */
     String sender() {
         return op() instanceof AgentRequest.LaneOp op ? op.sender() : "";
+    }
+
+    boolean onlyReads() {
+        return request.needs() == Identity.Role.READ || op() instanceof AgentRequest.AwaitReply;
     }
 
     /** Whether it has ever left in a form that can take effect. */

@@ -333,7 +333,9 @@ final class Calls {
         } else if (now - call.startedAt >= call.timeoutNanos) {
             String why = lines.topology() == null
                     ? "no server answered; check that the cluster runs, and the addresses and credentials"
-                    : "it may or may not have taken effect";
+                    : call.onlyReads()
+                            ? "part of the cluster may be down or busy"
+                            : "it may or may not have taken effect";
             fail(call, Problem.TIMEOUT, "no answer in " + call.timeoutNanos / 1_000_000 + " ms: " + why);
         } else if (line != null && !line.busy(now) && backstop.mayAskAfter(call, line, now)) {
             call.misses++;
@@ -400,7 +402,7 @@ final class Calls {
             return;
         }
         switch (answer.answer()) {
-            case AgentAnswer.Held(long epoch) -> laneHeld(call, epoch, now);
+            case AgentAnswer.Held(long epoch) when !call.reportsHolder -> laneHeld(call, epoch, now);
             case AgentAnswer.Wanted _ -> wanted(call, now);
             case AgentAnswer.Pending _ -> {
                 // It has been taken, and all its copies share one fate.

@@ -29,6 +29,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
+import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
 import java.time.Duration;
 import java.util.Comparator;
@@ -196,11 +197,38 @@ public final class ClientNode implements Node, Client {
         return order(agent, verb, () -> argument);
     }
 
-    /** Only on the caller's own thread. {@code argument} may refuse, on the node's. */
+    /** {@code argument} may refuse, on the node's thread. */
     private CompletableFuture<Answer> order(String agent, AgentRequest.Verb verb, Supplier<String> argument) {
-        Caller caller = Caller.current();
         return submit(() ->
-                new AgentOrder(env, calls, Limits.checkName("an agent's", agent), verb, argument.get(), caller).give());
+                newOrder(agent, verb, argument.get(), env.random().nextLong()).give());
+    }
+
+    /** Gives an order that is judged only at that count. It fails with {@link Precondition.Failed} at any other. */
+    public CompletableFuture<Answer> order(String agent, AgentRequest.Verb verb, String argument, Precondition given) {
+        return inEra(
+                given.era(),
+                () -> newOrder(agent, verb, argument, given.token()).giveAfter(given.after()));
+    }
+
+    /** The same for the roster. */
+    public CompletableFuture<Answer> order(RosterRequest.Change change, Precondition given) {
+        return inEra(given.era(), () -> rosterOrders.give(change, given));
+    }
+
+    /** A count means nothing in another era. */
+    private CompletableFuture<Answer> inEra(long era, Supplier<CompletableFuture<Answer>> order) {
+        return submit(
+                () -> era == calls.era() ? order.get() : CompletableFuture.failedFuture(new Precondition.Failed(true)));
+    }
+
+    /** How many orders the roster has decided. */
+    public CompletableFuture<Long> rosterOrders() {
+        return call(ClusterMap.ROSTER, new RosterRequest.CountOrders())
+                .thenApply(answer -> ((RosterAnswer.Count) answer).count());
+    }
+
+    private AgentOrder newOrder(String agent, AgentRequest.Verb verb, String argument, long token) {
+        return new AgentOrder(env, calls, Limits.checkName("an agent's", agent), verb, argument, token);
     }
 
     private static CompletableFuture<Void> done(CompletableFuture<? extends Answer> answer) {
@@ -212,6 +240,13 @@ public final class ClientNode implements Node, Client {
         return submit(calls::topology);
     }
 
+    /** The era that its calls go to. It asks a server only if it knows none yet. */
+    public CompletableFuture<Long> era() {
+        return submit(() -> calls.era() == 0
+                ? calls.topology().thenApply(_ -> calls.era())
+                : CompletableFuture.completedFuture(calls.era()));
+    }
+
     /** The roster's map, which unlike one server's is never behind. It needs the roster to have a majority. */
     CompletableFuture<Topology> confirmedTopology() {
         return call(ClusterMap.ROSTER, new RosterRequest.ReadMap())
@@ -221,8 +256,7 @@ public final class ClientNode implements Node, Client {
     /** Calls a group's leader. */
     public CompletableFuture<Answer> call(int group, Request request) {
         if (request instanceof RosterRequest.Change change) {
-            Caller caller = Caller.current();
-            return submit(() -> rosterOrders.give(change, caller));
+            return submit(() -> rosterOrders.give(change));
         }
         return submit(() -> calls.start(calls.to(new Attempt.Leader(group), request)));
     }
@@ -303,12 +337,21 @@ public final class ClientNode implements Node, Client {
 
     @Override
     public CompletableFuture<Lane> openLane(String sender, String agent) {
-        Caller caller = Caller.current();
-        return submit(() -> caller.stillWaits()
-                        ? calls.open(sender, agent, env.random().nextLong(), AgentRequest.Open.VACANT)
-                        : CompletableFuture.failedFuture(Caller.gone()))
+        return submit(() -> calls.open(sender, agent, env.random().nextLong(), AgentRequest.Open.VACANT))
                 .thenApply(AgentAnswer.Opened.class::cast)
                 .thenApply(opened -> new Lane(sender, agent, opened.epoch(), opened.last(), calls.era()));
+    }
+
+    /**
+     * Opens a lane only if its epoch is still that one, so that a late request fences nobody. The answer is otherwise
+     * {@link AgentAnswer.Held}. A copy with the token of the lane's last opening gets that one's epoch.
+     */
+    public CompletableFuture<Answer> replaceLane(String sender, String agent, long epoch, long token) {
+        return submit(() -> {
+            Attempt call = calls.toAgent(agent, new AgentRequest.Open(sender, token, epoch));
+            call.reportsHolder = true;
+            return calls.start(call);
+        });
     }
 
     @Override

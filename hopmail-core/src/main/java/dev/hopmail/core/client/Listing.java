@@ -154,6 +154,7 @@ final class Listing {
                 info.stateBytes(),
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                info.orders());
     }
 }

@@ -22,26 +22,40 @@ final class RosterOrders {
         this.calls = calls;
     }
 
-    private record Pending(RosterRequest.Change change, Caller caller, long token, long startedAt) {}
+    private record Pending(RosterRequest.Change change, long token, long startedAt) {}
 
-    CompletableFuture<Answer> give(RosterRequest.Change change, Caller caller) {
-        Pending order = new Pending(change, caller, env.random().nextLong(), env.nanos());
-        CompletableFuture<Answer> answer = lastEnded.thenCompose(_ -> call(new RosterRequest.CountOrders(), order));
+    /** Follows whatever orders the roster has decided. */
+    CompletableFuture<Answer> give(RosterRequest.Change change) {
+        Pending order = new Pending(change, env.random().nextLong(), env.nanos());
+        CompletableFuture<Answer> answer = lastEnded.thenCompose(_ -> follow(new RosterRequest.CountOrders(), order));
         lastEnded = answer.handle((_, _) -> null);
         return answer;
     }
 
+    /** Follows exactly the orders that its giver has seen, or fails with {@link Precondition.Failed}. */
+    CompletableFuture<Answer> give(RosterRequest.Change change, Precondition given) {
+        Pending order = new Pending(change, given.token(), env.nanos());
+        return call(new RosterRequest.CountOrders(), order)
+                .thenCompose(
+                        count -> ((RosterAnswer.Count) count).count() - given.after() > RosterRequest.Order.REMEMBERED
+                                ? CompletableFuture.failedFuture(new Precondition.Failed(true))
+                                : call(new RosterRequest.Order(change, given.token(), given.after()), order))
+                .thenCompose(answer -> answer instanceof RosterAnswer.Count
+                        ? CompletableFuture.failedFuture(new Precondition.Failed(false))
+                        : CompletableFuture.completedFuture(answer));
+    }
+
     /** Each count has a call of its own, so a late answer cannot renew an order that was obeyed. */
+    private CompletableFuture<Answer> follow(Request request, Pending order) {
+        return call(request, order)
+                .thenCompose(answer -> answer instanceof RosterAnswer.Count(long count)
+                        ? follow(new RosterRequest.Order(order.change, order.token, count), order)
+                        : CompletableFuture.completedFuture(answer));
+    }
+
     private CompletableFuture<Answer> call(Request request, Pending order) {
         Attempt call = calls.to(new Attempt.Leader(ClusterMap.ROSTER), request);
         call.spentNanos = env.nanos() - order.startedAt;
-        return calls.start(call).thenCompose(answer -> {
-            if (!(answer instanceof RosterAnswer.Count(long count))) {
-                return CompletableFuture.completedFuture(answer);
-            }
-            return order.caller.stillWaits()
-                    ? call(new RosterRequest.Order(order.change, order.token, count), order)
-                    : CompletableFuture.failedFuture(Caller.gone());
-        });
+        return calls.start(call);
     }
 }

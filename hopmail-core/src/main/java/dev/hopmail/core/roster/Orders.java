@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * older copy of any order, also of one whose caller has given up. Replicated, so that an election leaves none in doubt.
  */
 final class Orders {
-    private static final int REMEMBERED = 256;
-
     private final ArrayDeque<RosterRecord.Ordered> latest = new ArrayDeque<>();
 
     long count() {
@@ -22,7 +20,7 @@ final class Orders {
 
     void add(RosterRecord.Ordered decided) {
         latest.add(decided);
-        if (latest.size() > REMEMBERED) {
+        if (latest.size() > RosterRequest.Order.REMEMBERED) {
             latest.remove();
         }
     }
@@ -45,7 +43,7 @@ final class Orders {
         if (order.after() == count()) {
             return null;
         }
-        return count() - order.after() <= REMEMBERED
+        return count() - order.after() <= RosterRequest.Order.REMEMBERED
                 ? new RosterAnswer.Count(count())
                 : new ServerAnswer.Refused(
                         Problem.TIMEOUT, "many orders came after this one, which may or may not have taken effect");

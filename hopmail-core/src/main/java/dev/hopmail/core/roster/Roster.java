@@ -208,8 +208,7 @@ public final class Roster implements Service<RosterRecord> {
 
     private void change(Decision decision, RosterRequest.Change change) {
         switch (change) {
-            case RosterRequest.AddServer add -> new ServerChanges(decision).add(add.server());
-            case RosterRequest.GiveShare share -> new Shares(decision).promise(share.server());
+            case RosterRequest.AddServer add -> new ServerChanges(decision).add(add.server(), add.share());
             case RosterRequest.RemoveServer remove ->
                 new ServerChanges(decision)
                         .remove(

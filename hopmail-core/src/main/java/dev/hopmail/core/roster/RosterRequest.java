@@ -23,15 +23,32 @@ public sealed interface RosterRequest extends Request {
      * @param after the count of orders that it follows
      */
     @Tag(64)
-    record Order(Change change, long token, long after) implements RosterRequest {}
+    record Order(Change change, long token, long after) implements RosterRequest {
+        /** How many of the latest orders' fates the roster keeps. */
+        public static final int REMEMBERED = 256;
+    }
 
     /** Answered with {@link RosterAnswer.Count}. */
     @Tag(65)
-    record CountOrders() implements RosterRequest {}
+    record CountOrders() implements RosterRequest {
+        @Override
+        public Identity.Role needs() {
+            return Identity.Role.READ;
+        }
+    }
 
-    /** Adds a spare. */
+    /**
+     * Adds a server, unless the map has it.
+     *
+     * @param share has members move to it, one at a time and whenever it is up, until it has its share
+     */
     @Tag(50)
-    record AddServer(ClusterMap.Server server) implements Change {}
+    record AddServer(ClusterMap.Server server, boolean share) implements Change {
+        /** Adds a spare. */
+        public AddServer(ClusterMap.Server server) {
+            this(server, false);
+        }
+    }
 
     /**
      * Starts moving a server's groups away. It leaves the map, and its identity is revoked, once they have moved.
@@ -109,8 +126,4 @@ public sealed interface RosterRequest extends Request {
     /** Adds to the audit trail something that an operator did elsewhere. */
     @Tag(62)
     record Note(String action, String subject, String detail) implements Change {}
-
-    /** Has members move to a server, one at a time and whenever it is up, until it has its share. */
-    @Tag(63)
-    record GiveShare(String server) implements Change {}
 }

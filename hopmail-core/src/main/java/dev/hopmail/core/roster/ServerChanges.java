@@ -25,7 +25,14 @@ final class ServerChanges {
         this.topology = new Topology(map);
     }
 
-    void add(Server server) {
+    void add(Server server, boolean share) {
+        admit(server);
+        if (share) {
+            decision.records.add(new RosterRecord.Owed(server.name(), true));
+        }
+    }
+
+    private void admit(Server server) {
         if (server.equals(topology.server(server.name()))) {
             return;
         }

@@ -31,10 +31,6 @@ final class Shares {
         }
     }
 
-    void promise(String name) {
-        decision.records.add(new RosterRecord.Owed(servers.server(name).name(), true));
-    }
-
     /** Starts the next move, unless one is under way or a member is down, when a group may have no vote to spare. */
     void moveOne(Set<String> up) {
         if (!up.containsAll(held.keySet())

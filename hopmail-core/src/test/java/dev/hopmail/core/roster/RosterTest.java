@@ -43,6 +43,11 @@ class RosterTest {
                     List.of("BuiltIn"))
             .replacingAfter(60));
 
+    private void giveShare(String name, String region, String machine) {
+        assertThat(leader.ask(new RosterRequest.AddServer(new Server(name, name + ":7400", region, machine), true)))
+                .isEqualTo(DONE);
+    }
+
     private void addSpare(String name, String region, String machine) {
         assertThat(leader.ask(new RosterRequest.AddServer(new Server(name, name + ":7400", region, machine))))
                 .isEqualTo(DONE);
@@ -174,8 +179,8 @@ class RosterTest {
         addSpare("spare", "east", "e");
         addSpare("added", "north", "d");
         addSpare("besideHosts", "north", "x");
-        leader.ask(new RosterRequest.GiveShare("added"));
-        leader.ask(new RosterRequest.GiveShare("besideHosts"));
+        giveShare("added", "north", "d");
+        giveShare("besideHosts", "north", "x");
         Iterator<byte[]> chunks = leader.roster.snapshot(1);
         leader.roster.clear();
         chunks.forEachRemaining(leader.roster::restore);
@@ -196,7 +201,7 @@ class RosterTest {
     void aShareWaitsWhileAnyMemberIsDown() {
         addSpare("added", "north", "d");
         leader.down("server-2");
-        leader.ask(new RosterRequest.GiveShare("added"));
+        giveShare("added", "north", "d");
         finishMoves();
         assertThat(groupsOn("added")).isEmpty();
 

@@ -5,16 +5,17 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
-import dev.hopmail.client.Client;
 import dev.hopmail.client.Location;
+import dev.hopmail.core.call.AgentAnswer;
+import dev.hopmail.core.call.AgentRequest.Verb;
+import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.store.Footprint;
+import dev.hopmail.gateway.api.EntityTags.Subject;
 import dev.hopmail.gateway.http.Fields;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Creating, finding, reading and operating agents. */
@@ -25,19 +26,19 @@ final class AgentRoutes {
             Route.get("/v1/agents/{agent}", AgentRoutes::inspect),
             Route.get("/v1/agents/{agent}/location", AgentRoutes::locate),
             Route.get("/v1/agents/{agent}/state", AgentRoutes::state, "wait", "base64"),
-            Route.post("/v1/agents/{agent}/move", AgentRoutes::move),
-            Route.post("/v1/agents/{agent}/resolve", AgentRoutes::resolve),
-            Route.post(
+            Route.order("/v1/agents/{agent}/move", AgentRoutes::move),
+            Route.order("/v1/agents/{agent}/resolve", AgentRoutes::resolve),
+            Route.order(
                     "/v1/agents/{agent}/withdraw",
-                    call -> call.finish(call.client()
-                            .withdraw(call.agent(), call.body("effect").text("effect")))),
+                    call -> call.finish(
+                            call.order(Verb.WITHDRAW, call.body("effect").text("effect")))),
             Route.get("/v1/agents/{agent}/lanes", AgentRoutes::lanes),
-            Route.post("/v1/agents/{agent}/close-lanes", AgentRoutes::closeLanes),
-            Route.post("/v1/agents/{agent}/recall", AgentRoutes::recall),
-            action("purge", Client::purge),
-            action("pause", Client::pause),
-            action("resume", Client::resume),
-            action("retire", Client::retire));
+            Route.order("/v1/agents/{agent}/close-lanes", AgentRoutes::closeLanes),
+            Route.order("/v1/agents/{agent}/recall", AgentRoutes::recall),
+            action("purge", Verb.PURGE),
+            action("pause", Verb.PAUSE),
+            action("resume", Verb.RESUME),
+            action("retire", Verb.RETIRE));
 
     record Page(List<AgentView> agents, @Nullable String next) {}
 
@@ -53,8 +54,8 @@ final class AgentRoutes {
 
     private AgentRoutes() {}
 
-    private static Route action(String verb, BiFunction<Client, String, CompletableFuture<Void>> action) {
-        return Route.post("/v1/agents/{agent}/" + verb, call -> call.finish(action.apply(call.client(), call.agent())));
+    private static Route action(String word, Verb verb) {
+        return Route.order("/v1/agents/{agent}/" + word, call -> call.finish(call.order(verb, "")));
     }
 
     private static void list(Call call) {
@@ -67,7 +68,11 @@ final class AgentRoutes {
                 call.query("host"),
                 call.queryChoice("phase", AgentInfo.Phase.values()));
         List<AgentInfo> found = call.client().agents(request).join();
-        List<AgentView> page = found.stream().limit(limit).map(AgentView::of).toList();
+        EntityTags tags = call.tags();
+        List<AgentView> page = found.stream()
+                .limit(limit)
+                .map(info -> AgentView.of(info, tags))
+                .toList();
         call.answer(new Page(page, found.size() > limit ? page.getLast().name() : null));
     }
 
@@ -82,7 +87,9 @@ final class AgentRoutes {
     }
 
     private static void inspect(Call call) {
-        call.answer(AgentView.of(call.client().inspect(call.agent()).join()));
+        AgentInfo info = call.client().inspect(call.agent()).join();
+        call.offerTag(Subject.agent(info.name()), info.orders());
+        call.answer(AgentView.of(info, call.tags()));
     }
 
     private static void locate(Call call) {
@@ -102,8 +109,8 @@ final class AgentRoutes {
     }
 
     private static void move(Call call) {
-        call.answer(
-                call.client().move(call.agent(), call.body("host").text("host")).join());
+        Answer moved = call.order(Verb.MOVE, call.body("host").text("host")).join();
+        call.answer(((AgentAnswer.Located) moved).location());
     }
 
     private static void resolve(Call call) {
@@ -111,10 +118,8 @@ final class AgentRoutes {
         String effect = body.text("effect");
         boolean acted = body.bool("acted");
         boolean hostIsOff = body.has("hostIsOff") && body.bool("hostIsOff");
-        call.finish(
-                hostIsOff && !acted
-                        ? call.client().resolveWithHostOff(call.agent(), effect)
-                        : call.client().resolve(call.agent(), effect, acted));
+        Verb denial = hostIsOff ? Verb.RESOLVE_HOST_IS_OFF : Verb.RESOLVE_NOT_ACTED;
+        call.finish(call.order(acted ? Verb.RESOLVE_ACTED : denial, effect));
     }
 
     private static void lanes(Call call) {
@@ -122,12 +127,14 @@ final class AgentRoutes {
     }
 
     private static void closeLanes(Call call) {
-        call.finish(call.client().closeLanes(call.agent(), call.body("sender").text("sender")));
+        call.finish(call.order(
+                Verb.CLOSE_LANES,
+                Limits.checkName("a sender's", call.body("sender").text("sender"))));
     }
 
     private static void recall(Call call) {
         Fields body = call.body("receiver", "discard");
-        call.finish(call.client()
-                .recall(call.agent(), body.optionalText("receiver"), body.has("discard") && body.bool("discard")));
+        String receiver = body.has("receiver") ? Limits.checkName("an agent's", body.text("receiver")) : "";
+        call.finish(call.order(body.has("discard") && body.bool("discard") ? Verb.DISCARD : Verb.RECALL, receiver));
     }
 }

@@ -23,12 +23,13 @@ record AgentView(
         long stateBytes,
         List<Hop> trail,
         List<Waiting> waiting,
-        List<AgentInfo.PendingEffect> effects) {
+        List<AgentInfo.PendingEffect> effects,
+        String etag) {
     record Hop(Instant time, String host, long incarnation, Arrival.Cause cause) {}
 
     record Waiting(String sender, String kind, int bytes, Instant sent) {}
 
-    static AgentView of(AgentInfo info) {
+    static AgentView of(AgentInfo info, EntityTags tags) {
         return new AgentView(
                 info.name(),
                 info.type(),
@@ -48,7 +49,8 @@ record AgentView(
                 info.waiting().stream()
                         .map(mail -> new Waiting(mail.sender(), mail.kind(), mail.bytes(), time(mail.sentMicros())))
                         .toList(),
-                info.effects());
+                info.effects(),
+                tags.of(EntityTags.Subject.agent(info.name()), info.orders()));
     }
 
     static Instant time(long micros) {

@@ -1,11 +1,9 @@
 package dev.hopmail.gateway.api;
 
 import dev.hopmail.client.Problem;
-import dev.hopmail.core.client.Caller;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.gateway.access.Door;
 import dev.hopmail.gateway.http.Allowance;
-import dev.hopmail.gateway.http.CallerConnection;
 import dev.hopmail.gateway.http.Handlers;
 import dev.hopmail.gateway.http.HttpProblem;
 import dev.hopmail.gateway.status.StatusFeed;
@@ -55,18 +53,12 @@ public final class Api {
         try {
             Identity caller = door.identify(context);
             checkQuery(route, context);
-            try (Allowance.Share share = allowance.admit(context, caller.name(), route.bodyBytes());
-                    CallerConnection connection = new CallerConnection(context)) {
+            try (Allowance.Share share = allowance.admit(context, caller.name(), route.bodyBytes())) {
                 if (!caller.may(route.role())) {
                     share.discardBody();
                     throw HttpProblem.of(Problem.DENIED, caller.lacks(route.role()));
                 }
-                Call call = new Call(context, door, caller, door.clientFor(caller), share);
-                ScopedValue.where(Caller.CURRENT, () -> {
-                            share.discardBody();
-                            return connection;
-                        })
-                        .run(() -> route.handler().accept(call));
+                route.handler().accept(new Call(context, door, caller, door.clientFor(caller), share));
             }
         } catch (RuntimeException failure) {
             HttpProblem problem = HttpProblem.from(failure);

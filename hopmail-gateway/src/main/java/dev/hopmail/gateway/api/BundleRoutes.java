@@ -3,7 +3,9 @@ package dev.hopmail.gateway.api;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.Bundle;
 import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.gateway.api.EntityTags.Subject;
 import dev.hopmail.runtime.bundle.Bundles;
+import dev.hopmail.runtime.bundle.Jars;
 import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,16 +17,17 @@ import java.util.List;
 /** Deploying agents' code, and rolling it back. */
 final class BundleRoutes {
     static final List<Route> ALL = List.of(
-            Route.get("/v1/bundles", call -> answer(call, new Bundles(call.client()).list())),
+            Route.get("/v1/bundles", BundleRoutes::list),
             new Route(
-                    HandlerType.POST,
-                    "/v1/bundles",
-                    List.of("name", "dropTypes"),
-                    Identity.Role.ADMIN,
-                    Bundle.MAX_BYTES,
-                    false,
-                    BundleRoutes::deploy),
-            Route.post("/v1/bundles/{version}/activate", BundleRoutes::activate));
+                            HandlerType.POST,
+                            "/v1/bundles",
+                            List.of("name", "dropTypes"),
+                            Identity.Role.ADMIN,
+                            Bundle.MAX_BYTES,
+                            false,
+                            BundleRoutes::deploy)
+                    .needingTag(),
+            Route.order("/v1/bundles/{version}/activate", BundleRoutes::activate));
 
     record Shelf(long active, long previous, List<Stored> bundles) {}
 
@@ -50,14 +53,19 @@ final class BundleRoutes {
 
     private BundleRoutes() {}
 
+    private static void list(Call call) {
+        call.offerTag(Subject.CLUSTER, call.client().rosterOrders().join());
+        answer(call, new Bundles(call.client()).list());
+    }
+
     private static void deploy(Call call) {
         String name = call.query("name").isEmpty() ? "bundle.jar" : call.query("name");
         boolean dropTypes = call.queryFlag("dropTypes", false);
         try {
             Path jar = Files.createTempFile("hopmail-upload", ".jar");
             try {
-                Files.write(jar, call.bytes());
-                answer(call, new Bundles(call.client()).deploy(jar, name, dropTypes));
+                call.saveBody(jar);
+                answer(call, new Bundles(call.client(), call.operator(Jars.sha256(jar))).deploy(jar, name, dropTypes));
             } finally {
                 Files.delete(jar);
             }
@@ -67,7 +75,9 @@ final class BundleRoutes {
     }
 
     private static void activate(Call call) {
-        answer(call, new Bundles(call.client()).activate(call.pathNumber("version", 0, Integer.MAX_VALUE)));
+        answer(
+                call,
+                new Bundles(call.client(), call.operator()).activate(call.pathNumber("version", 0, Integer.MAX_VALUE)));
     }
 
     private static void answer(Call call, RosterAnswer.Bundles shelf) {

@@ -1,14 +1,24 @@
 package dev.hopmail.gateway.api;
 
 import dev.hopmail.api.Limits;
+import dev.hopmail.core.call.AgentRequest.Verb;
+import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.client.Precondition;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.gateway.access.Door;
+import dev.hopmail.gateway.api.EntityTags.Subject;
 import dev.hopmail.gateway.http.Allowance;
 import dev.hopmail.gateway.http.Fields;
 import dev.hopmail.gateway.http.HttpProblem;
 import dev.hopmail.gateway.http.Json;
+import dev.hopmail.runtime.operate.Operator;
 import io.javalin.http.Context;
+import io.javalin.http.Header;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +35,13 @@ public record Call(Context context, Door door, Identity caller, ClientNode clien
     /** A body can take any time to arrive, and its caller may be revoked meanwhile. */
     byte[] bytes() {
         return share.readBody(() -> door.identify(context));
+    }
+
+    /** The same for a body that is too large to hold. */
+    void saveBody(Path file) throws IOException {
+        try (OutputStream out = Files.newOutputStream(file)) {
+            share.copyBody(out, () -> door.identify(context));
+        }
     }
 
     Fields body(List<String> known) {
@@ -95,6 +112,52 @@ public record Call(Context context, Door door, Identity caller, ClientNode clien
 
     void answer(int status, Object body) {
         Json.respond(context, status, body);
+    }
+
+    EntityTags tags() {
+        return new EntityTags(client.era().join());
+    }
+
+    /** Tells the caller the tag that its next order to that subject needs. */
+    void offerTag(Subject subject, long count) {
+        context.header(Header.ETAG, tags().of(subject, count));
+    }
+
+    @Nullable
+    String ifMatch() {
+        return context.header(Header.IF_MATCH);
+    }
+
+    void requireTag() {
+        if (EntityTags.opaque(ifMatch()) == null) {
+            share.discardBody();
+            throw EntityTags.missing();
+        }
+    }
+
+    /** Gives an order to the agent in the path, under the request's tag. */
+    CompletableFuture<Answer> order(Verb verb, String argument) {
+        return order(agent(), verb, argument, ifMatch());
+    }
+
+    CompletableFuture<Answer> order(String agent, Verb verb, String argument, @Nullable String tag) {
+        Precondition given = tags().precondition(Subject.agent(agent), tag, describe(verb, argument));
+        return client.order(agent, verb, argument, given);
+    }
+
+    /** An operator who gives one order to the roster, under the request's tag. {@code content} is what its body said. */
+    Operator operator(Object... content) {
+        String request = describe(context.method().name(), context.path(), context.queryParamMap(), content);
+        return new Operator(client, tags().precondition(Subject.CLUSTER, ifMatch(), request));
+    }
+
+    String describe(Object... request) {
+        return Json.MAPPER.writeValueAsString(List.of(caller.name(), idempotencyKey(), request));
+    }
+
+    /** What tells two equal requests apart, or empty. */
+    String idempotencyKey() {
+        return Objects.requireNonNullElse(context.header("Idempotency-Key"), "");
     }
 
     /** Waits for an action that has nothing to report. */

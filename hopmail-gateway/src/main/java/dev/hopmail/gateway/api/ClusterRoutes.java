@@ -3,6 +3,7 @@ package dev.hopmail.gateway.api;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.gateway.api.EntityTags.Subject;
 import dev.hopmail.gateway.http.Fields;
 import dev.hopmail.gateway.http.HttpProblem;
 import dev.hopmail.gateway.status.StatusFeed;
@@ -35,22 +36,30 @@ final class ClusterRoutes {
                         "/v1/whoami",
                         call -> call.answer(
                                 new Who(call.caller().name(), call.caller().role(), authority))),
-                Route.get("/v1/status", call -> status.latest().respond(call.context())),
+                Route.get("/v1/status", call -> status(call, status)),
                 Route.get("/v1/audit", ClusterRoutes::audit, "limit"),
                 Route.get("/v1/events", ClusterRoutes::events, "limit"),
-                Route.post("/v1/drain", call -> drain(call, true)),
-                Route.post("/v1/undrain", call -> drain(call, false)),
+                Route.order("/v1/drain", call -> drain(call, true)),
+                Route.order("/v1/undrain", call -> drain(call, false)),
                 Route.get("/v1/drain", ClusterRoutes::drainProgress),
-                Route.post("/v1/hosts", ClusterRoutes::addHosts),
-                Route.delete("/v1/hosts/{host}", ClusterRoutes::removeHost),
-                Route.post("/v1/servers", ClusterRoutes::addServer),
-                Route.delete("/v1/servers/{server}", ClusterRoutes::removeServer, "heir"),
-                Route.post("/v1/servers/{server}/trust-disk", ClusterRoutes::trustDisk),
+                Route.order("/v1/hosts", ClusterRoutes::addHosts),
+                Route.delete("/v1/hosts/{host}", ClusterRoutes::removeHost).needingTag(),
+                Route.order("/v1/servers", ClusterRoutes::addServer),
+                Route.get("/v1/servers/{server}", ClusterRoutes::inspectServer),
+                Route.delete("/v1/servers/{server}", ClusterRoutes::removeServer, "heir")
+                        .needingTag(),
+                Route.order("/v1/servers/{server}/trust-disk", ClusterRoutes::trustDisk),
                 Route.post("/v1/revocations", ClusterRoutes::revoke));
     }
 
     private static Operator operator(Call call) {
         return new Operator(call.client());
+    }
+
+    private static void status(Call call, StatusFeed feed) {
+        StatusFeed.Poll poll = feed.latest();
+        feed.orders(poll).ifPresent(count -> call.offerTag(Subject.CLUSTER, count));
+        poll.document().respond(call.context());
     }
 
     private static void audit(Call call) {
@@ -75,10 +84,10 @@ final class ClusterRoutes {
     private static void drain(Call call, boolean draining) {
         Fields body = call.body("hosts", "region");
         body.require(body.has("hosts") != body.has("region"), "hosts", "given, or else region, but not both");
-        List<String> hosts =
-                body.has("hosts") ? body.texts("hosts") : operator(call).hostsOf(body.text("region"));
+        Operator giver = call.operator(body.has("hosts") ? body.texts("hosts") : body.text("region"));
+        List<String> hosts = body.has("hosts") ? body.texts("hosts") : giver.hostsOf(body.text("region"));
         body.require(!hosts.isEmpty(), "hosts", "a list of at least one host");
-        operator(call).drain(hosts, draining);
+        giver.drain(hosts, draining);
         call.context().status(draining ? 202 : 204);
     }
 
@@ -100,12 +109,13 @@ final class ClusterRoutes {
                         new ClusterMap.Host(host.text("name"), host.text("region"), host.text("machine"), 0, false))
                 .toList();
         body.require(!hosts.isEmpty(), "hosts", "a list of at least one host");
-        operator(call).addHosts(hosts, body.has("newDistrict") && body.bool("newDistrict"));
+        boolean newDistrict = body.has("newDistrict") && body.bool("newDistrict");
+        call.operator(hosts, newDistrict).addHosts(hosts, newDistrict);
         call.context().status(204);
     }
 
     private static void removeHost(Call call) {
-        operator(call).removeHosts(List.of(call.context().pathParam("host")));
+        call.operator().removeHosts(List.of(call.context().pathParam("host")));
         call.context().status(204);
     }
 
@@ -113,20 +123,38 @@ final class ClusterRoutes {
         Fields body = call.body("name", "address", "region", "machine", "spare");
         String address = body.text("address").strip();
         Addresses.parse(address);
-        operator(call)
-                .addServer(
-                        new ClusterMap.Server(body.text("name"), address, body.text("region"), body.text("machine")),
-                        body.has("spare") && body.bool("spare"));
+        var server = new ClusterMap.Server(body.text("name"), address, body.text("region"), body.text("machine"));
+        boolean spare = body.has("spare") && body.bool("spare");
+        call.operator(server, spare).addServer(server, spare);
         call.context().status(204);
     }
 
     private static void removeServer(Call call) {
-        operator(call).removeServer(call.context().pathParam("server"), call.query("heir"));
+        call.operator().removeServer(call.context().pathParam("server"), call.query("heir"));
         call.context().status(202);
     }
 
+    private static void inspectServer(Call call) {
+        String server = call.context().pathParam("server");
+        call.offerTag(Subject.server(server), boot(call, server));
+        call.answer(Map.of("name", server));
+    }
+
+    /** Shortened to fit a tag. The roster's count cannot serve here, since the roster may be what is stalled. */
+    private static long boot(Call call, String server) {
+        return operator(call)
+                        .boot(server)
+                        .join()
+                        .orElseThrow(() -> HttpProblem.invalid("no running server is named " + server))
+                >>> 8;
+    }
+
     private static void trustDisk(Call call) {
-        call.answer(Map.of("groups", operator(call).trustDisk(call.context().pathParam("server"), false)));
+        String server = call.context().pathParam("server");
+        if (call.tags().count(Subject.server(server), call.ifMatch()) != boot(call, server)) {
+            throw HttpProblem.staleTag(server + " has restarted since that ETag was read, perhaps on another disk");
+        }
+        call.answer(Map.of("groups", operator(call).trustDisk(server, false)));
     }
 
     private static void revoke(Call call) {

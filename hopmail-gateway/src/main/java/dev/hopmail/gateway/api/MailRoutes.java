@@ -4,13 +4,19 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Receipt;
+import dev.hopmail.core.call.AgentAnswer;
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.Answer;
 import dev.hopmail.gateway.http.Fields;
+import dev.hopmail.gateway.http.HttpProblem;
 import io.javalin.http.HandlerType;
+import io.javalin.http.Header;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +46,29 @@ final class MailRoutes {
         String agent = Limits.checkName("an agent's", body.text("agent"));
         String sender = Objects.requireNonNullElse(
                 body.optionalText("sender"), call.caller().name());
-        Lane lane = call.client()
-                .openLane(Limits.checkName("a sender's", sender), agent)
-                .join();
-        call.answer(201, new OpenLane(LaneId.of(lane), sender, agent, lane.last() + 1));
+        Limits.checkName("a sender's", sender);
+        String tag = EntityTags.opaque(call.ifMatch());
+        long era = call.client().era().join();
+        long replaced = tag == null ? AgentRequest.Open.VACANT : LaneId.epochOf(tag, sender, agent, era);
+        // A sender that has restarted sends the very same request, and must fence. So only a key can mark a copy.
+        long token = call.idempotencyKey().isEmpty()
+                ? ThreadLocalRandom.current().nextLong()
+                : EntityTags.digest(call.describe(sender, agent, replaced));
+        Answer answer =
+                call.client().replaceLane(sender, agent, replaced, token).join();
+        if (answer instanceof AgentAnswer.Held(long epoch)) {
+            String current = EntityTags.quoted(LaneId.of(new Lane(sender, agent, epoch, 0, era)));
+            call.context().header(Header.ETAG, current);
+            String advice = "; to take it over, repeat this request with this answer's ETag in If-Match";
+            throw (tag == null
+                            ? HttpProblem.tagRequired("the lane of " + sender + " is open" + advice)
+                            : HttpProblem.staleTag("the lane of " + sender + " no longer has that id" + advice))
+                    .with("etag", current);
+        }
+        AgentAnswer.Opened opened = (AgentAnswer.Opened) answer;
+        String id = LaneId.of(new Lane(sender, agent, opened.epoch(), opened.last(), era));
+        call.context().header(Header.ETAG, EntityTags.quoted(id));
+        call.answer(201, new OpenLane(id, sender, agent, opened.last() + 1));
     }
 
     private static void send(Call call) {
@@ -105,7 +130,11 @@ final class MailRoutes {
     }
 
     private static Lane lane(Call call) {
-        return LaneId.parse(call.context().pathParam("lane"));
+        Lane lane = LaneId.parse(call.context().pathParam("lane"));
+        // A client checks no era for such a lane, and a restored cluster gives its epoch out again.
+        boolean ended = lane.era() == 0
+                && !call.client().topology().join().map().restores().isEmpty();
+        return ended ? new Lane(lane.sender(), lane.agent(), lane.epoch(), 0, -1) : lane;
     }
 
     private static long number(Call call) {

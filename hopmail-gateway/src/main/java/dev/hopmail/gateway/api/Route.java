@@ -38,6 +38,18 @@ public record Route(
         return new Route(method, path, List.of(), Identity.Role.SEND, JSON_BYTES, true, handler);
     }
 
+    /** An order is refused without a tag, before its body is judged. */
+    static Route order(String path, Consumer<Call> handler) {
+        return post(path, handler).needingTag();
+    }
+
+    Route needingTag() {
+        return new Route(method, path, query, role, bodyBytes, sends, call -> {
+            call.requireTag();
+            handler.accept(call);
+        });
+    }
+
     Route forSenders() {
         return new Route(method, path, query, Identity.Role.SEND, bodyBytes, sends, handler);
     }

@@ -4,9 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.gateway.http.HttpProblem;
-import dev.hopmail.gateway.http.Json;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +19,6 @@ record Verdict(
         @Nullable Boolean retry,
         @Nullable String code,
         @Nullable String detail) {
-    private static final Set<String> PASSING = Set.of(Json.word(Problem.OVERLOADED), Json.word(Problem.OUT_OF_ORDER));
-
     enum Outcome {
         SAVED,
         DUPLICATE,
@@ -36,7 +32,7 @@ record Verdict(
             return new Verdict(number, outcome, null, null, null);
         }
         HttpProblem problem = problemOf(receipt);
-        return new Verdict(number, outcomeOf(receipt), mayPass(problem), problem.code(), receipt.detail());
+        return new Verdict(number, outcomeOf(receipt), problem.mayPass(), problem.code(), receipt.detail());
     }
 
     /** For a receipt that is not an acknowledgment. */
@@ -54,10 +50,6 @@ record Verdict(
     /** Makes any failure of a send say what became of the mail, even one that never reached the cluster. */
     static HttpProblem explain(HttpProblem problem) {
         return problem.with("outcome", problem.inDoubt() ? Outcome.UNKNOWN : Outcome.NOT_SAVED)
-                .with("retry", mayPass(problem));
-    }
-
-    private static boolean mayPass(HttpProblem problem) {
-        return problem.inDoubt() || PASSING.contains(problem.code());
+                .with("retry", problem.mayPass());
     }
 }

@@ -4,11 +4,14 @@ import dev.hopmail.client.Problem;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Bounds the memory of requests in progress, since a gateway shares its heap with a server's groups. A body is charged as
@@ -90,24 +93,45 @@ public final class Allowance {
         /** Runs {@code check} as the body comes in, and again at its end. */
         public byte[] readBody(Runnable check) {
             List<byte[]> parts = new ArrayList<>();
+            ByteBuffer body = ByteBuffer.allocate(readParts(parts::add, check));
+            parts.forEach(body::put);
+            return body.array();
+        }
+
+        /** The same without holding it. It is charged all the same, which bounds the disk that uploads take. */
+        public void copyBody(OutputStream out, Runnable check) {
+            readParts(
+                    part -> {
+                        try {
+                            out.write(part);
+                        } catch (IOException e) {
+                            throw new UncheckedIOException(e);
+                        }
+                    },
+                    check);
+        }
+
+        private int readParts(Consumer<byte[]> take, Runnable check) {
             int size = 0;
             try {
                 InputStream in = context.bodyInputStream();
+                byte[] part;
                 do {
-                    parts.add(in.readNBytes(PART_BYTES));
+                    part = in.readNBytes(PART_BYTES);
                     check.run();
-                    size += parts.getLast().length;
+                    size += part.length;
                     if (size > limit) {
                         throw tooLarge(limit);
                     }
                     cover(size);
-                } while (parts.getLast().length == PART_BYTES);
+                    take.accept(part);
+                } while (part.length == PART_BYTES);
             } catch (IOException e) {
-                throw HttpProblem.invalid("the body did not arrive whole: " + e.getMessage());
+                // The line's fault and not the request's, so it may be repeated.
+                context.header("Connection", "close");
+                throw HttpProblem.ofStatus(408, "the body did not arrive whole, so send it again: " + e.getMessage());
             }
-            ByteBuffer body = ByteBuffer.allocate(size);
-            parts.forEach(body::put);
-            return body.array();
+            return size;
         }
 
         /** A caller that is still writing would otherwise see its connection reset, and not the refusal. */

@@ -34,6 +34,13 @@ public record Document(String contentType, byte[] plain, byte[] gzipped) {
         if (gzip) {
             context.header("Content-Encoding", "gzip");
         }
-        context.contentType(contentType).result(gzip ? gzipped : plain);
+        byte[] body = gzip ? gzipped : plain;
+        context.contentType(contentType).res().setContentLength(body.length);
+        try {
+            // Javalin would answer a result with 304 if its tag was the same, and a tag here counts only orders.
+            context.outputStream().write(body);
+        } catch (IOException _) {
+            // The caller has hung up.
+        }
     }
 }

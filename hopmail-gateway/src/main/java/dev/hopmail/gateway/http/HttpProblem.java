@@ -2,6 +2,7 @@ package dev.hopmail.gateway.http;
 
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.client.Precondition;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
@@ -47,10 +48,19 @@ public final class HttpProblem extends RuntimeException {
         return new HttpProblem(status, Json.word(problem), detail);
     }
 
+    public static HttpProblem tagRequired(String detail) {
+        return new HttpProblem(428, "tag-required", detail);
+    }
+
+    public static HttpProblem staleTag(String detail) {
+        return new HttpProblem(412, "stale-tag", detail);
+    }
+
     /** A refusal by the HTTP server itself. */
     public static HttpProblem ofStatus(int status, String detail) {
         String code = switch (status) {
             case 404, 405 -> "no-such-route";
+            case 408 -> "request-timeout";
             case 413, 414, 431 -> "too-large";
             default -> status < 500 ? "invalid" : "internal";
         };
@@ -61,6 +71,11 @@ public final class HttpProblem extends RuntimeException {
         return switch (failure) {
             case HttpProblem problem -> problem;
             case HopmailException refusal -> of(refusal.problem(), String.valueOf(refusal.getMessage()));
+            case Precondition.Failed stale ->
+                stale.mayHaveActed()
+                        ? staleTag(String.valueOf(stale.getMessage())).with("outcome", "unknown")
+                        : staleTag(stale.getMessage()
+                                + "; look again, and give it with the new ETag if it is still wanted");
             case IllegalArgumentException limit -> invalid(String.valueOf(limit.getMessage()));
             case HttpResponseException http -> ofStatus(http.getStatus(), String.valueOf(http.getMessage()));
             case CompletionException wrapper when wrapper.getCause() != null -> from(wrapper.getCause());
@@ -82,6 +97,11 @@ public final class HttpProblem extends RuntimeException {
     /** Whether the request may have taken effect all the same. */
     public boolean inDoubt() {
         return status >= 500;
+    }
+
+    /** Whether the same request may succeed later. */
+    public boolean mayPass() {
+        return inDoubt() || status == 408 || status == 429 || code.equals(Json.word(Problem.OUT_OF_ORDER));
     }
 
     /** Adds a member, unless it is set already. */

@@ -84,7 +84,6 @@ public final class Site {
         connector.setHost(address.getHostString());
         connector.setPort(address.getPort());
         connector.setAcceptQueueSize(1024);
-        connector.addBean(new FreezeWatch(connector, System::nanoTime));
         return connector;
     }
 

@@ -1,10 +1,14 @@
 package dev.hopmail.gateway.status;
 
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.gateway.http.Document;
 import dev.hopmail.gateway.http.Json;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,29 +20,55 @@ public final class StatusFeed {
     private static final long RATE_WINDOW_NANOS = Duration.ofMinutes(1).toNanos();
 
     private final Supplier<Sample> sampler;
-    private final Fresh<Document> document = new Fresh<>(LIFE, System::nanoTime, this::poll);
+    private final Supplier<CompletableFuture<Long>> orders;
+    private final Fresh<Poll> latest = new Fresh<>(LIFE, System::nanoTime, this::poll);
     /** Touched only by {@link #poll}, which never overlaps itself. */
     private @Nullable Sample last;
 
     public StatusFeed(Supplier<Sample> sampler) {
+        this(sampler, () -> CompletableFuture.failedFuture(new IllegalStateException("there is no roster")));
+    }
+
+    private StatusFeed(Supplier<Sample> sampler, Supplier<CompletableFuture<Long>> orders) {
         this.sampler = sampler;
+        this.orders = orders;
     }
 
     public static StatusFeed of(ClientNode client) {
-        return new StatusFeed(() -> Sample.take(client));
+        return new StatusFeed(() -> Sample.take(client), client::rosterOrders);
     }
 
-    /** A {@link StatusView}, encoded. */
-    public Document latest() {
-        return document.get();
+    /** {@code document} is a {@link StatusView}, encoded. */
+    public record Poll(Document document, boolean rosterServes) {}
+
+    public Poll latest() {
+        return latest.get();
     }
 
-    private Document poll() {
+    /**
+     * The roster's count of orders, or none if it does not answer soon. It is never shared, since it must follow each
+     * caller's own last order.
+     */
+    public OptionalLong orders(Poll poll) {
+        return poll.rosterServes()
+                ? orders.get()
+                        .thenApply(OptionalLong::of)
+                        .exceptionally(_ -> OptionalLong.empty())
+                        .completeOnTimeout(
+                                OptionalLong.empty(), ClientNode.STATUS_QUIET.toMillis(), TimeUnit.MILLISECONDS)
+                        .join()
+                : OptionalLong.empty();
+    }
+
+    private Poll poll() {
         Sample sample = sampler.get();
         Rates rates =
                 last == null || sample.nanos() - last.nanos() > RATE_WINDOW_NANOS ? null : Rates.between(last, sample);
         last = sample;
-        return Document.of(
-                "application/json", Json.MAPPER.writeValueAsBytes(StatusView.of(sample, Instant.now(), rates)));
+        return new Poll(
+                Document.of(
+                        "application/json", Json.MAPPER.writeValueAsBytes(StatusView.of(sample, Instant.now(), rates))),
+                sample.summary().groups().stream()
+                        .anyMatch(group -> group.id() == ClusterMap.ROSTER && !group.stalled()));
     }
 }

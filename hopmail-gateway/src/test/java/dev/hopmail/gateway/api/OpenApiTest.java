@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -45,6 +46,25 @@ class OpenApiTest {
                         .valueStream()
                         .map(JsonNode::stringValue))
                 .containsAll(Arrays.stream(Problem.values()).map(Json::word).toList());
+    }
+
+    /** Generators take an integer for 32 bits, and their clients cannot choose between two shapes of an object. */
+    @Test
+    void keepsToWhatGeneratedClientsCanRead() {
+        assertThat(document.findValues("oneOf"))
+                .allSatisfy(choice ->
+                        assertThat(choice.get(1).path("type").asString("")).isEqualTo("null"));
+        assertThat(objectsIn(document)
+                        .filter(node -> node.path("type").toString().contains("\"integer\"")
+                                && !node.path("type").isObject()))
+                .isNotEmpty()
+                .allSatisfy(integer -> assertThat(integer.path("format").asString(""))
+                        .as("%s", integer)
+                        .isEqualTo("int64"));
+    }
+
+    private static Stream<JsonNode> objectsIn(JsonNode node) {
+        return Stream.concat(Stream.of(node), node.valueStream().flatMap(OpenApiTest::objectsIn));
     }
 
     @Test

@@ -63,7 +63,7 @@ class SiteTest {
         assertThat(exchange("POST /small", "Content-Length: 9999999999\r\n\r\n"))
                 .startsWith("HTTP/1.1 413");
         assertThat(exchange("POST /small", "Content-Length: 4\r\n\r\nfi"))
-                .startsWith("HTTP/1.1 400")
+                .startsWith("HTTP/1.1 408")
                 .contains("did not arrive whole");
     }
 

@@ -28,8 +28,12 @@ public final class Bundles {
     private final Operator operator;
 
     public Bundles(ClientNode client) {
+        this(client, new Operator(client));
+    }
+
+    public Bundles(ClientNode client, Operator operator) {
         this.client = client;
-        this.operator = new Operator(client);
+        this.operator = operator;
     }
 
     /**
@@ -39,15 +43,17 @@ public final class Bundles {
      */
     public RosterAnswer.Bundles deploy(Path jar, String name, boolean dropTypes) throws IOException {
         List<String> types = Jars.typesIn(jar, name);
-        if (!dropTypes) {
-            // The roster decides. This only spares the upload.
-            list().requireActiveTypes(types, name);
-        }
         String sha256 = Jars.sha256(jar);
         int bytes = (int) Files.size(jar);
-        try (InputStream in = Files.newInputStream(jar)) {
-            for (int index = 0; index < Math.ceilDiv(bytes, Bundle.PIECE_BYTES); index++) {
-                operator.ask(new RosterRequest.PutPiece(sha256, bytes, index, in.readNBytes(Bundle.PIECE_BYTES)));
+        if (operator.orderMayAct()) {
+            if (!dropTypes) {
+                // The roster decides. This only spares the upload.
+                list().requireActiveTypes(types, name);
+            }
+            try (InputStream in = Files.newInputStream(jar)) {
+                for (int index = 0; index < Math.ceilDiv(bytes, Bundle.PIECE_BYTES); index++) {
+                    operator.ask(new RosterRequest.PutPiece(sha256, bytes, index, in.readNBytes(Bundle.PIECE_BYTES)));
+                }
             }
         }
         return change(new RosterRequest.Deploy(sha256, bytes, name, types, dropTypes));

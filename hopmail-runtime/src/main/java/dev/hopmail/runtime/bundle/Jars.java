@@ -75,7 +75,7 @@ public final class Jars {
         }
     }
 
-    static String sha256(Path jar) throws IOException {
+    public static String sha256(Path jar) throws IOException {
         try (DigestInputStream in =
                 new DigestInputStream(Files.newInputStream(jar), MessageDigest.getInstance("SHA-256"))) {
             in.transferTo(OutputStream.nullOutputStream());

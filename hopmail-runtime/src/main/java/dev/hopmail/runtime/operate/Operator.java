@@ -7,6 +7,7 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.client.Precondition;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Identity;
@@ -33,6 +34,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's actions on a cluster. Each blocks, so never call one on the client's own thread, and each fails with a
@@ -44,9 +46,24 @@ public final class Operator {
     private static final Duration ELECTION = Duration.ofSeconds(5);
 
     private final ClientNode client;
+    private final @Nullable Precondition given;
 
     public Operator(ClientNode client) {
+        this(client, null);
+    }
+
+    /** With a precondition, it gives one order to the roster, which may fail with {@link Precondition.Failed}. */
+    public Operator(ClientNode client, @Nullable Precondition given) {
         this.client = client;
+        this.given = given;
+    }
+
+    /**
+     * False if its order can only be a repeat, or too late. Nothing is then checked or prepared for it, since that could
+     * refuse what the roster has already obeyed.
+     */
+    public boolean orderMayAct() {
+        return given == null || await(client.rosterOrders()) <= given.after();
     }
 
     /** The roster's map. It needs the roster to have a majority. */
@@ -126,7 +143,7 @@ public final class Operator {
     }
 
     /** The server's current boot, or none if it does not answer. */
-    private CompletableFuture<Optional<Long>> boot(String server) {
+    public CompletableFuture<Optional<Long>> boot(String server) {
         return client.callMember(server, Link.SUPERVISOR, new SupervisorRequest.GetBoot())
                 .thenApply(answer -> Optional.of(((RosterAnswer.Boot) answer).boot()))
                 .exceptionally(_ -> Optional.empty());
@@ -172,10 +189,7 @@ public final class Operator {
 
     /** Unless it is a spare, it is given its share of the groups once it runs. */
     public void addServer(ClusterMap.Server server, boolean spare) {
-        ask(new RosterRequest.AddServer(server));
-        if (!spare) {
-            ask(new RosterRequest.GiveShare(server.name()));
-        }
+        ask(new RosterRequest.AddServer(server, !spare));
     }
 
     /**
@@ -213,6 +227,13 @@ public final class Operator {
 
     /** Removes hosts that have been drained. */
     public void removeHosts(List<String> hosts) {
+        if (orderMayAct()) {
+            requireDrained(hosts);
+        }
+        ask(new RosterRequest.RemoveHosts(hosts));
+    }
+
+    private void requireDrained(List<String> hosts) {
         hosts.stream().filter(Predicate.not(new Topology(map())::removedHost)).forEach(this::requireHost);
         DrainProgress progress = drainProgress(hosts);
         // A depot hears of a drain a moment after the roster has answered it.
@@ -234,7 +255,6 @@ public final class Operator {
                             + "); list them with: hopmail agents --phase parked,"
                             + " and give each another host with: hopmail move");
         }
-        ask(new RosterRequest.RemoveHosts(hosts));
     }
 
     /** Bars an identity for good, and ends its links. */
@@ -325,7 +345,10 @@ public final class Operator {
 
     /** Calls the roster. */
     public Answer ask(Request request) {
-        return await(client.call(ClusterMap.ROSTER, request));
+        return await(
+                given != null && request instanceof RosterRequest.Change change
+                        ? client.order(change, given)
+                        : client.call(ClusterMap.ROSTER, request));
     }
 
     private static <T> T poll(Duration timeout, Supplier<T> read, Predicate<T> done, Function<T, String> complaint) {

@@ -4,9 +4,11 @@ import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.client.Precondition;
 import dev.hopmail.core.depot.state.Health;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Retries the agents that failures have paused, a page at a time. Those that an operator paused stay paused. */
@@ -14,7 +16,7 @@ public final class Retries {
     public static final String OVERTAKEN =
             "the failed turn did not run, since waiting mail first cancelled its timer or set it again";
 
-    private static final int PAGE = 1_000;
+    public static final int PAGE = 1_000;
 
     /** Each part may be empty, and then matches anything. {@code error} is text that the failure's message contains. */
     public record Filter(String prefix, String type, String host, String error) {}
@@ -26,7 +28,9 @@ public final class Retries {
         /** No answer came in time, as when the agent has no live host. */
         UNKNOWN,
         /** It runs again, but its failed turn did not. */
-        RESUMED
+        RESUMED,
+        /** It was not retried, since another order came first. */
+        STALE
     }
 
     /** One agent's retry. */
@@ -37,22 +41,36 @@ public final class Retries {
 
     private Retries() {}
 
-    /** Blocks until each retry of the page has ended. */
-    public static Page run(ClientNode client, Filter filter, String after) {
+    /** One page of the agents to retry, and the {@code after} of the next, or null on the last. */
+    public record Candidates(
+            List<AgentInfo> agents, @Nullable String next) {}
+
+    public static Candidates find(ClientNode client, Filter filter, String after) {
         if (!filter.host().isEmpty()) {
             new Operator(client).requireHost(filter.host());
         }
         List<AgentInfo> paused = Operator.await(client.agents(new ServerRequest.ListAgents(
                 after, PAGE, filter.prefix(), filter.type(), filter.host(), AgentInfo.Phase.PAUSED)));
-        List<CompletableFuture<Retried>> retries = paused.stream()
-                .filter(agent ->
-                        !Health.isOrder(agent.problem()) && agent.problem().contains(filter.error()))
-                .map(agent ->
-                        client.retryTurn(agent.name()).handle((ran, thrown) -> retried(agent.name(), ran, thrown)))
-                .toList();
-        return new Page(
-                retries.stream().map(Operator::await).toList(),
+        return new Candidates(
+                paused.stream()
+                        .filter(agent -> !Health.isOrder(agent.problem())
+                                && agent.problem().contains(filter.error()))
+                        .toList(),
                 paused.size() < PAGE ? null : paused.getLast().name());
+    }
+
+    /** Blocks until each retry of the page has ended. */
+    public static Page run(ClientNode client, Filter filter, String after) {
+        Candidates found = find(client, filter, after);
+        return new Page(each(found.agents().stream().map(AgentInfo::name).toList(), client::retryTurn), found.next());
+    }
+
+    /** Gives all those retries at once, and blocks until each has ended. {@code retry} tells whether the turn ran. */
+    public static List<Retried> each(List<String> agents, Function<String, CompletableFuture<Boolean>> retry) {
+        List<CompletableFuture<Retried>> retries = agents.stream()
+                .map(agent -> retry.apply(agent).handle((ran, thrown) -> retried(agent, ran, thrown)))
+                .toList();
+        return retries.stream().map(Operator::await).toList();
     }
 
     private static Retried retried(String agent, @Nullable Boolean ran, @Nullable Throwable thrown) {
@@ -60,6 +78,10 @@ public final class Retries {
             return Boolean.TRUE.equals(ran)
                     ? new Retried(agent, Outcome.PASSED, "")
                     : new Retried(agent, Outcome.RESUMED, OVERTAKEN);
+        }
+        if (thrown.getCause() instanceof Precondition.Failed stale) {
+            return new Retried(
+                    agent, stale.mayHaveActed() ? Outcome.UNKNOWN : Outcome.STALE, String.valueOf(stale.getMessage()));
         }
         if (!(thrown.getCause() instanceof HopmailException refusal)) {
             throw new IllegalStateException(thrown);

@@ -61,8 +61,9 @@ public final class Administrator {
 
     /** Adds a server in that one's region, which takes its share of the groups. */
     public void addBeside(SimServer neighbour) {
-        String name = addSpare(neighbour.machine()).name();
-        order(new RosterRequest.GiveShare(name), _ -> {
+        ClusterMap.Server added = addSpare(neighbour.machine());
+        String name = added.name();
+        order(new RosterRequest.AddServer(added, true), _ -> {
             // Behind the orders given meanwhile, so that those overlap with the moves.
             order(
                     new ServerRequest.GetAudit(),

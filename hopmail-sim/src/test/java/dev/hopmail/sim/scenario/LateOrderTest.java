@@ -1,17 +1,18 @@
 package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.AgentRequest.Verb;
+import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
-import dev.hopmail.core.client.Caller;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.client.Precondition;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.roster.RosterRequest;
 import java.time.Duration;
@@ -133,23 +134,84 @@ class LateOrderTest {
         assertThat(audited()).filteredOn("pause"::equals).hasSize(100);
     }
 
+    private CompletableFuture<Answer> order(Verb verb, String argument, Precondition given) {
+        return rig.client.order("a", verb, argument, given);
+    }
+
+    private Precondition now(long token) {
+        return new Precondition(rig.await(rig.client.era()), rig.inspect("a").orders(), token);
+    }
+
+    private boolean mayHaveActed(CompletableFuture<Answer> stale) {
+        rig.until(stale::isDone);
+        return ((Precondition.Failed) stale.exceptionNow()).mayHaveActed();
+    }
+
     @Test
-    void anOrderWhoseCallerHasHungUpIsNotGiven() {
+    void anOrderWithAnOldCountIsNotRenewed() {
         rig.await(rig.client.pause("a"));
+        Precondition heldUp = now(1);
+        rig.await(rig.client.purge("a"));
         rig.send("a", "later");
-        AtomicBoolean waits = new AtomicBoolean(true);
 
-        var orders = ScopedValue.where(Caller.CURRENT, () -> waits::get)
-                .call(() -> List.of(
-                        rig.client.purge("a"),
-                        rig.client.recall("a", null, true),
-                        rig.client.closeLanes("a", "ops"),
-                        rig.client.openLane("ops", "a"),
-                        rig.client.call(ClusterMap.ROSTER, new RosterRequest.Activate(0))));
-        waits.set(false);
+        assertThat(mayHaveActed(order(Verb.PURGE, "", heldUp))).isFalse();
+        giveManyOrders();
+        assertThat(mayHaveActed(order(Verb.PURGE, "", heldUp))).isTrue();
 
-        orders.forEach(order -> assertThatThrownBy(() -> rig.await(order)).hasMessageContaining("hung up"));
         rig.await(rig.client.resume("a"));
         assertThat(rig.awaitDiary("a", 1)).containsExactly("later");
+    }
+
+    @Test
+    void aRepeatWithAnOldCountGetsTheFirstAnswer() {
+        rig.await(rig.client.pause("a"));
+        Precondition given = now(1);
+        rig.await(order(Verb.PURGE, "", given));
+        rig.send("a", "later");
+
+        rig.await(order(Verb.PURGE, "", given));
+
+        rig.await(rig.client.resume("a"));
+        assertThat(rig.awaitDiary("a", 1)).containsExactly("later");
+    }
+
+    @Test
+    void aCopyOfARefusedMoveIsNotObeyedOnceItsCauseHasGone() {
+        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Drain(List.of("host-3"), true)));
+        rig.runSeconds(2);
+        Precondition given = now(1);
+        assertThat(Calling.problem(rig, order(Verb.MOVE, "host-3", given))).isEqualTo(Problem.CONFLICT);
+        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Drain(List.of("host-3"), false)));
+        rig.runSeconds(2);
+
+        assertThat(Calling.problem(rig, order(Verb.MOVE, "host-3", given))).isEqualTo(Problem.CONFLICT);
+
+        assertThat(rig.hostOf("a")).isEqualTo("host-1");
+        assertThat(Calling.problem(rig, order(Verb.MOVE, "nowhere", now(2)))).isEqualTo(Problem.UNKNOWN_HOST);
+    }
+
+    @Test
+    void aRosterOrderWithAnOldCountIsNotRenewed() {
+        var drain = new RosterRequest.Drain(List.of("host-3"), true);
+        long count = rig.await(rig.client.rosterOrders());
+        rig.await(rig.client.order(drain, new Precondition(rig.await(rig.client.era()), count, 1)));
+        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Drain(List.of("host-3"), false)));
+
+        rig.await(rig.client.order(drain, new Precondition(rig.await(rig.client.era()), count, 1)));
+        assertThat(mayHaveActed(rig.client.order(drain, new Precondition(rig.await(rig.client.era()), count, 2))))
+                .isFalse();
+
+        assertThat(audited()).containsOnlyOnce("drain");
+    }
+
+    @Test
+    void anOpeningThatNamesAnOldEpochFencesNobody() {
+        long first = rig.await(rig.client.openLane("ops", "a")).epoch();
+        long second = rig.await(rig.client.openLane("ops", "a")).epoch();
+
+        for (long epoch : List.of(first, AgentRequest.Open.VACANT)) {
+            assertThat(rig.await(rig.client.replaceLane("ops", "a", epoch, 1))).isEqualTo(new AgentAnswer.Held(second));
+        }
+        assertThat(rig.await(rig.client.replaceLane("ops", "a", second, 1))).isInstanceOf(AgentAnswer.Opened.class);
     }
 }

@@ -56,7 +56,12 @@ final class HttpDoor implements Door<String>, AutoCloseable {
 
     @Override
     public Opened<String> open(String sender, String agent) {
-        JsonNode lane = call("POST", "/v1/lanes", Map.of("agent", agent, "sender", sender));
+        Map<String, String> body = Map.of("agent", agent, "sender", sender);
+        HttpResponse<byte[]> response = exchange("POST", "/v1/lanes", body);
+        while (response.statusCode() == 428 || response.statusCode() == 412) {
+            response = exchange("POST", "/v1/lanes", body, tagOf(response));
+        }
+        JsonNode lane = read(response);
         return new Opened<>(
                 lane.required("id").asString(), lane.required("next").asLong());
     }
@@ -151,12 +156,26 @@ final class HttpDoor implements Door<String>, AutoCloseable {
 
     @Override
     public void pause(String agent) {
-        call("POST", agentPath(agent) + "/pause", null);
+        order(agent, "pause");
     }
 
     @Override
     public void retire(String agent) {
-        call("POST", agentPath(agent) + "/retire", null);
+        order(agent, "retire");
+    }
+
+    private void order(String agent, String verb) {
+        HttpResponse<byte[]> response;
+        do {
+            HttpResponse<byte[]> seen = exchange("GET", agentPath(agent), null);
+            read(seen);
+            response = exchange("POST", agentPath(agent) + "/" + verb, null, tagOf(seen));
+        } while (response.statusCode() == 412);
+        read(response);
+    }
+
+    private static String tagOf(HttpResponse<?> response) {
+        return response.headers().firstValue("ETag").orElseThrow();
     }
 
     private static String messagePath(String lane, long number) {
@@ -168,7 +187,10 @@ final class HttpDoor implements Door<String>, AutoCloseable {
     }
 
     private JsonNode call(String method, String path, @Nullable Object body) {
-        HttpResponse<byte[]> response = exchange(method, path, body);
+        return read(exchange(method, path, body));
+    }
+
+    private static JsonNode read(HttpResponse<byte[]> response) {
         JsonNode answer = JSON.readTree(response.body());
         if (response.statusCode() >= 300) {
             throw new HopmailException(problemOf(answer), answer.path("detail").asString(""));
@@ -186,19 +208,25 @@ final class HttpDoor implements Door<String>, AutoCloseable {
     }
 
     private HttpResponse<byte[]> exchange(String method, String path, @Nullable Object body) {
+        return exchange(method, path, body, null);
+    }
+
+    private HttpResponse<byte[]> exchange(String method, String path, @Nullable Object body, @Nullable String tag) {
         String address = addresses.get(ThreadLocalRandom.current().nextInt(addresses.size()));
-        HttpRequest request = HttpRequest.newBuilder(URI.create("https://" + address + path))
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create("https://" + address + path))
                 .timeout(PATIENCE)
                 .header("Content-Type", "application/json")
                 .method(
                         method,
                         body == null
                                 ? HttpRequest.BodyPublishers.noBody()
-                                : HttpRequest.BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body)))
-                .build();
+                                : HttpRequest.BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body)));
+        if (tag != null) {
+            request.header("If-Match", tag);
+        }
         // The request's own timeout ends with the headers, and a server may lose power in the middle of a body.
         CompletableFuture<HttpResponse<byte[]>> response =
-                http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+                http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
         try {
             return response.copy()
                     .orTimeout(2 * PATIENCE.toMillis(), TimeUnit.MILLISECONDS)

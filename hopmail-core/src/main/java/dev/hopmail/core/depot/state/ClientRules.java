@@ -269,6 +269,9 @@ public final class ClientRules {
             case MOVE -> {
                 return HopRequestRules.move(rules, agent, command.argument());
             }
+            case DECLINE -> {
+                return "this order was refused; look again";
+            }
             case WITHDRAW -> {
                 return effects.withdraw(agent, command.argument(), operator);
             }

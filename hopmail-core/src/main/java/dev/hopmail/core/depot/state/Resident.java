@@ -5,6 +5,7 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.MailStore;
 import dev.hopmail.core.mail.Mailbox;
@@ -37,7 +38,7 @@ public final class Resident extends AgentHeader {
         long peekQueues();
     }
 
-    static final int ORDERS = 32;
+    static final int ORDERS = AgentRequest.Command.REMEMBERED;
 
     public final String type;
     public final Effects effects;
@@ -71,7 +72,7 @@ public final class Resident extends AgentHeader {
     /** The tokens of operators' latest orders. */
     public List<Long> orders;
     /** How many it has obeyed, refused or found done already. */
-    long ordersJudged;
+    public long ordersJudged;
     /** The timer that its last retry was to run was first cancelled or set again by other mail. */
     public boolean retryOvertaken;
 

@@ -110,7 +110,8 @@ public final class Census {
                 agent.memory().bytes(),
                 inFull ? agent.trail() : List.of(),
                 waiting,
-                effects);
+                effects,
+                agent.ordersJudged);
     }
 
     /** One page of a listing, as it is gathered. */
