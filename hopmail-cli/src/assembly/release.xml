@@ -9,6 +9,9 @@
       <source>../hopmail</source>
       <fileMode>0755</fileMode>
     </file>
+    <file>
+      <source>${project.build.directory}/generated-sources/license/THIRD-PARTY.txt</source>
+    </file>
   </files>
   <fileSets>
     <fileSet>
@@ -20,6 +23,7 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>experiments/**</include>
+        <include>faults/**</include>
         <include>journal/**</include>
         <include>scripts/find-jdk.sh</include>
         <include>workloads/**</include>
@@ -28,6 +32,10 @@
     <fileSet>
       <directory>${project.build.directory}/examples</directory>
       <outputDirectory>examples</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/javadoc</directory>
+      <outputDirectory>javadoc</outputDirectory>
     </fileSet>
     <fileSet>
       <directory>${project.build.directory}/lib</directory>
