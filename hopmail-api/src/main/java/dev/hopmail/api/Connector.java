@@ -44,9 +44,10 @@ public interface Connector {
     }
 
     /**
-     * One released effect. A device that stores ids checks {@code id} first, and then rejects an {@code incarnation}
-     * below one that it has seen for this {@code agent}.
+     * One released effect. A device that stores ids checks {@code id} first, and then rejects an {@code era} below one
+     * that it has seen, or within an era an {@code incarnation} below one that it has seen for this {@code agent}.
      *
+     * @param era rises with each restore of the cluster, after which incarnations may be lower
      * @param host the host that makes this attempt
      * @param deadline after which it must not be sent or carried out, or null
      * @param traceparent that of the message whose turn recorded it, if any
@@ -56,6 +57,7 @@ public interface Connector {
     record Command(
             String id,
             String agent,
+            long era,
             long incarnation,
             String device,
             Payload payload,
@@ -71,13 +73,53 @@ public interface Connector {
         public Command(
                 @JsonProperty("id") String id,
                 @JsonProperty("agent") String agent,
+                @JsonProperty("era") @Nullable Long era,
                 @JsonProperty("incarnation") long incarnation,
                 @JsonProperty("device") String device,
                 @JsonProperty("payload") Payload payload,
                 @JsonProperty("host") String host,
                 @JsonProperty("deadline") @Nullable Instant deadline,
                 @JsonProperty("traceparent") @Nullable String traceparent) {
-            this(id, agent, incarnation, device, payload, host, deadline, traceparent, InstantSource.system(), NEVER);
+            this(
+                    id,
+                    agent,
+                    era == null ? 0 : era,
+                    incarnation,
+                    device,
+                    payload,
+                    host,
+                    deadline,
+                    traceparent,
+                    InstantSource.system(),
+                    NEVER);
+        }
+
+        /** With no era, for testing a connector. */
+        public Command(
+                String id,
+                String agent,
+                long incarnation,
+                String device,
+                Payload payload,
+                String host,
+                @Nullable Instant deadline,
+                @Nullable String traceparent) {
+            this(id, agent, null, incarnation, device, payload, host, deadline, traceparent);
+        }
+
+        /** With no era and a clock of its own, for testing a connector. */
+        public Command(
+                String id,
+                String agent,
+                long incarnation,
+                String device,
+                Payload payload,
+                String host,
+                @Nullable Instant deadline,
+                @Nullable String traceparent,
+                InstantSource clock,
+                BooleanSupplier calledOff) {
+            this(id, agent, 0, incarnation, device, payload, host, deadline, traceparent, clock, calledOff);
         }
 
         /** With no host and no deadline, for testing a connector. */

@@ -18,6 +18,7 @@ import dev.hopmail.cli.cluster.HostCommand;
 import dev.hopmail.cli.cluster.HostsCommand;
 import dev.hopmail.cli.cluster.InitCommand;
 import dev.hopmail.cli.cluster.JoinCommand;
+import dev.hopmail.cli.cluster.LocksCommand;
 import dev.hopmail.cli.cluster.RestoredCommand;
 import dev.hopmail.cli.cluster.ServerCommand;
 import dev.hopmail.cli.cluster.ServersCommand;
@@ -25,6 +26,7 @@ import dev.hopmail.cli.cluster.StartCommand;
 import dev.hopmail.cli.cluster.StatusCommand;
 import dev.hopmail.cli.cluster.TokenCommand;
 import dev.hopmail.cli.cluster.TrustDiskCommand;
+import dev.hopmail.cli.cluster.UnlockCommand;
 import dev.hopmail.cli.cluster.UpCommand;
 import dev.hopmail.cli.demo.DemoCommand;
 import dev.hopmail.cli.project.DeployCommand;
@@ -66,6 +68,8 @@ public final class Main {
             Orders.Retire.class,
             Orders.Resolve.class,
             Orders.Withdraw.class,
+            LocksCommand.class,
+            UnlockCommand.class,
             AuditCommand.class,
             EventsCommand.class,
             StatusCommand.class,

@@ -105,6 +105,7 @@ final class Webhook implements Connector {
                 .set("Content-Type", "application/json")
                 .set("Idempotency-Key", '"' + headerText(command.id()) + '"')
                 .set("Hopmail-Agent", headerText(command.agent()))
+                .set("Hopmail-Era", Long.toString(command.era()))
                 .set("Hopmail-Incarnation", Long.toString(command.incarnation()))
                 .set("Hopmail-Host", headerText(command.host()));
         if (command.deadline() != null) {

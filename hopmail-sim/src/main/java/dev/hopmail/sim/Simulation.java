@@ -6,6 +6,7 @@ import dev.hopmail.sim.check.Progress;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.cluster.Software;
+import dev.hopmail.sim.fault.HostDiskTrouble;
 import dev.hopmail.sim.fault.Nemesis;
 import dev.hopmail.sim.load.Devices;
 import dev.hopmail.sim.load.Extras;
@@ -71,10 +72,13 @@ public final class Simulation {
         cluster.start();
         load.start();
         nemesis.start(plan.faultGapNanos());
+        HostDiskTrouble hostDisks = new HostDiskTrouble(cluster);
+        hostDisks.start(4 * plan.faultGapNanos());
         world.runFor(plan.stormNanos());
 
         // Load goes on for a while after healing, so that recovery is raced too.
         nemesis.heal();
+        hostDisks.heal();
         if (extras.memoryBytes() > 0 && cluster.servers().contains(small)) {
             // The agents alone may fill so small a budget, and then only a larger heap helps.
             small.memory(SimServer.AMPLE_MEMORY);

@@ -37,6 +37,7 @@ public sealed interface ServerAnswer extends Answer {
      * @param counters by the name of each {@code Counter}, since this member started; they rise only while it leads
      * @param agents the names that a home knows, or the agents resident in a depot
      * @param depot present while it leads a depot
+     * @param roster present while it leads the roster
      */
     @Tag(5)
     record MemberStatus(
@@ -46,8 +47,27 @@ public sealed interface ServerAnswer extends Answer {
             LogStatus log,
             Map<String, Long> counters,
             long agents,
-            @Nullable DepotStatus depot)
-            implements ServerAnswer {}
+            @Nullable DepotStatus depot,
+            @Nullable RosterStatus roster)
+            implements ServerAnswer {
+        public MemberStatus(
+                int group,
+                String server,
+                boolean leading,
+                LogStatus log,
+                Map<String, Long> counters,
+                long agents,
+                @Nullable DepotStatus depot) {
+            this(group, server, leading, log, counters, agents, depot, null);
+        }
+    }
+
+    /**
+     * What needs an operator after a restore.
+     *
+     * @param unreportedHosts those that have yet to say what they sent after the backup
+     */
+    record RosterStatus(int locks, int unreportedHosts, List<DepotStatus.Alert> alerts) {}
 
     @Tag(6)
     record Agents(List<AgentInfo> agents, List<String> departed) implements ServerAnswer {}

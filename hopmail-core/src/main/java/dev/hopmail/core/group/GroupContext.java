@@ -37,6 +37,11 @@ public interface GroupContext<R> {
 
     long term();
 
+    /** The cut number of the entry that is being applied, or was last. */
+    default long appliedCut() {
+        return 0;
+    }
+
     /** As {@code ReplicatedLog.landmark}. */
     Landmark landmark();
 

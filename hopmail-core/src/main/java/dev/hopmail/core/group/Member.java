@@ -351,7 +351,7 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     private ServerAnswer.MemberStatus status(@Nullable DepotStatus depot) {
         return new ServerAnswer.MemberStatus(
-                group, server, inOffice, log.status(), counters(), service.agents(), depot);
+                group, server, inOffice, log.status(), counters(), service.agents(), depot, service.rosterStatus());
     }
 
     @Override
@@ -438,6 +438,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     @Override
     public boolean elected() {
         return log.elected();
+    }
+
+    @Override
+    public long appliedCut() {
+        return state.cut();
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.hopmail.core.group;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Holdings;
 import dev.hopmail.core.call.Request;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.log.LogPosition;
@@ -146,6 +147,11 @@ public interface Service<R> {
     /** For status. */
     default long agents() {
         return 0;
+    }
+
+    /** For status, while it leads the roster. */
+    default ServerAnswer.@Nullable RosterStatus rosterStatus() {
+        return null;
     }
 
     /** For status, without holding up other work. It may never answer, so the caller must repeat its call. */

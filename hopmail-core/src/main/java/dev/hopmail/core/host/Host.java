@@ -39,6 +39,7 @@ public final class Host implements Node {
     private final Workshop workshop;
     private final Scheduler scheduler;
     private final Mandates mandates;
+    private final Interlock interlock;
     private final Performer performer;
     private final Description description;
     private final Long2ObjectHashMap<Guest> guests = new Long2ObjectHashMap<>();
@@ -80,6 +81,7 @@ public final class Host implements Node {
             Handlers handlers,
             List<Long> endedBoots,
             Seen seen,
+            CommandStore commands,
             Tuning tuning) {
         this.env = env;
         this.window = new TurnWindow(env, large::turnBytes);
@@ -90,7 +92,8 @@ public final class Host implements Node {
         this.workshop = new Workshop(env, depotLinks.clock(), name, code, connectors, fleet, room);
         this.scheduler = new Scheduler(workshop, handlers, guests, new Front(), window, tuning);
         this.mandates = new Mandates(env);
-        this.performer = new Performer(workshop, endedBoots, mandates, this::send);
+        this.interlock = new Interlock(workshop, commands, this::inSession);
+        this.performer = new Performer(workshop, endedBoots, mandates, interlock, this::send);
         this.description = new Description(env, fleet, this::inSession);
     }
 
@@ -253,7 +256,10 @@ public final class Host implements Node {
                     scheduler.wake(guest);
                 }
             }
-            case DepotFrame.Keep keep -> keep(BitSet.valueOf(keep.bits()));
+            case DepotFrame.Keep keep -> {
+                keep(BitSet.valueOf(keep.bits()));
+                interlock.sessionBegan(keep.cut());
+            }
             case DepotFrame.Load load -> lodging.take(load);
             case DepotFrame.Evict(long attachment) -> {
                 lodging.evict(attachment);

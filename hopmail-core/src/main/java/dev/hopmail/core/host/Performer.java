@@ -6,6 +6,7 @@ import dev.hopmail.api.Connector;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -23,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +32,8 @@ import org.slf4j.LoggerFactory;
 /** Makes each attempt that the depot releases, at most once. The depot decides about retries. */
 final class Performer {
     private static final int REMEMBERED = 10_000;
+    // In place of a time to wait.
+    private static final long NEVER_AGAIN = Long.MIN_VALUE;
     private static final String SET_BACK = "its deadline may have passed: it was recorded by a clock that was ahead";
     private static final Logger LOG = LoggerFactory.getLogger(Performer.class);
 
@@ -60,11 +64,18 @@ final class Performer {
     private final List<Long> endedBoots;
     private final Consumer<HostFrame> uplink;
     private final Mandates mandates;
+    private final Interlock interlock;
     private final Map<Attempt, Running> underWay = new HashMap<>();
     // In case the answer is lost with the uplink.
     private final LinkedHashMap<Attempt, Ended> ended = new LinkedHashMap<>();
 
-    Performer(Workshop workshop, List<Long> endedBoots, Mandates mandates, Consumer<HostFrame> uplink) {
+    Performer(
+            Workshop workshop,
+            List<Long> endedBoots,
+            Mandates mandates,
+            Interlock interlock,
+            Consumer<HostFrame> uplink) {
+        this.interlock = interlock;
         this.env = workshop.env();
         this.clock = workshop.clock();
         this.host = workshop.host();
@@ -147,6 +158,7 @@ final class Performer {
         Connector.Command command = new Connector.Command(
                 attempt.id(),
                 order.agent(),
+                interlock.era(),
                 order.incarnation(),
                 effect.device(),
                 effect.command(),
@@ -174,14 +186,52 @@ final class Performer {
                     attempt,
                     command,
                     Ending.notSent(effect.connector() + " stores no ids on " + host + ", so it cannot be tried again"));
+        } else if (effect.read()) {
+            hand(attempt, command, () -> connector.read(command).thenApply(Performer::ofRead));
         } else {
-            var _ = CompletableFuture.completedFuture(command)
-                    .thenCompose(_ -> effect.read()
-                            ? connector.read(command).thenApply(Performer::ofRead)
-                            : connector.perform(command).thenApply(Performer::ofCommand))
-                    .whenComplete((ending, thrown) -> env.execute(
-                            () -> finish(attempt, command, thrown == null ? ending : failure(command, thrown))));
+            CommandNote note = new CommandNote(
+                    effect.recordedMicros(),
+                    effect.connector(),
+                    connector.shared(),
+                    effect.device(),
+                    order.agent(),
+                    attempt.id(),
+                    CommandNote.summaryOf(effect.command()));
+            interlock.judge(note, order.cut(), verdict -> obey(verdict, attempt, command, connector));
         }
+    }
+
+    private void obey(Interlock.Verdict verdict, Attempt attempt, Connector.Command command, Connector connector) {
+        switch (verdict) {
+            // The device may have had just this command from the future that was lost.
+            case Interlock.Withhold(String why) ->
+                finish(attempt, command, new Ending(Result.FAILED, Reach.UNCERTAIN, why, NEVER_AGAIN, Payload.EMPTY));
+            case Interlock.Wait _ ->
+                finish(
+                        attempt,
+                        command,
+                        new Ending(
+                                Result.PUT_OFF,
+                                Reach.NOT_SENT,
+                                host + " had yet to hear which devices a restore has locked",
+                                0,
+                                Payload.EMPTY));
+            case Interlock.Send _ ->
+                hand(
+                        attempt,
+                        command,
+                        () -> command.late()
+                                ? CompletableFuture.failedFuture(
+                                        AttemptException.notSent("its host was still recording it"))
+                                : connector.perform(command).thenApply(Performer::ofCommand));
+        }
+    }
+
+    private void hand(Attempt attempt, Connector.Command command, Supplier<CompletableFuture<Ending>> call) {
+        var _ = CompletableFuture.completedFuture(command)
+                .thenCompose(_ -> call.get())
+                .whenComplete((ending, thrown) -> env.execute(
+                        () -> finish(attempt, command, thrown == null ? ending : failure(command, thrown))));
     }
 
     /**
@@ -292,7 +342,8 @@ final class Performer {
     }
 
     private void report(DepotFrame.Perform order, Ended known) {
-        boolean repeatable = known.ending().result() == Result.PUT_OFF || repeatable(order, known.ending());
+        boolean repeatable = known.ending().result() == Result.PUT_OFF
+                || (repeatable(order, known.ending()) && known.ending().retryAfterMicros() != NEVER_AGAIN);
         Ending ending = known.ending();
         if (repeatable && ending.result() == Result.REFUSED && known.incarnation() != order.incarnation()) {
             // The device may have rejected that attempt only for its old incarnation.

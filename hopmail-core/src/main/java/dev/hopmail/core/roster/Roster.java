@@ -29,6 +29,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated cluster map, with code bundles, join tokens and the audit trail. No message passes through it.
@@ -221,6 +222,7 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.Drain drain ->
                 new HostChanges(decision, watchers.up()).drain(drain.hosts(), drain.draining());
             case RosterRequest.PutToken token -> new AccessChanges(decision).put(token);
+            case RosterRequest.Unlock unlock -> LockDesk.unlock(decision, unlock);
             case RosterRequest.Note note -> decision.audit(note.action(), note.subject(), note.detail());
             case RosterRequest.Deploy deploy -> new BundleChanges(decision).deploy(deploy);
             case RosterRequest.Activate activate -> new BundleChanges(decision).activate(activate.version());
@@ -249,6 +251,7 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.Order order -> decideOrder(decision, order);
             case RosterRequest.CountOrders _ -> constant(new RosterAnswer.Count(state.orders.count()));
             case SupervisorRequest.ReadVersion _ -> () -> new RosterAnswer.Version(state.version());
+            case RosterRequest.ListLocks query -> () -> LockDesk.list(state, query);
             case RosterRequest.ListBundles _ -> state::bundles;
             case RosterRequest.ReadMap _ -> () -> new ServerAnswer.CurrentMap(state.map());
             case ServerRequest.GetAudit _ -> () -> new ServerAnswer.Audit(state.audit.entries());
@@ -350,6 +353,12 @@ public final class Roster implements Service<RosterRecord> {
         }
         switch (request) {
             case SupervisorRequest.Describe describe -> describe(caller, describe.profile(), reply);
+            case SupervisorRequest.CheckLocks check -> {
+                // Otherwise it is asked again.
+                if (state.founded() && state.map().era() != 0) {
+                    LockDesk.check(context, state, caller, check, reply);
+                }
+            }
             // Every host says so as it starts.
             case SupervisorRequest.Stopping _
             when !reports.maybeStopping(caller) && !state.stopping.contains(caller) ->
@@ -408,6 +417,11 @@ public final class Roster implements Service<RosterRecord> {
                 }
             });
         }
+    }
+
+    @Override
+    public ServerAnswer.@Nullable RosterStatus rosterStatus() {
+        return context.leading() && state.founded() ? LockDesk.status(state) : null;
     }
 
     @Override

@@ -4,6 +4,8 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.lock.Clearance;
+import dev.hopmail.core.lock.Lock;
 import java.util.List;
 
 /** Answers to a {@link RosterRequest} or a {@link SupervisorRequest}. */
@@ -30,6 +32,18 @@ public sealed interface RosterAnswer extends Answer {
             }
         }
     }
+
+    /** {@code gap} is the id of an open gap in the host's record of commands, or 0. */
+    @Tag(120)
+    record Cleared(Clearance clearance, long gap) implements RosterAnswer {}
+
+    /**
+     * The first 1,000 of {@code total} locks.
+     *
+     * @param unreported hosts that have not said what they sent after the backup. They send no command until they have.
+     */
+    @Tag(121)
+    record Locks(List<Lock> locks, int total, List<String> unreported) implements RosterAnswer {}
 
     @Tag(51)
     record Piece(Bundle bundle, int index, byte[] bytes) implements RosterAnswer {}

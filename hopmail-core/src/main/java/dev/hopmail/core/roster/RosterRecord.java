@@ -97,6 +97,9 @@ public sealed interface RosterRecord {
     @Tag(30)
     record EraTaken(long era) implements RosterRecord {}
 
+    @Tag(31)
+    record Locking(LockRecord record) implements RosterRecord {}
+
     /** The operator's step after a restore: versions of the map and of bundles go on above those that were lost. */
     @Tag(20)
     record Resumed(long stamp) implements RosterRecord {}

@@ -3,6 +3,7 @@ package dev.hopmail.core.roster;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.node.Identity;
 import java.util.List;
 
@@ -36,6 +37,23 @@ public sealed interface RosterRequest extends Request {
             return Identity.Role.READ;
         }
     }
+
+    /** Lists the locks of one host, or all for an empty name. Answered with {@link RosterAnswer.Locks}. */
+    @Tag(121)
+    record ListLocks(String host) implements RosterRequest {
+        @Override
+        public Identity.Role needs() {
+            return Identity.Role.READ;
+        }
+    }
+
+    /**
+     * Ends locks: one device's, all of a host's, a shared connector's, or {@link Target#ALL}.
+     *
+     * @param writeOff even if a lost command may not have had its repeat yet
+     */
+    @Tag(122)
+    record Unlock(Target target, boolean writeOff) implements Change {}
 
     /**
      * Adds a server, unless the map has it.

@@ -28,6 +28,7 @@ final class RosterState {
     final HostDirectory directory = new HostDirectory();
     final AuditTrail audit = new AuditTrail();
     final Orders orders = new Orders();
+    final DeviceLocks locks = new DeviceLocks();
     private @Nullable ClusterMap map;
     private List<String> builtInTypes = List.of();
     private long previousBundle;
@@ -68,7 +69,9 @@ final class RosterState {
             }
             case RosterRecord.EraTaken taken ->
                 map = map().inEra(taken.era(), List.of()).numbered(map().version() + 1);
+            case RosterRecord.Locking locking -> locks.apply(locking.record(), this);
             case RosterRecord.Edited edit -> {
+                locks.noteAdded(edit.hosts(), map());
                 map = edited(map(), edit);
                 directory.remove(edit.revoked());
             }
@@ -179,6 +182,7 @@ final class RosterState {
         directory.asRecords().forEach(records::add);
         audit.asRecords().forEach(records::add);
         records.addAll(orders.asRecords());
+        locks.asRecords().map(RosterRecord.Locking::new).forEach(records::add);
         if (restoreStamp > 0) {
             records.add(new RosterRecord.Resumed(restoreStamp));
         }

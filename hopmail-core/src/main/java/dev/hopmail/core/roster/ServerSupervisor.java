@@ -262,6 +262,7 @@ public final class ServerSupervisor implements Node {
             case SupervisorRequest.ReadVersion read
             when caller.role() == Identity.Role.SERVER -> relays.pass(caller, read, reply);
             case SupervisorRequest.FindHosts find when host != null -> relays.pass(caller, find, reply);
+            case SupervisorRequest.CheckLocks check when host != null -> relays.pass(caller, check, reply);
             case SupervisorRequest.Redeem redeem when isHost -> relays.pass(caller, redeem, reply);
             case SupervisorRequest.GetBoot _ when !isHost -> reply.accept(new RosterAnswer.Boot(boot));
             case SupervisorRequest.Restart asked when caller.may(Identity.Role.ADMIN) -> reply.accept(restart(asked));

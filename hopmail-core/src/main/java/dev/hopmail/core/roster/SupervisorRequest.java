@@ -4,8 +4,11 @@ import dev.hopmail.api.HostFilter;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.lock.CommandNote;
+import dev.hopmail.core.lock.Losses;
 import dev.hopmail.core.node.Identity;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a host, an operator or the bearer of a join token asks of a supervisor. The supervisor decides who may ask. */
 public sealed interface SupervisorRequest extends Request {
@@ -78,5 +81,22 @@ public sealed interface SupervisorRequest extends Request {
         public Identity.Role needs() {
             return Identity.Role.READ;
         }
+    }
+
+    /**
+     * A host's one question about locks. Answered with {@link RosterAnswer.Cleared}. A late copy does no harm.
+     *
+     * @param losses its report, once an answer has said that it owes one
+     * @param shared its shared connectors
+     * @param commands that it would send, and that its last clearance does not allow
+     * @param gap the id of the last gap in its record, or 0
+     * @param gapOpen whether its disk may not show that gap
+     */
+    @Tag(120)
+    record CheckLocks(
+            @Nullable Losses losses, List<String> shared, List<CommandNote> commands, long gap, boolean gapOpen)
+            implements SupervisorRequest {
+        /** Of commands, and of connectors. */
+        public static final int MOST = 256;
     }
 }

@@ -60,9 +60,14 @@ public sealed interface DepotFrame extends Frame {
     @Tag(82)
     record Welcome(long term) implements DepotFrame, Barrier {}
 
-    /** A bit for each offered copy that matches the committed state. The host drops the rest, and mail starts again from each mailbox's head. */
+    /**
+     * A bit for each offered copy that matches the committed state. The host drops the rest, and mail starts again from each
+     * mailbox's head.
+     *
+     * @param cut no command has been released under a higher cut number
+     */
     @Tag(83)
-    record Keep(byte[] bits) implements DepotFrame, Barrier {}
+    record Keep(byte[] bits, long cut) implements DepotFrame, Barrier {}
 
     /** The next piece of an encoded {@link WorkingCopy}. An attachment is loaded at most once, ever. */
     @Tag(84)
@@ -133,6 +138,7 @@ public sealed interface DepotFrame extends Frame {
      *
      * @param host the one that it is bound to, or empty if it needs a shared connector
      * @param uncertain an earlier attempt may have acted
+     * @param cut the cut number of the entry that released it
      * @param recall this attempt may have been released before and must not be again, so only say what is known of it
      * @param ageMicros at least this long has passed since the effect was recorded, whatever the wall clocks say
      */
@@ -146,7 +152,8 @@ public sealed interface DepotFrame extends Frame {
             String host,
             boolean uncertain,
             boolean recall,
-            long ageMicros)
+            long ageMicros,
+            long cut)
             implements DepotFrame {
         @Override
         public long orderKey() {

@@ -2,6 +2,7 @@ package dev.hopmail.gateway.metrics;
 
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.gateway.http.Json;
@@ -72,6 +73,7 @@ final class MemberMetrics {
         all.addMembers();
         all.addCounters();
         all.addDepots();
+        all.addRoster();
         return new MetricSnapshots(all.metrics);
     }
 
@@ -149,6 +151,25 @@ final class MemberMetrics {
         gauge("hosts", "Hosts of the district", hosts, Long::doubleValue);
         gauge("alerts", "Agents and hosts that need an operator", alerts, Long::doubleValue);
         addHistograms();
+    }
+
+    private void addRoster() {
+        Map<Labels, ServerAnswer.RosterStatus> rosters = new LinkedHashMap<>();
+        members.forEach((labels, member) -> {
+            if (member.roster() != null) {
+                rosters.put(labels, member.roster());
+            }
+        });
+        gauge(
+                "device_locks",
+                "Devices, hosts and shared connectors that a restore has locked",
+                rosters,
+                ServerAnswer.RosterStatus::locks);
+        gauge(
+                "unreported_hosts",
+                "Hosts that have not said what they sent after the restored backup",
+                rosters,
+                ServerAnswer.RosterStatus::unreportedHosts);
     }
 
     private void addHistograms() {

@@ -4,6 +4,7 @@ import dev.hopmail.api.Connector;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.host.Code;
+import dev.hopmail.core.host.CommandStore;
 import dev.hopmail.core.host.Host;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Era;
@@ -35,6 +36,7 @@ public final class HostProcess implements AutoCloseable {
     private final Seen seen;
     private final Tuning tuning;
     private final HostEra savedEra;
+    private final @Nullable CommandFile commands;
     private final Map<String, ConnectorThread> connectorThreads = new HashMap<>();
     private final List<Long> endedBoots;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
@@ -74,8 +76,12 @@ public final class HostProcess implements AutoCloseable {
         this.tuning = tuning;
         endedBoots = new CopyOnWriteArrayList<>(lock.ended());
         savedEra = new HostEra(lock.folder(), network.credentials().owner());
-        era = savedEra.load();
         Path folder = lock.folder();
+        commands = folder == null
+                ? null
+                : new CommandFile(folder, network.credentials().owner());
+        era = savedEra.load();
+
         seen = folder == null ? Seen.in(new HashMap<>()) : SeenFile.open(folder);
         network.eras().heard(era);
         connectors.forEach((name, connector) -> connectorThreads.put(name, new ConnectorThread(name, connector)));
@@ -94,7 +100,17 @@ public final class HostProcess implements AutoCloseable {
         String name = network.credentials().identity().name();
         NodeLoop loop = network.loop(name);
         HandlerPool handlers = new HandlerPool(loop, code::bundle);
-        Host host = new Host(loop, name, seeds, code, Map.copyOf(connectorThreads), handlers, endedBoots, seen, tuning);
+        Host host = new Host(
+                loop,
+                name,
+                seeds,
+                code,
+                Map.copyOf(connectorThreads),
+                handlers,
+                endedBoots,
+                seen,
+                commands == null ? CommandStore.NONE : commands,
+                tuning);
         lock.note(host.boot());
         var _ = host.ready().thenRun(() -> ready.complete(null));
         return new Life(loop, handlers, host);
@@ -190,6 +206,9 @@ public final class HostProcess implements AutoCloseable {
         closed = true;
         life.end();
         connectorThreads.values().forEach(ConnectorThread::close);
+        if (commands != null) {
+            commands.close();
+        }
         if (health != null) {
             health.close();
         }

@@ -162,6 +162,9 @@ public record ClusterStatus(
             if (leader != null && hasMajority(leader, members)) {
                 confirmed.add(group.id());
             }
+            if (leader != null && leader.roster() != null) {
+                alerts.addAll(leader.roster().alerts());
+            }
             DepotStatus depot = leader == null ? null : leader.depot();
             if (depot != null) {
                 depot.hosts().forEach(host -> seen.put(host.name(), host));

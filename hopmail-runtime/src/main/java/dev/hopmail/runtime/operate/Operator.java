@@ -10,6 +10,7 @@ import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.client.Precondition;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.restore.Restoration;
@@ -166,6 +167,15 @@ public final class Operator {
                                     .collect(Collectors.joining(", ")));
         }
         return names;
+    }
+
+    /** The locks of one host, or all for an empty name. */
+    public RosterAnswer.Locks locks(String host) {
+        return (RosterAnswer.Locks) await(client.call(ClusterMap.ROSTER, new RosterRequest.ListLocks(host)));
+    }
+
+    public void unlock(Target target, boolean writeOff) {
+        ask(new RosterRequest.Unlock(target, writeOff));
     }
 
     /** Starts moving agents off those hosts, or lets the hosts take agents again. */

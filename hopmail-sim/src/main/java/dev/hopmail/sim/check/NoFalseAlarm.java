@@ -4,7 +4,7 @@ import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.World;
 
-/** No fault within the assumptions halts a group. A halt never ends, so a look now and then misses none. */
+/** No fault within the assumptions halts a group or locks a device. Neither ends by itself, so a look now and then misses none. */
 public final class NoFalseAlarm {
     private final SimCluster cluster;
 
@@ -18,6 +18,12 @@ public final class NoFalseAlarm {
                 var refusal = running.member().haltRefusal();
                 if (refusal != null) {
                     throw new Violation("NoFalseAlarm", refusal.detail());
+                }
+                var roster = running.service().rosterStatus();
+                if (roster != null
+                        && roster.locks() > 0
+                        && server.map().restores().isEmpty()) {
+                    throw new Violation("NoFalseAlarm", "without a restore, " + roster.alerts());
                 }
             });
         }

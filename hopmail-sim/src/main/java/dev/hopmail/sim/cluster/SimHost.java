@@ -4,6 +4,7 @@ import dev.hopmail.api.Agent;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.host.Code;
+import dev.hopmail.core.host.CommandStore;
 import dev.hopmail.core.host.Handlers;
 import dev.hopmail.core.host.Host;
 import dev.hopmail.core.log.Seen;
@@ -30,6 +31,7 @@ public final class SimHost {
     private final SimCluster cluster;
     private final Software software;
     private final SimMachine machine;
+    private final CommandDisk commands;
     private final List<Long> boots = new ArrayList<>();
     private final Map<Integer, Seen.Kept> seen = new TreeMap<>();
     private Era era = Era.NONE;
@@ -43,6 +45,7 @@ public final class SimHost {
     SimHost(SimCluster cluster, ClusterMap.Host host, Software software) {
         this.cluster = cluster;
         this.software = software;
+        commands = new CommandDisk(cluster.world());
         machine = new SimMachine(cluster.world(), host.name(), host.region());
     }
 
@@ -53,6 +56,22 @@ public final class SimHost {
     /** By group, the landmarks on its disk. */
     public Map<Integer, Seen.Kept> seen() {
         return seen;
+    }
+
+    public CommandDisk commands() {
+        return commands;
+    }
+
+    /** The highest that it has been in. */
+    public Era era() {
+        return era;
+    }
+
+    /** Only while it is down. */
+    public void loseDisk() {
+        commands.wipe();
+        era = Era.NONE;
+        boots.clear();
     }
 
     public boolean ready() {
@@ -110,6 +129,7 @@ public final class SimHost {
     void start() {
         SimProcess process = machine.boot(cluster.network(), new Identity(Identity.Role.HOST, machine.name()), era);
         List<Long> ended = new ArrayList<>(boots);
+        CommandStore store = commands.openIn(process);
         process.eras().onEntered(entered -> {
             boolean first = era.none();
             era = entered;
@@ -118,14 +138,14 @@ public final class SimHost {
                     long old = Objects.requireNonNull(host).boot();
                     // By then its connectors have ended every attempt.
                     process.background(ATTEMPT_NANOS, () -> ended.add(old));
-                    begin(process, ended);
+                    begin(process, ended, store);
                 });
             }
         });
-        begin(process, ended);
+        begin(process, ended, store);
     }
 
-    private void begin(SimProcess process, List<Long> ended) {
+    private void begin(SimProcess process, List<Long> ended, CommandStore store) {
         SimNode node = process.newNode(Link.SUPERVISOR);
         host = new Host(
                 node,
@@ -136,6 +156,7 @@ public final class SimHost {
                 new Threads(process),
                 ended,
                 Seen.in(seen),
+                store,
                 cluster.shape().tuning());
         boots.add(host.boot());
         node.run(host);

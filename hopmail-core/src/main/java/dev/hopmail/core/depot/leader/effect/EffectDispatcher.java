@@ -435,7 +435,8 @@ public final class EffectDispatcher implements Reviewer {
                         Binding.hostOf(agent, effect),
                         effect.uncertain(),
                         recall,
-                        ageMicros(agent, effect)));
+                        ageMicros(agent, effect),
+                        context.appliedCut()));
     }
 
     public void performed(Resident agent, HostFrame.Performed attempt) {

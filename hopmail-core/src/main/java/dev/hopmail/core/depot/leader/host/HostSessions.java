@@ -149,7 +149,7 @@ public final class HostSessions {
                 kept.add(agent);
             }
         }
-        session.send(new DepotFrame.Keep(bits.toByteArray()));
+        session.send(new DepotFrame.Keep(bits.toByteArray(), context.appliedCut()));
         kept.forEach(this::loaded);
         for (Resident agent : session.agents) {
             AgentSession stay = AgentSession.of(agent);

@@ -1,0 +1,192 @@
+package dev.hopmail.core.host;
+
+import dev.hopmail.core.lock.Clearance;
+import dev.hopmail.core.lock.CommandNote;
+import dev.hopmail.core.lock.Moment;
+import dev.hopmail.core.lock.Target;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Era;
+import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.SupervisorRequest.CheckLocks;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands between a released command and its connector, so that no device is operated twice after a restore. It records
+ * each command first, and holds back those for devices that were commanded in a future that the cluster has forgotten.
+ *
+ * <p>The roster has the locks, but is asked only about a command that its last word does not allow. So a cluster that was
+ * never restored never waits for it, and an unlocking takes effect with the next command.
+ */
+final class Interlock {
+    // An attempt that is under way holds up its agent's hops, so it waits no longer for a roster that may be down.
+    private static final long PATIENCE_NANOS = 2_000_000_000L;
+    private static final int MOST_NAMED = 5;
+
+    /** What becomes of a command. */
+    sealed interface Verdict {}
+
+    record Send() implements Verdict {}
+
+    record Withhold(String why) implements Verdict {}
+
+    /** Nothing is known yet, so it is to be released again. */
+    record Wait() implements Verdict {}
+
+    private record Waiting(long serial, CommandNote command, long cut, Consumer<Verdict> then) {}
+
+    private final Env env;
+    private final String host;
+    private final FleetView fleet;
+    private final BooleanSupplier inSession;
+    private final List<String> shared;
+    private final CommandLog log;
+    private final List<Waiting> waiting = new ArrayList<>();
+    private Era era;
+    private boolean neverWentBack;
+    private long serials;
+    private long round;
+    private boolean asking;
+    private boolean hasNews = true;
+    private @Nullable Clearance unjudged;
+
+    Interlock(Workshop workshop, CommandStore store, BooleanSupplier inSession) {
+        this.env = workshop.env();
+        this.host = workshop.host();
+        this.fleet = workshop.fleet();
+        this.inSession = inSession;
+        this.era = env.eras().own();
+        this.shared = workshop.connectors().entrySet().stream()
+                .filter(each -> each.getValue().shared())
+                .map(Map.Entry::getKey)
+                .sorted()
+                .limit(CheckLocks.MOST)
+                .toList();
+        this.log = new CommandLog(env, host, store, this::tellRoster);
+    }
+
+    /** Only the process that has the session reports, since a second one under its name may have another's disk. */
+    void sessionBegan(long cut) {
+        era = era.none() ? env.eras().own() : era;
+        log.reached(new Moment(era.number(), cut));
+        neverWentBack = !era.restored() && !log.history.knowsOtherEraThan(era.number());
+        hasNews |= asking;
+        asking = false;
+        round++;
+        ask();
+    }
+
+    /** The number of the era that its commands belong to. */
+    long era() {
+        return era.number();
+    }
+
+    /** Gives the verdict on the host's thread, perhaps at once. {@code cut} is that of the entry that released it. */
+    void judge(CommandNote command, long cut, Consumer<Verdict> then) {
+        Waiting entry = new Waiting(++serials, command, cut, then);
+        Clearance known = clearance();
+        if (neverWentBack || (known != null && known.allows(command))) {
+            send(entry);
+            return;
+        }
+        waiting.add(entry);
+        env.schedule(PATIENCE_NANOS, () -> {
+            if (waiting.removeIf(other -> other.serial() == entry.serial())) {
+                then.accept(new Wait());
+            }
+        });
+        ask();
+    }
+
+    private @Nullable Clearance clearance() {
+        Clearance kept = log.clearance();
+        return kept != null && kept.era() == era.number() ? kept : null;
+    }
+
+    private void send(Waiting entry) {
+        CommandStore.Sent line = new CommandStore.Sent(new Moment(era.number(), entry.cut()), entry.command());
+        // A host that has left the era may have reported already.
+        Runnable go = () -> entry.then().accept(env.eras().own().equals(era) ? new Send() : new Wait());
+        if (entry.command().shared()) {
+            // A restore locks it whole in any case, so the line is only for people to read.
+            log.note(line);
+            go.run();
+        } else {
+            log.record(line, go);
+        }
+    }
+
+    private void tellRoster() {
+        hasNews = true;
+        ask();
+    }
+
+    private void ask() {
+        boolean owesReport = !neverWentBack && clearance() == null;
+        if (asking || !(hasNews || owesReport || !waiting.isEmpty())) {
+            return;
+        }
+        asking = true;
+        hasNews = false;
+        long askedIn = round;
+        List<Waiting> asked = waiting.stream().limit(CheckLocks.MOST).toList();
+        CheckLocks check = new CheckLocks(
+                unjudged == null ? null : log.history.losses(unjudged),
+                shared,
+                asked.stream().map(Waiting::command).toList(),
+                log.gap(),
+                log.gapOpen());
+        fleet.insist(
+                check,
+                "ask which of its devices are locked",
+                () -> askedIn == round && inSession.getAsBoolean(),
+                answer -> {
+                    if (askedIn == round) {
+                        asking = false;
+                        answered((RosterAnswer.Cleared) answer, asked);
+                        ask();
+                    }
+                });
+    }
+
+    private void answered(RosterAnswer.Cleared answer, List<Waiting> asked) {
+        if (answer.gap() != 0 && answer.gap() != log.gap()) {
+            log.inheritGap(answer.gap());
+        }
+        Clearance clearance = answer.clearance();
+        unjudged = neverWentBack || clearance.judged() ? null : clearance;
+        if (!clearance.judged()) {
+            return;
+        }
+        log.keep(clearance);
+        for (Waiting entry : asked) {
+            if (waiting.removeIf(other -> other.serial() == entry.serial())) {
+                if (clearance.allows(entry.command())) {
+                    send(entry);
+                } else {
+                    entry.then().accept(new Withhold(whyWithheld(entry.command(), clearance)));
+                }
+            }
+        }
+    }
+
+    private String whyWithheld(CommandNote command, Clearance clearance) {
+        Target target = command.target(host);
+        List<CommandNote> lost = log.history.lost(target, clearance);
+        String named = lost.stream()
+                .skip(Math.max(0, lost.size() - MOST_NAMED))
+                .map(each -> each.summary() + " by " + each.agent() + " at "
+                        + Instant.EPOCH.plus(each.micros(), ChronoUnit.MICROS).truncatedTo(ChronoUnit.SECONDS))
+                .collect(Collectors.joining("; "));
+        return "it was not sent, since a restore has locked " + target.label()
+                + " and it may repeat a command that the backup lacks" + (lost.isEmpty() ? "" : ": " + named)
+                + ". See: hopmail locks";
+    }
+}

@@ -1,0 +1,41 @@
+package dev.hopmail.core.lock;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
+
+/**
+ * Enough of a command for a person to know it again.
+ *
+ * @param micros when its turn recorded it
+ * @param shared whether its connector is
+ */
+public record CommandNote(
+        long micros, String connector, boolean shared, String device, String agent, String id, String summary) {
+    private static final int SUMMARY_CHARS = 100;
+    private static final int MOST_SUMMARISED_BYTES = 4 << 10;
+
+    public static String summaryOf(Payload command) {
+        if (command.bytes().length > MOST_SUMMARISED_BYTES) {
+            return (command.kind() + " of " + command.bytes().length + " bytes").strip();
+        }
+        String text = command.toString();
+        return text.codePointCount(0, text.length()) <= SUMMARY_CHARS
+                ? text
+                : text.substring(0, text.offsetByCodePoints(0, SUMMARY_CHARS - 1)) + "…";
+    }
+
+    /** The narrowest lock that covers it, if that host performs it. */
+    public Target target(String host) {
+        return shared ? Target.shared(connector) : Target.oneDevice(host, device);
+    }
+
+    /** Throws if a host has made it larger than an honest one could. */
+    public void check() {
+        Limits.checkText("a connector's", connector);
+        Limits.checkText("a device's", device);
+        Limits.checkText("an agent's", agent);
+        if (id.length() + summary.length() > 4 * (Limits.NAME_CHARS + SUMMARY_CHARS)) {
+            throw new IllegalArgumentException("the note of a command is too long");
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package dev.hopmail.core.lock;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Keeps commands from devices that may have been operated after the backup that was restored. Only a person ends it.
+ *
+ * @param lostKnown whether {@code lostCount} counts every command that was sent and that the cluster has forgotten
+ * @param lost the latest of those, oldest first
+ * @param withheld the latest of the commands that it has kept back, oldest first
+ * @param except the devices of a whole host that have been unlocked one by one
+ */
+public record Lock(
+        Target target,
+        boolean lostKnown,
+        long lostCount,
+        List<CommandNote> lost,
+        long withheldCount,
+        List<CommandNote> withheld,
+        List<String> except) {
+    /** How many commands of each kind a lock shows, and how many a host remembers for each device. */
+    public static final int NOTES = 16;
+
+    public static Lock of(Target target, boolean lostKnown, long lostCount, List<CommandNote> lost) {
+        return new Lock(target, lostKnown, lostCount, latest(lost, List.of()), 0, List.of(), List.of());
+    }
+
+    /** Whether as many commands were withheld as lost, so that each lost one may have had its repeat. */
+    public boolean balanced() {
+        return lostKnown && withheldCount >= lostCount;
+    }
+
+    /** Whether an order to unlock that would end this lock, or take a device out of it. */
+    public boolean concerns(Target order) {
+        if (order.equals(Target.ALL) || order.equals(target)) {
+            return true;
+        }
+        return order.connector().isEmpty()
+                && order.host().equals(target.host())
+                && !order.host().isEmpty()
+                && (order.device().isEmpty() || (target.device().isEmpty() && !except.contains(order.device())));
+    }
+
+    /** This lock, with the losses that a later report or restore adds. */
+    public Lock and(Lock more) {
+        return new Lock(
+                target,
+                lostKnown && more.lostKnown,
+                lostCount + more.lostCount,
+                latest(lost, more.lost),
+                withheldCount,
+                withheld,
+                List.of());
+    }
+
+    public Lock withholding(CommandNote command) {
+        return new Lock(
+                target, lostKnown, lostCount, lost, withheldCount + 1, latest(withheld, List.of(command)), except);
+    }
+
+    public Lock sparing(String device) {
+        return new Lock(
+                target,
+                lostKnown,
+                lostCount,
+                lost,
+                withheldCount,
+                withheld,
+                Stream.concat(except.stream(), Stream.of(device)).toList());
+    }
+
+    /** Such as "2 commands were lost, and 1 withheld". */
+    public String tally() {
+        String count = lostCount + (lostCount == 1 ? " command was" : " commands were");
+        return (lostKnown
+                        ? count + " lost"
+                        : lostCount == 0 ? "it is not known which commands were lost" : "at least " + count + " lost")
+                + ", and " + withheldCount + " withheld";
+    }
+
+    private static List<CommandNote> latest(List<CommandNote> some, List<CommandNote> more) {
+        List<CommandNote> all = Stream.concat(some.stream(), more.stream())
+                .sorted(Comparator.comparingLong(CommandNote::micros))
+                .toList();
+        return List.copyOf(all.subList(Math.max(0, all.size() - NOTES), all.size()));
+    }
+}
