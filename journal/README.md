@@ -76,9 +76,9 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [The order of hash tables](order-of-hash-tables.md) |
 | | [Past the memory limits](past-the-memory-limits.md) |
 | | [Waiting creations fill a client's heap](waiting-creations-end-client.md) |
-| | [A late report of memory](late-memory-report.md) |
+| | [A late report of memory](bugs/late-memory-report.md) |
 | | [A second upgrade after an older backup](second-upgrade-after-older-backup.md) |
-| | [A hopping agent's missing alert](hopper-hides-unknown-receiver.md) |
+| | [A hopping agent's missing alert](bugs/hopper-hides-unknown-receiver.md) |
 | | [Replies that fill a small server](replies-that-fill-memory.md) |
 | | [Two seeds that read an agent too soon](recalled-creations.md) |
 | | [Stuck, or only slow?](stuck-or-slow.md) |

@@ -6,7 +6,7 @@ Two aims conflict: one agent ends few hosts, and an innocent agent is never paus
 2. The handler is harmless, and the process is killed or the power fails at the same moment.
 
 The depot gets the same frames in both, and the host comes back with the same disk. So any rule treats them alike. It pauses
-some innocent agent, or lets some killer go on, and can only choose where. The line is at four deaths on one input. A handler
+some innocent agent, or lets some killer go on, and can only choose where. The line is at four deaths, of which two come during the announced turn of [one input](bugs/deaths-add-up-across-inputs.md). A handler
 that calls `System.exit` leaves evidence, and is paused at the first. `KnownBlameIssuesTest` has a case on each side of the line.
 
 | Considered | Why not |

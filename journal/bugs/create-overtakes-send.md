@@ -8,6 +8,6 @@
 
 **Fix.** Both orders cannot hold, so the home refuses a creation that has its creator's mail ahead of it. The message comes back with that reason, and the earlier mail goes on waiting. The refusal needs no commit, since no copy of that creation can come without the mail ahead of it. Delivering in send order was considered, and would have weakened the promise that the creation's message is first.
 
-**Test.** `CreationTest.aCreationThatWouldOvertakeItsCreatorsMailComesBack`. The simulator's `SenderOrder` no longer exempts a creation's message.
+**Test.** `faults/mail/create-overtakes-send`. The simulator's `SenderOrder` no longer exempts a creation's message.
 
-**Cost.** An agent cannot create a name that its own mail waits for, so another must. A new verdict in format 4.
+**Cost.** An agent cannot create a name that its own mail waits for, so another must. A new verdict in format 4. [0.5.0 delivers in send order instead](failed-create-cannot-be-retried.md).

@@ -8,6 +8,6 @@
 
 **Fix.** A creation records the last number that its turn gave out (`Spawn.turnEnd`). One that 0.3.0 left in an outbox still goes by the time.
 
-**Test.** `CreationTest.aFailedCreationTakesOnlyItsOwnTurnsMailWithIt`. The script's sender created the name again itself, which [create-overtakes-send](create-overtakes-send.md) now refuses, so another agent does it.
+**Test.** `CreationTest.aFailedCreationTakesOnlyItsOwnTurnsMailWithIt`.
 
 **Cost.** One number in each creation, in format 4.

@@ -8,7 +8,8 @@ Twin, which the tester suspected and the simulator showed: returned mail passed 
 **Cause.** `Deliveries.mayReorder` took more turns than incarnations as proof that the first message was handled. A timer's turn counts too. Rings and an agent crowded with returned mail ask the same method.
 
 **Fix.** An agent records that its first message waits, until that is consumed, skipped or purged. The flag travels in parcels and snapshots.
-An agent that an earlier release created has no flag, so the count of turns still decides for it. Its first message can be passed if it has waited through the upgrade and a timer has fired.
+An agent from before format 4 has no flag, so its first message could be passed after the upgrade once a timer had fired, which `UntrackedFirstsTest` shows. For every agent from before format 5,
+the head of the mailbox now counts as that message if it is a client's with the mailbox's first number, or an agent's that was sent before the agent's oldest known hop. That allows a minute's difference between two depots' clocks.
 Holding every such agent to strict order until it next handles a message was considered, and would leave those that memory or a ring has jammed as they are.
 
 **Test.** `FirstMessageTest`, whose two cases of passing failed first, and `faults/mail/mail-overtakes-first-message`.

@@ -9,6 +9,6 @@ only the creation, and so never heard that the name was missing.
 
 **Fix.** That refusal marks the name as missing, so `unknown-receiver` stays. `hopmail recall` gets such an agent going, and so does a creation by anyone else.
 
-**Test.** `CreationTest.aCreatorThatKeepsTryingBehindItsOwnMailSucceedsOnceThatIsRecalled`.
+**Test.** `CreationTest.aCreatorThatKeepsFailingBehindItsOwnMailHasAnAlert`, since [such a creation is no longer refused](failed-create-cannot-be-retried.md).
 
 **Cost.** None.

@@ -29,7 +29,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
@@ -399,9 +398,11 @@ class ApiTest {
         assertThat(sum(lines, "hopmail_http_request_duration_seconds_count")).isPositive();
         assertThat(sum(lines, "jvm_memory_used_bytes")).isPositive();
         for (Counter counter : Counter.values()) {
-            assertThat(lines)
-                    .contains("# HELP hopmail_" + counter.name().toLowerCase(Locale.ROOT) + "_total " + counter.help());
+            assertThat(lines).contains("# HELP hopmail_" + counter.metric() + "_total " + counter.help());
         }
+        assertThat(lines)
+                .anyMatch(line ->
+                        line.startsWith("hopmail_effects_finished_total{") && line.contains("outcome=\"refused\""));
         assertThat(lines).noneMatch(line -> line.contains("\"counted\"") || line.contains("/counted"));
     }
 

@@ -1,5 +1,7 @@
 package dev.hopmail.core.call;
 
+import java.util.Locale;
+
 /** Everything that is counted, declared once for status, metrics, the console and tests. */
 public enum Counter {
     TURNS("Turns committed"),
@@ -27,14 +29,38 @@ public enum Counter {
     LINKS_ENDED("Links to hosts and servers that ended or could not be made"),
     AGENTS_RECOVERED("Agents moved off a failed host"),
     AGENTS_LOADED("Agents sent to a host"),
-    EFFECTS_FINISHED("Effects with a committed outcome"),
+    EFFECTS_CONFIRMED("effects_finished", "Effects and reads with a committed outcome", "confirmed"),
+    EFFECTS_REFUSED("effects_finished", "Effects and reads with a committed outcome", "refused"),
+    EFFECTS_EXPIRED("effects_finished", "Effects and reads with a committed outcome", "expired"),
+    EFFECTS_UNKNOWN("effects_finished", "Effects and reads with a committed outcome", "unknown"),
+
     LOG_ENTRIES("Batches of records proposed"),
     LOG_BYTES("Bytes of records proposed");
 
+    private final String metric;
     private final String help;
+    private final String outcome;
 
     Counter(String help) {
+        this.metric = name().toLowerCase(Locale.ROOT);
         this.help = help;
+        this.outcome = "";
+    }
+
+    Counter(String metric, String help, String outcome) {
+        this.metric = metric;
+        this.help = help;
+        this.outcome = outcome;
+    }
+
+    /** Its name among the metrics. Counters that share one differ in their {@link #outcome}. */
+    public String metric() {
+        return metric;
+    }
+
+    /** Empty for most. */
+    public String outcome() {
+        return outcome;
     }
 
     public String help() {

@@ -40,7 +40,7 @@ public sealed interface GroupFrame extends Frame {
 
     /** From each member to the others: its server's memory budget, and what other groups hold of it. */
     @Tag(38)
-    record MemoryUse(long budget, long others) implements GroupFrame, Control {}
+    record MemoryUse(long budget, long others, long micros) implements GroupFrame, Control {}
 
     /** From a leader to the member that it is about to hand over to: a piece of {@link Service#briefing}. */
     @Tag(49)

@@ -32,19 +32,26 @@ public final class Headroom {
         this.context = context;
         this.budget = budget;
         this.held = held;
-        this.tightest = new GroupFrame.MemoryUse(budget.bytes(), 0);
+        this.tightest = new GroupFrame.MemoryUse(budget.bytes(), 0, 0);
         this.reportAt = context.env().nanos();
     }
 
+    /** A report of the server's former process may come late. Its clock may have been set back too, so none rules for long. */
     void heard(String server, GroupFrame.MemoryUse use) {
-        heard.put(server, new Heard(use, context.env().nanos()));
+        long now = context.env().nanos();
+        Heard last = heard.get(server);
+        if (last == null || use.micros() >= last.use().micros() || now - last.nanos() >= 3 * REPORT_NANOS) {
+            heard.put(server, new Heard(use, now));
+        }
     }
 
     void tick(BiConsumer<String, GroupFrame> send) {
         long now = context.env().nanos();
         List<String> members = context.topology().members(context.group());
-        GroupFrame.MemoryUse own =
-                new GroupFrame.MemoryUse(budget.bytes(), budget.report(context.group(), held.getAsLong()));
+        GroupFrame.MemoryUse own = new GroupFrame.MemoryUse(
+                budget.bytes(),
+                budget.report(context.group(), held.getAsLong()),
+                context.env().micros());
         boolean report = now - reportAt >= 0 || Math.abs(own.others() - reportedOthers) > budget.bytes() / 64;
         if (report) {
             reportAt = now + REPORT_NANOS;
@@ -76,7 +83,7 @@ public final class Headroom {
             reported = fresh ? last.use().others() : Math.min(last.use().others(), own.others());
         }
         GroupFrame.MemoryUse use = new GroupFrame.MemoryUse(
-                last == null ? own.budget() : last.use().budget(), Math.max(reported, announced));
+                last == null ? own.budget() : last.use().budget(), Math.max(reported, announced), own.micros());
         if (spare(use) < spare(tightest)) {
             tightest = use;
             tightestServer = member;

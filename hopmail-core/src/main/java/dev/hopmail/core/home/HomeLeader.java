@@ -10,6 +10,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.node.Frame;
@@ -184,15 +185,9 @@ final class HomeLeader {
     }
 
     private void spawn(Envelope envelope, Body.Mail mail, Spawn spawn) {
-        if (mail.prev() != Lanes.NONE && !names.containsKey(envelope.to())) {
-            // No copy can fare better: the letters before it leave their outbox only once the name is taken, or with
-            // it.
-            respond(envelope, mail, Body.Verdict.OVERTAKES);
-            return;
-        }
-        // In the parcel, the creation's message is ahead of anyone else's.
-        Newborn wish =
-                new Newborn(envelope.to(), spawn.type(), spawn.host(), mail.sender(), null, List.of(mail.letter()));
+        // In the parcel, its message is ahead of anyone else's. But it must not pass its creator's earlier mail.
+        List<Entry.Letter> first = mail.prev() == Lanes.NONE ? List.of(mail.letter()) : List.of();
+        Newborn wish = new Newborn(envelope.to(), spawn.type(), spawn.host(), mail.sender(), null, first);
         births.create(
                 wish,
                 mail.letter().seq(),

@@ -345,7 +345,8 @@ final class LiveTurn implements Turn {
     private void post(String receiver, Object message, @Nullable Spawn spawn) {
         // Raw bytes need no copy, since they are encoded before this returns.
         Payload payload = message instanceof byte[] raw ? new Payload("", raw) : Payload.of(message);
-        DepotFrame.Backlog backlog = undo == null ? null : backlogs.get(receiver);
+        // A creation waits for no room, since it may be all that can make some.
+        DepotFrame.Backlog backlog = undo == null || spawn != null ? null : backlogs.get(receiver);
         if (backlog != null || actions.count() >= TurnLimits.UNCOUNTED_ACTIONS) {
             sent = sent == null ? new HashMap<>() : sent;
             int count = sent.merge(receiver, 1, Integer::sum);

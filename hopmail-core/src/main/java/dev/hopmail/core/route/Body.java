@@ -72,7 +72,7 @@ public sealed interface Body {
         BAD_SPAWN,
         /** A forwarder could not pass it on. The place is the best that it knows. */
         MOVED,
-        /** A creation's message could be first only by overtaking its creator's earlier mail. */
+        /** Only in logs of format 4, whose homes refused a creation behind its creator's earlier mail. */
         OVERTAKES
     }
 

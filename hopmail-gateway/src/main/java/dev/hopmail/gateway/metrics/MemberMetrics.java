@@ -20,7 +20,6 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -119,16 +118,17 @@ final class MemberMetrics {
     }
 
     private void addCounters() {
+        Map<String, CounterSnapshot.Builder> byName = new LinkedHashMap<>();
         for (Counter counter : Counter.values()) {
-            var metric = CounterSnapshot.builder()
-                    .name("hopmail_" + counter.name().toLowerCase(Locale.ROOT))
-                    .help(counter.help());
+            var metric = byName.computeIfAbsent(
+                    counter.metric(),
+                    name -> CounterSnapshot.builder().name("hopmail_" + name).help(counter.help()));
             members.forEach((labels, member) -> metric.dataPoint(CounterDataPointSnapshot.builder()
-                    .labels(labels)
+                    .labels(counter.outcome().isEmpty() ? labels : labels.add("outcome", counter.outcome()))
                     .value((double) member.counters().getOrDefault(counter.name(), 0L))
                     .build()));
-            metrics.add(metric.build());
         }
+        byName.values().forEach(metric -> metrics.add(metric.build()));
     }
 
     private void addDepots() {

@@ -7,7 +7,6 @@ import dev.hopmail.core.cluster.ClusterMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -72,7 +71,7 @@ public record Rates(
         void addCounters(MemberStatus then, MemberStatus now) {
             for (Counter counter : Counter.values()) {
                 long rise = rise(then.counters(), now.counters(), counter.name());
-                perSecond.merge(counter.name().toLowerCase(Locale.ROOT), rise / seconds, Double::sum);
+                perSecond.merge(counter.metric(), rise / seconds, Double::sum);
             }
         }
 

@@ -7,13 +7,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** Messages from one sender to one agent are applied in send order, and all after the message that created it. */
+/** Messages from one sender to one agent are applied in send order, and all after the message that created it, unless its creator had written before. */
 final class SenderOrder extends Checker {
     private record Pair(String stream, String receiver) {}
 
     private final Map<Long, Letter> letters;
     private final Map<Pair, Long> latest = new HashMap<>();
     private final Set<Long> creations = new HashSet<>();
+    private final Map<Pair, Set<Long>> unreturned = new HashMap<>();
     private final Set<String> withMail = new HashSet<>();
     private boolean creating;
 
@@ -24,8 +25,16 @@ final class SenderOrder extends Checker {
 
     @Override
     void committed(String agent, Step.Deed deed) {
-        if (creating && deed instanceof Step.Sent sent) {
-            creations.add(sent.letter());
+        if (deed instanceof Step.Sent sent) {
+            Set<Long> ahead = unreturned.computeIfAbsent(new Pair(agent, sent.receiver()), _ -> new HashSet<>());
+            if (creating && ahead.isEmpty()) {
+                creations.add(sent.letter());
+            }
+            ahead.add(sent.letter());
+        } else if (deed instanceof Step.Returned returned) {
+            unreturned
+                    .computeIfAbsent(new Pair(agent, returned.receiver()), _ -> new HashSet<>())
+                    .remove(returned.letter());
         }
         creating = deed instanceof Step.Created;
         if (deed instanceof Step.Applied applied && letters.containsKey(applied.letter())) {

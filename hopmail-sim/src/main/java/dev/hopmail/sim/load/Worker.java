@@ -251,6 +251,9 @@ public final class Worker implements Agent {
     private void create(Turn turn) {
         boolean knownType = dice.chance(0.9);
         String name = (knownType ? "brief-" : "stillborn-") + dice.between(0, 11);
+        if (knownType && dice.chance(0.3)) {
+            send(turn, name, dice.between(1, 2));
+        }
         long letter = stage.ledger.nextId();
         turn.create(name, knownType ? TYPE : "NoSuchType", dice.pick(stage.hosts), stage.payload(letter));
         deeds.add(new Step.Created(name, knownType));

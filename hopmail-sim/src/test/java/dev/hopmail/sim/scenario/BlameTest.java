@@ -273,4 +273,57 @@ class BlameTest {
         assertThat(rig.awaitDiary("good", 1)).containsExactly("work");
         assertThat(killed).hasSize(4);
     }
+
+    @Test
+    void anAgentIsNotPausedForLossesDuringDifferentInputs() {
+        rig.allowBlocking();
+        List.of("good", "bad").forEach(this::createToStay);
+        List<String> begun = new ArrayList<>();
+        for (String event : List.of("timer report", "work")) {
+            rig.on(event, (_, _) -> {
+                begun.add(event);
+                Fiber.sleep(5 * World.SECOND);
+            });
+        }
+        rig.on("begin", (turn, _) -> turn.setTimer("report", Duration.ZERO));
+        rig.on("poison", (_, host) -> {
+            Fiber.sleep(World.SECOND);
+            if (killed.size() < 3) {
+                kill(host);
+            }
+        });
+        rig.send("good", "begin");
+        rig.send("bad", "poison");
+        rig.until(() -> killed.size() == 3);
+        rig.send("good", "quick");
+        rig.send("good", "work");
+        rig.until(() -> begun.contains("work"));
+        Runnable mend = rig.isolate(rig.machine("host-1"));
+        rig.runSeconds(3);
+        mend.run();
+        rig.runSeconds(30);
+
+        assertThat(paused("good")).as("%s", rig.inspect("good").problem()).isFalse();
+        assertThat(rig.diary("good")).containsExactly("begin", "quick", "work", "timer report");
+    }
+
+    @Test
+    void aKillerDoesNotEscapeByDyingOnAnotherInputInBetween() {
+        rig.allowBlocking();
+        rig.create("bad", "host-1");
+        rig.on("poison", (_, host) -> {
+            Fiber.sleep(200 * World.MILLI);
+            kill(host);
+        });
+        rig.on("arrival", (_, host) -> {
+            if (killed.size() % 2 == 1) {
+                Fiber.sleep(200 * World.MILLI);
+                kill(host);
+            }
+        });
+        rig.send("bad", "poison");
+        rig.until(() -> paused("bad") || killed.size() > 8);
+
+        assertThat(killed).hasSizeLessThanOrEqualTo(5);
+    }
 }

@@ -3,6 +3,7 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import java.time.Duration;
@@ -78,43 +79,81 @@ class CreationTest {
     }
 
     @Test
-    void aCreationThatWouldOvertakeItsCreatorsMailComesBack() {
+    void aCreationKeepsItsPlaceBehindItsCreatorsWaitingMail() {
         rig.create("parent", "host-1");
         rig.on("write", (turn, _) -> turn.send("child", "earlier"));
         rig.on("create", (turn, _) -> {
             turn.send("child", "same turn");
-            turn.create("child", Rig.TYPE, "host-3", "first");
+            turn.create("child", Rig.TYPE, "host-3", "creating");
             turn.send("child", "later");
         });
         rig.send("parent", "write");
         rig.runSeconds(2);
         rig.send("parent", "create");
-        assertThat(rig.awaitDiary("parent", 3)).containsExactly("write", "create", "returned first");
-        assertThat(rig.copies()).isOne();
+        rig.until(() -> rig.inspect("parent").outbox() == 0);
 
-        rig.create("child", "host-3");
-        assertThat(rig.awaitDiary("child", 3)).containsExactly("earlier", "same turn", "later");
+        assertThat(rig.awaitDiary("child", 4)).containsExactly("earlier", "same turn", "creating", "later");
+        assertThat(rig.diary("parent")).containsExactly("write", "create");
     }
 
     @Test
-    void aCreatorThatKeepsTryingBehindItsOwnMailSucceedsOnceThatIsRecalled() {
+    void aFailedCreationCanBeTriedAgainBehindTheMailThatFollowedIt() {
         rig.create("parent", "host-1");
-        Rig.Reaction create = (turn, _) -> turn.create("child", Rig.TYPE, "host-3", "first");
+        rig.on("begin", (turn, _) -> {
+            turn.send("parent", "create");
+            turn.send("parent", "write");
+        });
+        rig.on("create", (turn, _) -> turn.create("child", Rig.TYPE, "no-such-host", "first try"));
+        rig.on("write", (turn, _) -> turn.send("child", "order"));
+        rig.on("returned first try", (turn, _) -> {
+            turn.create("child", "NoSuchType", "host-3", "second try");
+            turn.send("child", "with the second");
+        });
+        rig.on("returned second try", (turn, _) -> turn.create("child", Rig.TYPE, "host-3", "third try"));
+        rig.send("parent", "begin");
+        rig.until(() -> rig.diary("parent").size() == 6 && rig.inspect("parent").outbox() == 0);
+
+        assertThat(rig.awaitDiary("child", 2)).containsExactly("order", "third try");
+        assertThat(rig.diary("parent"))
+                .endsWith("returned first try", "returned second try", "returned with the second");
+    }
+
+    @Test
+    void aCreatorThatKeepsFailingBehindItsOwnMailHasAnAlert() {
+        rig.create("parent", "host-1");
+        Rig.Reaction create = (turn, _) -> turn.create("child", Rig.TYPE, "no-such-host", "first");
         rig.on("write", (turn, _) -> turn.send("child", "earlier"));
         rig.on("returned first", (turn, _) -> turn.setTimer("again", Duration.ofSeconds(1)));
         rig.on("timer again", create);
         rig.on("create", create);
-        rig.on("returned earlier", (turn, _) -> turn.setTimer("write again", Duration.ofSeconds(3)));
-        rig.on("timer write again", (turn, _) -> turn.send("child", "earlier"));
         rig.send("parent", "write");
         rig.send("parent", "create");
         rig.runSeconds(20);
         assertThat(rig.alerts()).containsExactly("unknown-receiver parent");
 
-        rig.await(rig.client.recall("parent", "child", false));
-        rig.runSeconds(5);
+        rig.on("timer again", (turn, _) -> turn.create("child", Rig.TYPE, "host-3", "mended"));
+        rig.until(() -> rig.inspect("parent").outbox() == 0);
+        assertThat(rig.awaitDiary("child", 2)).containsExactly("earlier", "mended");
+    }
 
-        assertThat(rig.awaitDiary("child", 2)).containsExactly("first", "earlier");
+    @Test
+    void mailForAMissingNameHasAnAlertThoughItsSenderNeverStays() {
+        rig.on("arrival", (turn, _) -> turn.setTimer("go", Duration.ofMillis(500)));
+        rig.on(
+                "timer go",
+                (turn, _) -> turn.hop("host-" + (Integer.parseInt(turn.host().substring(5)) + 2) % 6));
+        rig.on("write", (turn, _) -> turn.send("misspelt", "reset"));
+        rig.create("patrol", "host-1");
+        rig.send("patrol", "write");
+        rig.runSeconds(3);
+
+        int shown = 0;
+        for (int look = 0; look < 100; look++) {
+            rig.runSeconds(0.033);
+            shown += rig.alerts().contains("unknown-receiver patrol") ? 1 : 0;
+        }
+        assertThat(shown).isGreaterThan(85);
+        assertThat(rig.inspect("patrol").location().incarnation()).isGreaterThan(10);
     }
 
     @Test
@@ -160,13 +199,19 @@ class CreationTest {
     }
 
     @Test
-    void aCreationBehindMoreMailThanItCanCarryComesBack() {
+    void aCreationGetsPastAFullQueueOfItsCreatorsMail() {
         rig.create("parent", "host-1");
-        rig.on("create", (turn, _) -> {
-            Rig.numbered("m", 1_000).forEach(text -> turn.send("child", text));
-            turn.create("child", Rig.TYPE, "host-3", "first");
-        });
+        rig.on(
+                "fill",
+                (turn, _) -> Rig.numbered("m", Limits.OUTBOX_MESSAGES).forEach(text -> turn.send("child", text)));
+        rig.on("create", (turn, _) -> turn.create("child", Rig.TYPE, "host-3", "creating"));
+        rig.await(rig.sender.ask("parent", "fill"));
+        rig.runSeconds(1);
         rig.send("parent", "create");
-        assertThat(rig.awaitDiary("parent", 2)).containsExactly("create", "returned first");
+        rig.until(() -> rig.inspect("parent").outbox() == 0);
+
+        assertThat(rig.awaitDiary("child", Limits.OUTBOX_MESSAGES + 1))
+                .startsWith("m0", "m1")
+                .endsWith("creating");
     }
 }

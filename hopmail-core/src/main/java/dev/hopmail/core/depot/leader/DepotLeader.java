@@ -43,6 +43,7 @@ import dev.hopmail.core.depot.leader.query.AlertEvents;
 import dev.hopmail.core.depot.leader.query.Census;
 import dev.hopmail.core.depot.leader.query.Distributions;
 import dev.hopmail.core.depot.leader.query.Inquiries;
+import dev.hopmail.core.depot.leader.query.Notices;
 import dev.hopmail.core.depot.leader.query.ReachAlerts;
 import dev.hopmail.core.depot.leader.query.RevokedLanes;
 import dev.hopmail.core.depot.leader.query.StateCopies;
@@ -55,6 +56,7 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.depot.state.RestoreRules;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.node.Frame;
@@ -125,6 +127,7 @@ public final class DepotLeader implements DepotEvents {
     private final AgentScan rounds;
     private final RevokedLanes revokedLanes;
     private final AlertEvents alertEvents;
+    private final Notices notices;
     private long ticks;
     // The clocks as the present entry began to be applied. Reading them for each message took a twentieth of its time.
     private long entryNanos;
@@ -170,6 +173,7 @@ public final class DepotLeader implements DepotEvents {
         inquiries = new Inquiries(context, router, desk, departures, memory, copies, mapCheck, recalls);
         sweeper = new Sweeper(context, state, mailroom, reports::retired);
         alertEvents = new AlertEvents(context);
+        notices = new Notices(context);
         // The hop comes first, or the next effect of an agent that always has one would hold it again.
         reviews = new Reviews(
                 context.env(), List.of(departures, effects), List.of(new HopWaits(), recalls, roomRequests, inquiries));
@@ -739,6 +743,9 @@ public final class DepotLeader implements DepotEvents {
 
     @Override
     public void saved(Resident agent, StoredEntry entry) {
+        if (!entry.isLetter()) {
+            notices.saved(agent, (Entry.Notice) entry.toEntry());
+        }
         hosts.saved(agent, entry);
     }
 

@@ -53,7 +53,8 @@ public record AgentImage(
         @Since(4) long ordersJudged,
         @Since(4) boolean retryOvertaken,
         @Since(4) @Nullable Ring ring,
-        @Since(4) boolean firstWaits)
+        @Since(4) boolean firstWaits,
+        @Since(5) boolean firstTracked)
         implements Cargo {
 
     static AgentImage of(Newborn newborn, long micros) {
@@ -98,6 +99,7 @@ public record AgentImage(
                 0,
                 false,
                 null,
+                false,
                 false);
     }
 
@@ -137,7 +139,8 @@ public record AgentImage(
                 ordersJudged,
                 retryOvertaken,
                 ring,
-                firstWaits);
+                firstWaits,
+                firstTracked);
     }
 
     /** Its weight leaves out what follows. */

@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.uplink.Input;
+import java.util.List;
 
 /** Which deaths of hosts count against an agent, and what clears it. */
 final class BlameRules {
@@ -9,12 +10,14 @@ final class BlameRules {
     /** Before its copy is fenced, and before it is given a new arrival. */
     static void hostLost(Rules rules, Resident agent, long hostAheadMicros) {
         if (rules.format < 4) {
-            agent.health = agent.health.afterHostLoss();
+            agent.health = agent.health.afterHostLossCountingAnyInput();
             return;
         }
         Suspicion suspicion = agent.attachment == 0 ? null : Suspicion.of(agent, rules.micros, hostAheadMicros);
         if (suspicion != null) {
-            agent.health = agent.health.afterHostLoss().suspecting(suspicion);
+            Health after =
+                    rules.format < 5 ? agent.health.afterHostLossCountingAnyInput() : agent.health.afterHostLoss();
+            agent.health = after.suspecting(suspicion);
         }
     }
 
@@ -41,6 +44,11 @@ final class BlameRules {
 
     /** A turn has passed, of an agent that has failed or lost a host. */
     static void turnPassed(Rules rules, Resident agent, Input input) {
+        List<Input> suspects = rules.format < 5
+                ? List.of()
+                : agent.health.suspects().stream()
+                        .filter(other -> !other.equals(input) && agent.has(other))
+                        .toList();
         if (rules.format < 4) {
             boolean idle = agent.mailbox().size() == 0
                     && (input.kind() == Input.Kind.TIMER || agent.memory().timerCount() == 0);
@@ -52,12 +60,15 @@ final class BlameRules {
             }
             Suspicion before = agent.health.suspicion();
             Suspicion left = before == null ? null : before.afterTurn(agent, input, rules.micros);
-            agent.health = agent.health.suspecting(left).afterTurn(input, left == null);
+            agent.health = agent.health.suspecting(left).afterTurn(input, left == null && suspects.isEmpty());
         }
         // A timer that failed may since have been cancelled by another turn.
         Input failed = agent.health.failed();
         if (failed != null && !agent.has(failed)) {
             agent.health = agent.health.withoutFailure();
+        }
+        if (rules.format >= 5 && !agent.health.fine()) {
+            agent.health = agent.health.withSuspects(suspects);
         }
     }
 }

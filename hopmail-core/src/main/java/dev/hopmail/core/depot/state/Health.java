@@ -3,6 +3,8 @@ package dev.hopmail.core.depot.state;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.uplink.Caution;
 import dev.hopmail.core.uplink.Input;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param strikes hosts that died during such a turn
  * @param suspicion what has to pass for that headway
  * @param awaited the turn that an operator has retried, until it has passed or is gone
+ * @param struck the inputs of those turns, each until it has passed or is gone
  */
 public record Health(
         String paused,
@@ -24,8 +27,9 @@ public record Health(
         @Nullable Input starting,
         int strikes,
         @Since(4) @Nullable Suspicion suspicion,
-        @Since(4) @Nullable Input awaited) {
-    static final Health FINE = new Health("", 0, null, 0, null, 0, null, null);
+        @Since(4) @Nullable Input awaited,
+        @Since(5) List<Input> struck) {
+    static final Health FINE = new Health("", 0, null, 0, null, 0, null, null, List.of());
 
     private static final String ORDER = "paused by ";
     private static final int MAX_ATTEMPTS = 3;
@@ -67,7 +71,7 @@ public record Health(
     }
 
     Health suspecting(@Nullable Suspicion inputs) {
-        return new Health(paused, attempts, failed, losses, starting, strikes, inputs, awaited);
+        return new Health(paused, attempts, failed, losses, starting, strikes, inputs, awaited, struck);
     }
 
     /** {@code headway} means that whatever might have killed a host has now been handled. */
@@ -84,7 +88,8 @@ public record Health(
                 null,
                 cured ? 0 : strikes,
                 suspicion,
-                awaited);
+                awaited,
+                struck);
     }
 
     Health afterFailure(Input input, String error) {
@@ -92,28 +97,49 @@ public record Health(
         int count = attempts + 1;
         String why =
                 count < MAX_ATTEMPTS ? "" : "failed " + count + " times, last on " + input.describe() + ": " + error;
-        return new Health(why, count, input, losses, null, strikes, suspicion, awaited);
+        return new Health(why, count, input, losses, null, strikes, suspicion, awaited, struck);
     }
 
     /** Another attempt would end another host. */
     Health afterEndingHost(Input input, String error) {
         String why = "ended its host while it handled " + input.describe() + ": " + error;
-        return new Health(why, attempts + 1, input, losses, null, strikes, suspicion, awaited);
+        return new Health(why, attempts + 1, input, losses, null, strikes, suspicion, awaited, struck);
     }
 
     /** Null when the announced turn no longer runs. */
     Health afterStarting(@Nullable Input input) {
-        return new Health(paused, attempts, failed, losses, input, strikes, suspicion, awaited);
+        return new Health(paused, attempts, failed, losses, input, strikes, suspicion, awaited, struck);
     }
 
+    /** Only a second death during the same input pauses it, so deaths that merely met it at work do not add up. */
     Health afterHostLoss() {
+        if (starting == null || suspects().contains(starting)) {
+            return afterHostLossCountingAnyInput();
+        }
+        List<Input> all =
+                Stream.concat(suspects().stream(), Stream.of(starting)).toList();
+        return new Health(paused, attempts, starting, losses + 1, null, all.size(), suspicion, awaited, all);
+    }
+
+    /** The inputs during which a host has died. Before format 5 only the last was kept. */
+    List<Input> suspects() {
+        return struck.isEmpty() && strikes > 0 && failed != null ? List.of(failed) : struck;
+    }
+
+    /** Those are the only inputs that are still suspected. */
+    Health withSuspects(List<Input> inputs) {
+        return new Health(paused, attempts, failed, losses, starting, inputs.size(), suspicion, awaited, inputs);
+    }
+
+    Health afterHostLossCountingAnyInput() {
         if (starting == null) {
-            return new Health(paused, attempts, failed, losses + 1, null, strikes, suspicion, awaited);
+            return new Health(paused, attempts, failed, losses + 1, null, strikes, suspicion, awaited, struck);
         }
         String why = strikes + 1 < MAX_STRIKES
                 ? paused
-                : "its host died " + (strikes + 1) + " times while it handled " + starting.describe();
-        return new Health(why, attempts, starting, losses + 1, null, strikes + 1, suspicion, awaited);
+                : "its host died " + (struck.isEmpty() ? strikes + 1 : MAX_STRIKES) + " times while it handled "
+                        + starting.describe();
+        return new Health(why, attempts, starting, losses + 1, null, strikes + 1, suspicion, awaited, struck);
     }
 
     Health pausedBy(String operator) {
@@ -121,7 +147,7 @@ public record Health(
     }
 
     Health pausedFor(String why) {
-        return isPaused() ? this : new Health(why, attempts, failed, losses, null, strikes, suspicion, awaited);
+        return isPaused() ? this : new Health(why, attempts, failed, losses, null, strikes, suspicion, awaited, struck);
     }
 
     /** A suspected killer stays suspected, so that resuming it risks as few hosts as possible. */
@@ -130,15 +156,15 @@ public record Health(
     }
 
     Health withoutFailure() {
-        return new Health("", 0, null, losses, null, 0, suspicion, awaited);
+        return new Health("", 0, null, losses, null, 0, suspicion, awaited, List.of());
     }
 
     /** As {@link #resumed}, but {@code failed} stays until its turn has passed. */
     Health retried() {
-        return new Health("", 0, failed, losses, null, 0, suspicion, null);
+        return new Health("", 0, failed, losses, null, 0, suspicion, null, List.of());
     }
 
     Health awaiting(@Nullable Input input) {
-        return new Health(paused, attempts, failed, losses, starting, strikes, suspicion, input);
+        return new Health(paused, attempts, failed, losses, starting, strikes, suspicion, input, struck);
     }
 }

@@ -142,6 +142,7 @@ final class HopRules {
         if (agent != null) {
             if (cargo instanceof Newborn) {
                 agent.firstWaits = rules.format >= 4 && agent.mailbox().size() > 0;
+                agent.firstTracked = rules.format >= 5;
                 rules.placed(agent);
             }
             rules.events.landed(agent);

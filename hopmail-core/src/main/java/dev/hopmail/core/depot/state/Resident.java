@@ -81,6 +81,9 @@ public final class Resident extends AgentHeader {
 
     /** Oldest first. */
     public List<Skips.Kept> skipped;
+    /** Whether {@link #firstWaits} has been kept since its creation. */
+    boolean firstTracked;
+
     /** Retired and drained. It has no host, and stays only until its lanes are swept. */
     public boolean ended;
 
@@ -117,6 +120,7 @@ public final class Resident extends AgentHeader {
         putOff = image.putOff();
         ring = image.ring();
         firstWaits = image.firstWaits();
+        firstTracked = image.firstTracked();
         effectsBeforeHop = image.effectsBeforeHop();
         closedLanes = image.closedLanes().isEmpty() ? Map.of() : new LinkedHashMap<>(image.closedLanes());
         chain = image.chain();
@@ -179,7 +183,8 @@ public final class Resident extends AgentHeader {
                 ordersJudged,
                 retryOvertaken,
                 ring,
-                firstWaits);
+                firstWaits,
+                firstTracked);
     }
 
     /** Roughly its encoded size, without its outbox. It is among a parcel's bytes, so its formula is part of the format. */
@@ -277,6 +282,11 @@ public final class Resident extends AgentHeader {
                 Binding.goal(this),
                 hopRequest != null,
                 PutOffRules.owesTimer(this));
+    }
+
+    /** Whether the message that created it may be unhandled. No other mail may pass that. */
+    public boolean firstMayWait() {
+        return firstWaits || (!firstTracked && UntrackedFirsts.mayWait(this));
     }
 
     /** Whether it stands still until its hop or move ends. */

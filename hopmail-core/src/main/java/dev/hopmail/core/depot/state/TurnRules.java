@@ -171,7 +171,7 @@ final class TurnRules {
                 return answer.payload();
             }
             case Action.Send send
-            when rules.format >= 3 && cannotBeFirst(agent, send) -> {
+            when rules.format >= 3 && rules.format < 5 && cannotBeFirst(agent, send) -> {
                 Undeliverable refusal = new Undeliverable(
                         send.receiver(), send.payload(), "too much of its creator's mail waits for that name");
                 rules.save(agent, new Entry.Returned(agent.mailbox().nextNumber(), refusal));
@@ -194,7 +194,7 @@ final class TurnRules {
         return reply;
     }
 
-    /** The home refuses a creation behind any waiting mail. Behind a backlog, it need not be asked. */
+    /** Formats 3 and 4 refused a creation behind a backlog. */
     private static boolean cannotBeFirst(Resident agent, Action.Send send) {
         ReceiverQueue queue = send.spawn() == null ? null : agent.outbox().queueFor(send.receiver());
         return queue != null && queue.backlogged();
@@ -236,14 +236,15 @@ final class TurnRules {
      * A host runs many turns ahead of its word of a backlog, so it cannot keep the outbox's cap alone. The copy that
      * replaces a rejected one is told of the backlog, and its handler waits for room.
      */
-    private static boolean overflows(Resident agent, ParsedRecord turn) {
+    private boolean overflows(Resident agent, ParsedRecord turn) {
         if (!agent.outbox().mayBeBacklogged()) {
             return false;
         }
         Map<String, Integer> sends = null;
         for (Action action : turn.frame().actions().list()) {
-            ReceiverQueue queue =
-                    action instanceof Action.Send send ? agent.outbox().queueFor(send.receiver()) : null;
+            ReceiverQueue queue = action instanceof Action.Send send && isCapped(send)
+                    ? agent.outbox().queueFor(send.receiver())
+                    : null;
             if (queue != null && queue.backlogged()) {
                 sends = sends == null ? new HashMap<>() : sends;
                 long caps = agent.caps();
@@ -254,6 +255,11 @@ final class TurnRules {
             }
         }
         return false;
+    }
+
+    /** A creation may be all that can empty its queue. What one agent may hold still bounds them. */
+    private boolean isCapped(Action.Send send) {
+        return send.spawn() == null || rules.format < 5;
     }
 
     /** Whether unsaved mail would be saved now, and nothing from its sender waits ahead of it. */

@@ -3,7 +3,6 @@ package dev.hopmail.core.depot.leader.effect;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
-import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSession;
@@ -462,7 +461,6 @@ public final class EffectDispatcher implements Reviewer {
     }
 
     public void ended(Resident agent, long number) {
-        context.count(Counter.EFFECTS_FINISHED);
         Progress progress = Progress.of(agent);
         progress.forget(number);
         afterAttempt(agent, progress, number);

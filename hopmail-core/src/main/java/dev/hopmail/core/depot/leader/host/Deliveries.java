@@ -207,11 +207,8 @@ public final class Deliveries {
         return isChoosy(agent) && takesFrom(agent, sender) && stay.loaded && stay.delivered == 0 && next(agent) == null;
     }
 
-    /**
-     * Whether the message that created it is handled, which nothing may pass. Of an agent from before format 4 only the
-     * turns tell, and each incarnation may have had an arrival.
-     */
+    /** Whether it has had its arrivals and the message that created it, which nothing may pass. */
     public static boolean mayReorder(Resident agent) {
-        return !agent.firstWaits && agent.turns > agent.incarnation;
+        return !agent.firstMayWait() && agent.turns > agent.incarnation;
     }
 }

@@ -432,11 +432,11 @@ public final class OutboxSender {
                     goBack(transmission, response);
                 }
             }
-            case OVERTAKES -> {
+            case BAD_SPAWN -> {
                 Waitlists.noteUnknownName(transmission);
                 dispute(transmission, envelope, response.seq());
             }
-            case DOUBT, RETIRED, NAME_TAKEN, BAD_SPAWN -> dispute(transmission, envelope, response.seq());
+            case DOUBT, RETIRED, NAME_TAKEN, OVERTAKES -> dispute(transmission, envelope, response.seq());
         }
         if (channel != null) {
             serve(channel);
@@ -610,7 +610,7 @@ public final class OutboxSender {
         public void transmitCreation(Transmission transmission) {
             int index = transmission.creation();
             ReceiverQueue queue = transmission.queue;
-            // Letters that are being recalled would have it refused, though they will soon be gone.
+            // Letters that are being recalled will soon be gone, and then its message can be the first.
             if (index >= 0 && transmission.sender.outbox().recallOf(queue, queue.seq(0)) == null) {
                 Body.Mail mail = transmission.mail(index, router.placeOf(transmission.sender));
                 router.sendHome(Envelope.of(transmission.queue.receiver(), 0, mail));

@@ -96,7 +96,7 @@ public final class Transmission implements ReceiverQueue.Tracker {
     /** Whether the queue's mail has for some time found no agent of that name. */
     public static boolean awaitsUnknownName(ReceiverQueue queue) {
         Transmission transmission = of(queue);
-        return transmission != null && transmission.waitlist != null && transmission.waitlist.awaitsUnknownName();
+        return transmission != null && Waitlists.awaitsUnknownName(transmission);
     }
 
     /** Carries on from where the first letter of its queue got by itself. */

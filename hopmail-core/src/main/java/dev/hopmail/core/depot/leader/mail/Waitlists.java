@@ -26,6 +26,8 @@ final class Waitlists {
     private static final int ROUND_TICKS = 3_000;
     // Most names that are ever created are created soon after they are first written to.
     private static final long YOUNG_NANOS = 10_000_000_000L;
+    // About as long as the first five requests take.
+    private static final long MISSING_MICROS = 2_000_000;
     private static final int AGED_PER_TICK = 4_096;
 
     /** {@code sender} is empty for the list that a receiver's ordinary senders share. */
@@ -38,6 +40,7 @@ final class Waitlists {
         private final TransmissionList senders = new TransmissionList(true, this::reason);
         private boolean unknownName;
         private int requests;
+        private long askedMicros;
         /** Senders that were given room, and whose mail has yet to be answered. */
         private int released;
 
@@ -50,11 +53,18 @@ final class Waitlists {
             return key.receiver()
                     + (unknownName ? " does not exist" : " has no room for it, or is on its way to a depot");
         }
+    }
 
-        /** An agent that is only being created a moment later is no cause for alarm. */
-        boolean awaitsUnknownName() {
-            return unknownName && requests > 4;
-        }
+    /**
+     * Whether its mail has waited for a name that is missing. An agent that is only created a moment later is no cause
+     * for alarm. The letter's own age counts too, since a list starts afresh in each depot that its sender passes.
+     */
+    static boolean awaitsUnknownName(Transmission transmission) {
+        Waitlist list = transmission.waitlist;
+        return list != null
+                && list.unknownName
+                && (list.requests > 4
+                        || list.askedMicros - transmission.queue.entry(0).sentMicros() > MISSING_MICROS);
     }
 
     private record Repeat(Waitlist list, int request, long at) {}
@@ -139,6 +149,7 @@ final class Waitlists {
             lists.remove(list.key, list);
             return;
         }
+        list.askedMicros = env.micros();
         long wait = Math.min(FIRST_REPEAT_NANOS << Math.min(list.requests++, 8), MOST_REPEAT_NANOS);
         PriorityQueue<Repeat> byAge = isYoung(list, env.nanos()) ? forNewNames : forNames;
         (list.unknownName ? byAge : forRoom).add(new Repeat(list, list.requests, env.nanos() + wait));
@@ -238,10 +249,10 @@ final class Waitlists {
 
     void forEachAwaitingName(Consumer<Resident> action) {
         for (Waitlist list : lists.values()) {
-            for (Transmission next = list.awaitsUnknownName() ? list.senders.first() : null;
-                    next != null;
-                    next = next.after) {
-                action.accept(next.sender);
+            for (Transmission next = list.unknownName ? list.senders.first() : null; next != null; next = next.after) {
+                if (awaitsUnknownName(next)) {
+                    action.accept(next.sender);
+                }
             }
         }
     }
