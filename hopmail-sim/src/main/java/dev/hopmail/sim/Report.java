@@ -1,5 +1,6 @@
 package dev.hopmail.sim;
 
+import dev.hopmail.sim.world.World;
 import dev.hopmail.sim.check.Violation;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -19,6 +20,17 @@ public record Report(
         long simulatedNanos,
         long fingerprint,
         SortedMap<String, Long> reached) {
+
+    /** Plays a seed in its world. */
+    static Report of(long seed, World world, Runnable play) {
+        Throwable failure = null;
+        try {
+            play.run();
+        } catch (RuntimeException | AssertionError | StackOverflowError e) {
+            failure = e;
+        }
+        return new Report(seed, failure, world.now(), world.fingerprint(), world.reached());
+    }
 
     public boolean passed() {
         return failure == null;

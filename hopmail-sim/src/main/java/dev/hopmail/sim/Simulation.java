@@ -35,13 +35,7 @@ public final class Simulation {
     }
 
     public Report run() {
-        Throwable failure = null;
-        try {
-            play(Plan.draw(world.dice()));
-        } catch (RuntimeException | AssertionError | StackOverflowError e) {
-            failure = e;
-        }
-        return new Report(seed, failure, world.now(), world.fingerprint(), world.reached());
+        return Report.of(seed, world, () -> play(Plan.draw(world.dice())));
     }
 
     private void play(Plan plan) {

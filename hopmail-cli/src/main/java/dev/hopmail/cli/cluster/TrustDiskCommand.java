@@ -10,13 +10,19 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "trust-disk",
-        description =
-                "Let stalled groups go on without a member that is gone, on your word that a restarted server's disk is current.")
+        description = {
+            "Let stalled groups go on, on your word that servers' disks are current: after a member is gone for good, or after"
+                    + " data folders were moved.",
+            "If a group has in fact lost a commit that a host or another server saw, it halts until a restore."
+        })
 public final class TrustDiskCommand extends OperatorCommand {
-    @Parameters(paramLabel = "SERVER", description = "The server that status shows as unverified.")
-    private String server = "";
+    @Parameters(paramLabel = "SERVER", description = "Those that status shows as unverified.")
+    private List<String> servers = List.of();
 
-    @Option(names = "--yes", description = "Confirms that its disk was not restored, replaced or rolled back.")
+    @Option(names = "--all", description = "Every server that runs.")
+    private boolean all;
+
+    @Option(names = "--yes", description = "Confirms that each disk has the last data that its server wrote.")
     private boolean confirmed;
 
     @Option(
@@ -26,18 +32,23 @@ public final class TrustDiskCommand extends OperatorCommand {
 
     @Override
     int run(Operator operator) {
-        if (!confirmed) {
+        if (all != servers.isEmpty()) {
+            throw new IllegalArgumentException("name the servers, or give --all");
+        } else if (!confirmed) {
             throw new IllegalArgumentException(
-                    "if " + server + "'s disk was restored, replaced or rolled back, this loses acknowledged mail. "
-                            + "Bring the missing server back if you can; otherwise repeat with --yes");
+                    "if a disk was restored, replaced or rolled back, this loses acknowledged mail. "
+                            + "Bring any missing server back if you can; otherwise repeat with --yes");
         }
-        List<String> groups = operator.trustDisk(server, acceptLoss);
+        Map<String, List<String>> trusted = operator.trustDisks(servers, acceptLoss);
+        List<String> groups =
+                trusted.values().stream().flatMap(List::stream).distinct().toList();
         output.print(
-                Map.of("server", server, "groups", groups),
+                Map.of("servers", trusted, "groups", groups),
                 groups.isEmpty()
-                        ? "No stalled group needs " + server + " verified, so nothing changed."
-                        : server + " now counts in " + Names.summary(groups)
-                                + ". Never start it on an earlier data folder.");
+                        ? "No stalled group needs " + (all ? "any server" : Names.summary(servers))
+                                + " verified, so nothing changed."
+                        : "Now counting " + Names.summary(List.copyOf(trusted.keySet())) + " in "
+                                + Names.summary(groups) + ". Never start a trusted server on an earlier data folder.");
         return 0;
     }
 }

@@ -1,5 +1,7 @@
 package dev.hopmail.cli.cluster;
 
+import dev.hopmail.runtime.operate.Operator;
+import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.cli.FolderOption;
 import dev.hopmail.cli.Table;
 import dev.hopmail.connectors.Connectors;
@@ -105,12 +107,24 @@ public final class UpCommand implements Callable<Integer> {
             out.println((isNew ? "Starting a new trial cluster in " : "Starting the trial cluster in ") + here.path());
             if (!isNew) {
                 cluster.forgetRemovedHosts();
+                cluster.startPaced(cluster.hosts());
+                awaitRepairs(cluster, out);
             }
             cluster.start();
             describe(cluster, out);
             supervisor.run();
         }
         return 0;
+    }
+
+    /** As after the folder was copied or moved to another disk. The servers must run meanwhile. */
+    private static void awaitRepairs(ProcessGroup<ChildProcess> cluster, PrintWriter out) throws IOException {
+        if (cluster.folder().hasCredentials(ClusterFolder.ADMIN)) {
+            try (ClientNode client = cluster.connect()) {
+                new Operator(client)
+                        .awaitRepairs(why -> out.println("It waits for you, in another terminal. " + why));
+            }
+        }
     }
 
     private ClusterMap plan() throws IOException {

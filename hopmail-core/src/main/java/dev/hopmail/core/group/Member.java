@@ -60,12 +60,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final Headroom headroom;
     private final ReplicatedLog log;
     private final EventLog events;
-    private final Hold hold;
     private final Seen seen;
     private final Witnesses witnesses;
     private final CrossCheck crossCheck;
     private Topology topology;
-    // A held or halted leader is in office, but its service does not lead.
+    // A halted leader is in office, but its service does not lead.
     private boolean inOffice;
     private boolean leading;
     private boolean haltNoted;
@@ -101,7 +100,6 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.batches = new Batches<>(this, service, positions, state, cut);
         this.headroom = new Headroom(this, memory, () -> service.footprint() + batches.pendingFootprint());
         this.log = logs.create(env, new Fellows(), new Machine());
-        this.hold = new Hold(this, service, log);
         this.witnesses = new Witnesses(this, service, log);
         this.crossCheck = new CrossCheck(this, leaders, log);
     }
@@ -117,7 +115,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     /** Takes a newer cluster map. */
     public void update(Topology newer) {
         if (newer.members(group).isEmpty()) {
-            // A restore has taken the group back. Its supervisor stops it once the roster confirms that.
+            // Its supervisor stops it once the roster confirms that.
             return;
         }
         topology = newer;
@@ -127,7 +125,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         boolean moving = topology.map().groups().stream()
                 .anyMatch(each -> each.id() == group && !each.leaving().isEmpty());
         ClusterMap map = topology.map();
-        log.aimFor(new MembershipGoal(topology.members(group), map.version(), moving, map.leastStamp(group)));
+        log.aimFor(new MembershipGoal(topology.members(group), map.version(), moving));
         if (leading) {
             crossCheck.review();
         }
@@ -228,10 +226,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (frame instanceof CallFrame.Call call) {
             answer(link, call);
         } else if (role == Identity.Role.SERVER && link.peerGroup() != Link.SUPERVISOR) {
-            // One that was added in a future which a restore took back may hold a rival log.
-            if (log.restoreStamp() == 0 || topology.server(link.peer().name()) != null) {
-                fromMember(peers.heard(link), link, frame);
-            }
+            fromMember(peers.heard(link), link, frame);
         } else if (role == Identity.Role.SERVER || role == Identity.Role.HOST) {
             service.receive(link, frame);
         }
@@ -301,13 +296,6 @@ public final class Member<R> implements Node, GroupContext<R> {
             link.send(CallFrame.Return.of(call.id(), new ServerAnswer.Events(events.latest())));
         } else if (request instanceof ServerRequest.TrustDisk(boolean acceptLoss)) {
             link.send(CallFrame.Return.of(call.id(), trustDisk(acceptLoss)));
-        } else if (inOffice && request instanceof ServerRequest.GetStanding) {
-            link.send(CallFrame.Return.of(call.id(), hold.standing()));
-        } else if (inOffice && request instanceof ServerRequest.Resume resume) {
-            Answer answer = hold.resume(resume);
-            if (answer != null) {
-                link.send(CallFrame.Return.of(call.id(), answer));
-            }
         } else if (leading) {
             service.call(link, call.id(), caller, request);
         } else if (!log.halted().isEmpty()) {
@@ -632,7 +620,7 @@ public final class Member<R> implements Node, GroupContext<R> {
                     leads ? "leader-elected" : "leader-ended",
                     label(),
                     server + (leads ? " leads" : " no longer leads") + ", in term " + log.term());
-            serve(leads && log.heldSince() == 0 && witnesses.allowLeading());
+            serve(leads && witnesses.allowLeading());
         }
     }
 }

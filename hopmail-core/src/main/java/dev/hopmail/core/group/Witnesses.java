@@ -31,12 +31,10 @@ final class Witnesses {
     /** False if this member leads, and must stop serving. A follower keeps each witness's last word for when it is elected. */
     boolean hear(Link link, Testimony testimony) {
         Witness witness = new Witness(link.peer(), isServer(link.peer()) ? link.peerGroup() : Link.SUPERVISOR);
-        if (!context.leading()) {
+        if (!context.leading() || !bearsOut(witness, testimony)) {
+            // Kept then too, since the halt may be lost with this member's term.
             unjudged.put(witness, testimony);
-            return true;
-        }
-        if (!bearsOut(witness, testimony)) {
-            return false;
+            return !context.leading();
         }
         Landmark latest = log.landmark();
         if (!latest.equals(testimony.seen())) {
@@ -49,7 +47,9 @@ final class Witnesses {
     boolean allowLeading() {
         boolean allowed = !log.halting()
                 && unjudged.entrySet().stream().allMatch(each -> bearsOut(each.getKey(), each.getValue()));
-        unjudged.clear();
+        if (allowed) {
+            unjudged.clear();
+        }
         return allowed;
     }
 

@@ -1,7 +1,6 @@
 package dev.hopmail.core.host;
 
 import dev.hopmail.core.cluster.HostProfile;
-import dev.hopmail.core.log.Terms;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.roster.SupervisorRequest;
 import java.util.Objects;
@@ -24,7 +23,6 @@ final class Description {
     private @Nullable HostProfile profile;
     private CompletableFuture<Void> reported = new CompletableFuture<>();
     private long round;
-    private long lastTerm;
 
     Description(Env env, FleetView fleet, BooleanSupplier inSession) {
         this.env = env;
@@ -39,15 +37,8 @@ final class Description {
         report(next, ++round);
     }
 
-    void sessionBegan(long term) {
-        boolean restored = Terms.restoredBetween(lastTerm, term);
-        lastTerm = term;
-        HostProfile known = profile;
-        if (known != null) {
-            if (restored && reported.isDone()) {
-                // The roster has gone back to the devices of its backup.
-                report(known, ++round);
-            }
+    void sessionBegan() {
+        if (profile != null) {
             // A later session must not call this off, or a run of new leaders would put it off for ever.
             env.schedule(reported.isDone() ? REPEAT_NANOS : 0, () -> report(Objects.requireNonNull(profile), ++round));
         }

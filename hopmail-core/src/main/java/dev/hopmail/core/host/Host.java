@@ -308,7 +308,7 @@ public final class Host implements Node {
         }
         offered = List.of();
         inSession = true;
-        description.sessionBegan(term);
+        description.sessionBegan();
         ready.complete(null);
     }
 

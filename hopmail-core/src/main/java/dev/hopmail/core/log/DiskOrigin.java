@@ -1,24 +1,21 @@
 package dev.hopmail.core.log;
 
-import java.util.Collection;
-import java.util.Collections;
-
-/** What a voter knows of where its disk came from. */
+/** What a voter knows of where its disk came from. Once its group has vouched for it, it is its own again. */
 public enum DiskOrigin {
     /** It knows nothing against it, as after a kill or a power cut. */
-    OWN,
-    /** It is a copy, or is older than its machine's evidence, and its group has not vouched for it since. */
-    COPY,
-    EMPTY,
-    /** An operator has vouched for it, and its group has not yet. */
-    TRUSTED;
+    OWN(""),
+    /** An operator has vouched for it. */
+    TRUSTED(""),
+    COPY("a copy"),
+    /** It is older than its machine's evidence. */
+    OLD("old"),
+    DAMAGED("damaged"),
+    EMPTY("empty");
 
-    /**
-     * Whether a group whose votes came from those disks may have gone back in time. A minority of any kind is repaired by
-     * the others, and empty disks without a copy are a group that is being founded.
-     */
-    static boolean suggestRestore(Collection<DiskOrigin> votes, int voters) {
-        int doubtful = votes.size() - Collections.frequency(votes, OWN) - Collections.frequency(votes, TRUSTED);
-        return votes.contains(COPY) && voters - doubtful <= voters / 2;
+    /** What is wrong with it, or empty. */
+    final String flaw;
+
+    DiskOrigin(String flaw) {
+        this.flaw = flaw;
     }
 }

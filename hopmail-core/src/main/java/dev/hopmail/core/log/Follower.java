@@ -26,7 +26,6 @@ final class Follower implements Role {
     private long leastMissing = Long.MAX_VALUE;
     private long gainedAt;
 
-    private boolean takenBack;
     private boolean ackDue;
     private long ackedAt;
     private long ackedMatch;
@@ -81,9 +80,6 @@ final class Follower implements Role {
                 || replica.now() - ackedAt >= replica.tuning.heartbeatMillis();
         round = Math.max(round, append.round());
         leadersCommit = Math.max(leadersCommit, append.commit());
-        if (dropIfTakenBack(append.previousIndex(), append.previousTerm())) {
-            return;
-        }
         if (!log.holds(append.previousIndex(), append.previousTerm())) {
             long hint = Math.max(log.base(), log.lastAtMost(append.previousIndex(), append.previousTerm()));
             replica.network.send(
@@ -95,9 +91,7 @@ final class Follower implements Role {
         attempt = Math.max(attempt, append.attempt());
         long index = append.previousIndex();
         for (LogEntry entry : append.entries()) {
-            if (dropIfTakenBack(++index, entry.term())) {
-                return;
-            }
+            index++;
             if (!log.holds(index, entry.term())) {
                 if (index <= log.lastIndex()) {
                     log.truncate(index);
@@ -110,15 +104,6 @@ final class Follower implements Role {
         if (!append.entries().isEmpty()) {
             replica.snapshots.abandonReceived();
         }
-    }
-
-    /** Given an entry of the leader's. A snapshot of a future that a restore took back cannot be cut off, as entries are. */
-    private boolean dropIfTakenBack(long index, long entryTerm) {
-        if (!takenBack && log.contradicts(index, entryTerm) && Terms.restoredBetween(log.termAt(log.commit()), term)) {
-            takenBack = true;
-            replica.storage.discard("it is from after the backup that was restored");
-        }
-        return takenBack;
     }
 
     private void noteGain() {
@@ -145,9 +130,6 @@ final class Follower implements Role {
 
     /** False if the leader should go on sending it. */
     private boolean acknowledgeIfHeld(Snapshot snapshot) {
-        if (dropIfTakenBack(snapshot.index(), snapshot.term())) {
-            return true;
-        }
         boolean held = log.holds(snapshot.index(), snapshot.term());
         if (held) {
             matched = Math.max(matched, snapshot.index());

@@ -35,6 +35,7 @@ final class LocalLog {
     private Snapshot snapshot;
     private MembershipEntry roll;
     private boolean unflushed;
+    private boolean hadEntries;
     private long appendedBytes;
 
     // base <= snapshot.index() <= commit <= last. Whatever is not in the cache is synced.
@@ -126,6 +127,11 @@ final class LocalLog {
                         .allMatch(each -> !later.test(each.getKey()) || test.test(each.getValue()));
     }
 
+    /** Whether nothing in it shows that the group was ever founded. */
+    boolean hasOnlyRolls() {
+        return snapshot.index() == 0 && !hadEntries;
+    }
+
     /** Those that its rolls have named. */
     List<Long> bootsOf(String member) {
         return rolls.values().stream().map(each -> each.bootOf(member)).toList();
@@ -140,11 +146,6 @@ final class LocalLog {
     /** Whether this log agrees through that index with a current leader's, whose entry there has that term. */
     boolean holds(long index, long term) {
         return index < base || (index <= last && termAt(index) == term);
-    }
-
-    /** Whether no log with that entry can have all that this one knows to be committed. */
-    boolean contradicts(long index, long term) {
-        return index < base ? term > termAt(base) : index <= commit && term != termAt(index);
     }
 
     /** The highest index, up to the one given, whose term is at most the one given. Below the base if none is known. */
@@ -198,6 +199,8 @@ final class LocalLog {
         if (entry.roll()) {
             roll = MembershipEntry.STORED.decode(entry.data().toBytes());
             rolls.put(last + 1, roll);
+        } else {
+            hadEntries = true;
         }
         last++;
         if (entry.term() != lastTerm) {

@@ -20,14 +20,14 @@ public sealed interface LogFrame extends Frame {
 
     /** Raft's pre-vote: asks whether a member would vote for the sender, and changes nothing. */
     @Tag(2)
-    record Poll(long term, long lastIndex, long lastTerm, long restoreStamp) implements LogFrame, Control {}
+    record Poll(long term, long lastIndex, long lastTerm) implements LogFrame, Control {}
 
     @Tag(3)
-    record PollAnswer(long term, long boot, boolean verified, boolean granted) implements LogFrame, Control {}
+    record PollAnswer(long term, long boot, boolean verified, boolean granted, DiskOrigin disk) implements LogFrame, Control {}
 
     /** A request for a vote. {@code voterBoot} proves that it was made after the voter's last restart. */
     @Tag(4)
-    record VoteRequest(long term, long candidateBoot, long voterBoot, long lastIndex, long lastTerm, long restoreStamp)
+    record VoteRequest(long term, long candidateBoot, long voterBoot, long lastIndex, long lastTerm)
             implements LogFrame, Control {}
 
     /** A vote granted. {@code named} says that the request named the voter's current boot. */

@@ -20,7 +20,6 @@ public record LogStatus(
         List<String> voters,
         List<String> learners,
         long mapVersion,
-        long restoreStamp,
         long lastIndex,
         long appliedIndex,
         long appendedBytes,
@@ -28,7 +27,21 @@ public record LogStatus(
         String knownLoss,
         List<String> unheard,
         String halt) {
+    static final String HALTED = "halted until a restore, since ";
+    static final String ELECTION = "an election";
+    private static final String BAD_DISKS = "too few of its disks are sound: ";
     static final String DISK_FAILS = " has stopped until its disk works again: ";
+
+    static String badDisks(List<String> flaws) {
+        return BAD_DISKS + String.join(", ", flaws)
+                + ". If they hold the latest data, as after moving a folder, run: hopmail trust-disk --all --yes."
+                + " Otherwise see hopmail restore --help";
+    }
+
+    /** Whether a group that says so waits for a restore or for an operator's word, whoever else answers. */
+    public static boolean needsOperator(String waitingFor) {
+        return waitingFor.startsWith(BAD_DISKS) || waitingFor.startsWith(HALTED);
+    }
 
     public boolean diskFails() {
         return waitingFor.contains(DISK_FAILS);

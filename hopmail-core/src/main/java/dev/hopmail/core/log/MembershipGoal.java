@@ -7,6 +7,5 @@ import java.util.List;
  *
  * @param moving whether some server waits to leave the group. The log then records the version even if its members are
  *     already these, or a leader with an older map could carry out a move that was cancelled.
- * @param leastStamp a log with a lower restore stamp is of an earlier group that had this one's number
  */
-public record MembershipGoal(List<String> members, long version, boolean moving, long leastStamp) {}
+public record MembershipGoal(List<String> members, long version, boolean moving) {}

@@ -143,17 +143,6 @@ public final class MemoryStorage implements Storage {
         reopen(running);
     }
 
-    @Override
-    public void discard(String cause) {
-        Env running = env;
-        crash();
-        damage = cause;
-        snapshot = Snapshot.NONE;
-        chunks = List.of();
-        entries.clear();
-        reopen(running);
-    }
-
     private void reopen(@Nullable Env running) {
         if (running != null) {
             Consumer<Recovered> member = onDamage;

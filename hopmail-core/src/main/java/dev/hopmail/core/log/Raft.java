@@ -34,7 +34,7 @@ public final class Raft implements ReplicatedLog {
 
     private Raft(Setup setup) {
         this.setup = setup;
-        this.aim = new MembershipGoal(setup.founders(), 0, false, 0);
+        this.aim = new MembershipGoal(setup.founders(), 0, false);
     }
 
     /**
@@ -150,16 +150,6 @@ public final class Raft implements ReplicatedLog {
     }
 
     @Override
-    public long heldSince() {
-        return replica().role() instanceof Leader leader ? leader.heldSince : 0;
-    }
-
-    @Override
-    public LogPosition heldAfter() {
-        return replica().role() instanceof Leader leader ? leader.heldAfter : LogPosition.START;
-    }
-
-    @Override
     public long appliedIndex() {
         return replica().applier.applied();
     }
@@ -172,8 +162,7 @@ public final class Raft implements ReplicatedLog {
     @Override
     public boolean lacks(Landmark landmark) {
         LocalLog log = replica().log;
-        return landmark.position().term() >= restoreStamp()
-                && log.roll().history().lacks(landmark, log.end());
+        return log.roll().history().lacks(landmark, log.end());
     }
 
     @Override
@@ -209,18 +198,6 @@ public final class Raft implements ReplicatedLog {
     private Leader asLeader() {
         Invariant.check(replica().role() instanceof Leader, "only a leader answers for its log's past");
         return (Leader) replica().role();
-    }
-
-    @Override
-    public void release(long stamp) {
-        if (replica().role() instanceof Leader leader) {
-            leader.release(stamp);
-        }
-    }
-
-    @Override
-    public long restoreStamp() {
-        return replica().log.roll().restoreStamp();
     }
 
     @Override

@@ -38,7 +38,9 @@ final class Replica {
     // False until it is certain that this disk lacks nothing that an earlier boot promised.
     boolean verified;
 
-    private boolean copied;
+    // Until a committed roll names this boot.
+    boolean copied;
+
     private final Voter voter = new Voter(this);
     private Role role;
     private int attempts;
@@ -61,8 +63,8 @@ final class Replica {
         log = new LocalLog(storage, disk, founders, () -> role().synced());
         applier = new Applier(log, setup, new ReplayPace(this), () -> role().applied());
         snapshots = new Snapshots(log, applier, setup);
+        copied = storage.copied() || log.roll().held();
         resumption = new Resumption(this);
-        copied = storage.copied() || (damage.isEmpty() && resumption.rolledBack());
         role = Candidate.after(this, rank(self) == 0 ? 0 : tuning.heartbeatMillis());
     }
 
@@ -104,56 +106,30 @@ final class Replica {
      * rejoin it with nothing would elect any disk that still has a roll from their first stay.
      */
     boolean leftAfter(LogPosition end) {
-        return storage.leftAt().term() >= aim.leastStamp() && storage.leftAt().after(end);
-    }
-
-    /** Whether the map says that this log is of an earlier group with the same number. */
-    private boolean outdated() {
-        return log.lastIndex() > 0 && log.roll().restoreStamp() < aim.leastStamp();
-    }
-
-    /**
-     * Whether a candidate with that stamp is of an earlier group than this member's. Two such members still elect each
-     * other, since theirs may be the backup that is being restored, and the map the thing that is being taken back.
-     */
-    boolean disowns(long stamp) {
-        return stamp < aim.leastStamp() && !outdated();
-    }
-
-    /** Such a log may lead only to be held, since its server deletes it once the roster confirms the map. */
-    boolean awaitsDeletion() {
-        return outdated() && !copied && log.roll().heldSince() == 0;
-    }
-
-    /**
-     * The least term, or 0. A group that is founded after a restore may have the number of one that was taken back, so it
-     * starts above that one's terms, at the version of its map.
-     */
-    long restoreStamp() {
-        return log.lastIndex() == 0 && Terms.restoredBetween(0, aim.version())
-                ? aim.version()
-                : log.roll().restoreStamp();
+        return storage.leftAt().after(end);
     }
 
     DiskOrigin origin() {
-        if (copied) {
+        if (verified) {
+            return lineage.isTrusted() ? DiskOrigin.TRUSTED : DiskOrigin.OWN;
+        } else if (!damage.isEmpty()) {
+            return DiskOrigin.DAMAGED;
+        } else if (resumption.rolledBack()) {
+            return DiskOrigin.OLD;
+        } else if (copied) {
             return DiskOrigin.COPY;
-        } else if (lineage.isTrusted()) {
-            return DiskOrigin.TRUSTED;
         }
         return log.lastIndex() == 0 ? DiskOrigin.EMPTY : DiskOrigin.OWN;
     }
 
     /** Why this disk is known to lack what it may have promised, or empty. */
     String knownLoss() {
-        if (verified) {
-            return "";
-        } else if (!damage.isEmpty()) {
-            return "its log is damaged: " + damage;
-        } else if (resumption.rolledBack()) {
-            return "its disk is older than what it had promised on this machine";
-        }
-        return log.lastIndex() == 0 ? "its log is empty" : "";
+        return switch (origin()) {
+            case OWN, TRUSTED, COPY -> "";
+            case OLD -> "its disk is older than what it had promised on this machine";
+            case DAMAGED -> "its log is damaged: " + damage;
+            case EMPTY -> "its log is empty";
+        };
     }
 
     /** Numbered across peers, since a member may leave and join again within one term. */
@@ -258,7 +234,7 @@ final class Replica {
         if ((!verified || copied)
                 && log.rollAt(Math.min(log.commit(), log.synced())).names(self, boot)) {
             verified = true;
-            // Any hold that the mark called for is in that roll. An operator's trust alone does not get here.
+            // An operator's trust alone does not get here, since a restart ends that.
             if (copied) {
                 copied = false;
                 storage.forgetCopy();
@@ -281,7 +257,6 @@ final class Replica {
                 log.roll().voters(),
                 log.roll().learners(),
                 log.roll().aimVersion(),
-                log.roll().restoreStamp(),
                 log.lastIndex(),
                 applier.applied(),
                 log.appendedBytes(),

@@ -75,21 +75,12 @@ public interface ReplicatedLog {
     /** The operator's override: counts this member as verified, even against {@link LogStatus#knownLoss}. */
     void trustDisk();
 
-    /**
-     * When this leader's group was held, in microseconds, or 0 if it is not held or this member does not lead. A group is
-     * held once it has been elected by copied disks, and stays so through elections and restarts.
-     */
-    long heldSince();
-
-    /** Where the log ended before its hold. Only while {@link #heldSince} is not 0. */
-    LogPosition heldAfter();
-
     long appliedIndex();
 
     /** The last entry applied. Only while the state machine has been told that it leads, as are the next six. */
     Landmark landmark();
 
-    /** Whether this log is known to lack that entry, and no restore since has given it up. */
+    /** Whether this log is known to lack that entry. */
     boolean lacks(Landmark landmark);
 
     /** Whether a leader of this group issued that landmark. */
@@ -108,12 +99,6 @@ public interface ReplicatedLog {
 
     /** Why the group is halted, or empty if this member knows of no committed halt. */
     String halted();
-
-    /** Commits the end of the hold, and then stands again, in a term of at least that stamp. */
-    void release(long stamp);
-
-    /** The highest stamp with which the group has been released, or 0. */
-    long restoreStamp();
 
     /** Whether it has won the current term, even if it is still applying earlier terms' entries. */
     boolean elected();

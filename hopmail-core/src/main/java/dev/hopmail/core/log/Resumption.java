@@ -31,7 +31,7 @@ final class Resumption {
         this.durableBallot = log.ballot();
         RestartEvidence found = replica.storage.evidence();
         this.request =
-                found != null && replica.damage.isEmpty() && !replica.storage.copied() ? requestFor(found) : null;
+                found != null && replica.damage.isEmpty() && !replica.copied ? requestFor(found) : null;
         this.rolledBack = found != null && isAhead(found);
     }
 

@@ -52,9 +52,6 @@ public interface Storage {
      */
     Recovered open(Env env, Consumer<Recovered> damaged);
 
-    /** Soon drops the log and the snapshot, as if they had been found damaged for that cause. */
-    void discard(String cause);
-
     void save(Ballot ballot);
 
     /** Writes an entry, which replaces any at or after its index. Its data must not change until a later {@link #sync} has called back. */

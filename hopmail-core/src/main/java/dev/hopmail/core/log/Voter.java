@@ -19,11 +19,10 @@ final class Voter {
         int lead = replica.log.compareTo(poll.lastIndex(), poll.lastTerm());
         boolean opposed = replica.role().opposes(member);
         boolean granted = !opposed
-                && !replica.disowns(poll.restoreStamp())
                 && lead <= 0
                 && !(lead == 0 && claimsColdStart())
                 && !replica.leftAfter(new LogPosition(poll.lastIndex(), poll.lastTerm()));
-        replica.network.send(member, new PollAnswer(replica.term(), replica.boot, replica.verified, granted));
+        replica.network.send(member, new PollAnswer(replica.term(), replica.boot, replica.verified, granted, replica.origin()));
         if (granted && replica.role() instanceof Candidate candidate) {
             if (lead < 0 || replica.rank(member) < replica.rank(replica.self)) {
                 candidate.giveWay();
@@ -52,7 +51,6 @@ final class Voter {
         if ((votedFor != 0 && votedFor != request.candidateBoot())
                 || replica.log.compareTo(request.lastIndex(), request.lastTerm()) > 0
                 || replica.leftAfter(new LogPosition(request.lastIndex(), request.lastTerm()))
-                || replica.disowns(request.restoreStamp())
                 || replica.role().leader() != null) {
             return;
         }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import java.util.TreeSet;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Env;
 import java.util.List;
@@ -11,8 +12,7 @@ import java.util.TreeMap;
 final class FormedGroups {
     private final Env env;
     private final Members members;
-    /** Each log's restore stamp. */
-    private Map<Integer, Long> stamps = new TreeMap<>();
+    private Set<Integer> formed = new TreeSet<>();
 
     FormedGroups(Env env, Members members) {
         this.env = env;
@@ -20,33 +20,23 @@ final class FormedGroups {
     }
 
     /** Returns what earlier polls found, and asks the other members again. */
-    List<Integer> poll(Set<Integer> running, Topology topology) {
-        Map<Integer, Long> found = stamps;
-        found.keySet().retainAll(running);
-        List<Integer> formed = found.keySet().stream()
-                .filter(group -> !takenBack(group, topology))
-                .toList();
+    List<Integer> poll(Set<Integer> running) {
+        Set<Integer> found = formed;
+        found.retainAll(running);
         for (int group : running) {
-            if (!formed.contains(group)) {
+            if (!found.contains(group)) {
                 members.status(group, log -> {
                     if (log.lastIndex() > 0) {
-                        env.execute(() -> found.put(group, log.restoreStamp()));
+                        env.execute(() -> found.add(group));
                     }
                 });
             }
         }
-        return formed;
-    }
-
-    /** Whether by that map a restore has taken back the group whose log is here. Another may have its number now. */
-    boolean takenBack(int group, Topology topology) {
-        Long stamp = stamps.get(group);
-        return topology.members(group).isEmpty()
-                || (stamp != null && stamp < topology.map().leastStamp(group));
+        return List.copyOf(found);
     }
 
     /** A log has been deleted, so no answer to an earlier poll counts. */
     void forget() {
-        stamps = new TreeMap<>();
+        formed = new TreeSet<>();
     }
 }

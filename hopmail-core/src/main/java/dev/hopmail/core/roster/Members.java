@@ -21,13 +21,8 @@ public interface Members {
     /** Stops a member, and keeps its data until {@link #deleteStrays}. It is not started again before that. */
     void stop(int group);
 
-    /**
-     * Deletes the data of groups that are not running. Of one that a restore has taken back it keeps no trace, since
-     * another will get its number.
-     *
-     * @param existing all the cluster's groups
-     */
-    void deleteStrays(Set<Integer> existing);
+    /** Deletes the data of groups that are not running. */
+    void deleteStrays();
 
     /** Asks a running member for its log's status. The answer may come on any thread, or never. */
     void status(int group, Consumer<LogStatus> answer);

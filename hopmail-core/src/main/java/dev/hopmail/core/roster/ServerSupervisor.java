@@ -134,7 +134,7 @@ public final class ServerSupervisor implements Node {
     }
 
     private void beat() {
-        roster.beat(topology, settling.poll(topology), formed.poll(running, topology));
+        roster.beat(topology, settling.poll(topology), formed.poll(running));
         tidied &= left().isEmpty();
         relays.expire();
         lines.beat(running);
@@ -144,7 +144,6 @@ public final class ServerSupervisor implements Node {
         // Saved first: a member's data must never be newer than the map that explains it.
         store.save(next.map());
         seen.enter(next.map().era());
-        tidied &= groupsOf(next).containsAll(groupsOf(topology));
         topology = next;
         tidied &= left().isEmpty();
         members.update(next);
@@ -167,33 +166,25 @@ public final class ServerSupervisor implements Node {
         }
     }
 
-    private static Set<Integer> groupsOf(Topology topology) {
-        return topology.map().groups().stream().map(ClusterMap.Group::id).collect(Collectors.toSet());
-    }
-
     /** The groups that run here although the map does not say so. */
     private List<Integer> left() {
         return running.stream()
-                .filter(id -> formed.takenBack(id, topology)
-                        || topology.map().groups().stream()
+                .filter(id -> topology.map().groups().stream()
                                 .noneMatch(group -> group.id() == id && group.runsOn(server)))
                 .toList();
     }
 
-    /** Another server's map may be from a future that a restore took back, so only the roster's word stops or deletes. */
+    /** A roster that has gone back may not know this map, so only the roster's word stops or deletes. */
     private void tidyIfConfirmed(Answer answer) {
         if (!tidied && answer.equals(new RosterAnswer.Version(topology.map().version()))) {
             tidied = true;
-            Set<Integer> existing = groupsOf(topology).stream()
-                    .filter(group -> !formed.takenBack(group, topology))
-                    .collect(Collectors.toSet());
             for (int group : left()) {
                 LOG.info("{} has left group {}", server, group);
                 running.remove(group);
                 members.stop(group);
                 formed.forget();
             }
-            members.deleteStrays(existing);
+            members.deleteStrays();
             startMembers();
         }
     }

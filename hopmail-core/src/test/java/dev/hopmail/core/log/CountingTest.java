@@ -49,10 +49,10 @@ class CountingTest {
         long index = proposeAlone();
         tell("s1", new LaterTerm(2));
         group.run(1_000);
-        tell("s1", new PollAnswer(2, BOOT, true, true));
+        tell("s1", new PollAnswer(2, BOOT, true, true, DiskOrigin.OWN));
         LogFrame.Challenge challenge = (LogFrame.Challenge) group.lastSent.get(LogFrame.Challenge.class);
         tell("s1", new LogFrame.Succeeds(2, BOOT, challenge.named()));
-        tell("s1", new PollAnswer(2, BOOT, true, true));
+        tell("s1", new PollAnswer(2, BOOT, true, true, DiskOrigin.OWN));
         tell("s1", new Vote(3, request().candidateBoot(), BOOT, true, true, DiskOrigin.OWN));
         ack("s1", true, index);
         assertThat(group.history).hasSize(1);
@@ -66,8 +66,8 @@ class CountingTest {
         group = new TestGroup(1, 3, LogTuning.DEFAULT);
         group.member(0).start();
         group.run(100);
-        tell("s1", new PollAnswer(0, BOOT, false, true));
-        tell("s2", new PollAnswer(0, BOOT, false, true));
+        tell("s1", new PollAnswer(0, BOOT, false, true, DiskOrigin.OWN));
+        tell("s2", new PollAnswer(0, BOOT, false, true, DiskOrigin.OWN));
         long candidate = request().candidateBoot();
         tell("s1", new Vote(1, candidate, BOOT, false, true, DiskOrigin.OWN));
         tell("s2", new Vote(1, candidate, BOOT, false, false, DiskOrigin.OWN));

@@ -399,7 +399,7 @@ class RaftTest {
         group.add("s3").start();
         group.aimFor(List.of("s0", "s1", "s3"));
         group.awaitAgreement();
-        group.member(1).act(log -> log.aimFor(new MembershipGoal(group.founders, 0, false, 0)));
+        group.member(1).act(log -> log.aimFor(new MembershipGoal(group.founders, 0, false)));
         group.run(300);
         group.leader().act(log -> log.transferTo("s1"));
         group.await("the new leader", () -> group.member(1).leading);
@@ -414,8 +414,8 @@ class RaftTest {
     void aLeaderWithAnOldAimDoesNotCarryOutAMoveThatWasCancelledBeforeItsFirstStep() {
         TestGroup group = TestGroup.running(1, 3);
         group.add("s3").start();
-        group.member(1).act(log -> log.aimFor(new MembershipGoal(List.of("s0", "s1", "s3"), 1, true, 0)));
-        group.member(0).act(log -> log.aimFor(new MembershipGoal(group.founders, 2, true, 0)));
+        group.member(1).act(log -> log.aimFor(new MembershipGoal(List.of("s0", "s1", "s3"), 1, true)));
+        group.member(0).act(log -> log.aimFor(new MembershipGoal(group.founders, 2, true)));
         group.run(300);
         group.leader().act(log -> log.transferTo("s1"));
         group.await("the new leader", () -> group.member(1).leading);

@@ -62,7 +62,7 @@ class ResumptionTest {
         TestMember voter = group.member(1);
         MemoryStorage old = voter.disk.copy();
         long last = voter.log.status().lastIndex();
-        voter.act(log -> log.receive("s2", new LogFrame.VoteRequest(2, 11, 0, last, 1, 0)));
+        voter.act(log -> log.receive("s2", new LogFrame.VoteRequest(2, 11, 0, last, 1)));
         group.run(10);
         assertThat(((LogFrame.Vote) group.lastSent.get(LogFrame.Vote.class)).term())
                 .isEqualTo(2);

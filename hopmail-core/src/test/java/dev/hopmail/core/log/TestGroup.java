@@ -89,7 +89,7 @@ final class TestGroup {
     }
 
     MembershipGoal goal() {
-        return new MembershipGoal(aim, aimVersion, aimVersion > 0, 0);
+        return new MembershipGoal(aim, aimVersion, aimVersion > 0);
     }
 
     void after(long nanos, Runnable task) {

@@ -16,8 +16,8 @@ import java.util.UUID;
  * born later. A new name each time shows up a copy that is put back over the folder, too. Inode and device numbers would
  * not do, since some file systems change them at a reboot, and a power cut must need no operator.
  *
- * <p>An image of a disk keeps its anchor, and a folder of an earlier release has none. So the steps for a restore also put
- * a file named {@code copied} in the folder.
+ * <p>An image of a disk keeps its anchor, and a folder of an earlier release has none. An operator can say that such a folder
+ * is a copy, by a file named {@code copied} in it, as the steps for a restore did up to release 0.4.0.
  */
 final class CopyMarks {
     private final Path root;

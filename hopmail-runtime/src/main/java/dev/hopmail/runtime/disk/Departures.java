@@ -47,19 +47,6 @@ final class Departures {
         }
     }
 
-    /** Durable when it returns. */
-    void keepOnly(Set<Integer> groups) throws IOException {
-        if (ends.keySet().retainAll(groups)) {
-            for (Path file : Disk.list(folder)) {
-                Matcher name = NAME.matcher(file.getFileName().toString());
-                if (name.matches() && !groups.contains(Integer.valueOf(name.group(1)))) {
-                    Files.delete(file);
-                }
-            }
-            PrivateFiles.sync(folder);
-        }
-    }
-
     private Path file(int group, LogPosition end) {
         return folder.resolve("left-" + group + "-" + end.index() + "-" + end.term());
     }

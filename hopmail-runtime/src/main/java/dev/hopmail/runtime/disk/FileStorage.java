@@ -159,11 +159,6 @@ public final class FileStorage implements Closeable {
         }
     }
 
-    /** Forgets where the deleted logs of all other groups ended. */
-    public void forgetAllBut(Set<Integer> groups) {
-        attempt("forget where a log ended", () -> departures.keepOnly(groups));
-    }
-
     void forgetCopy(int group) {
         housekeeper.execute(() -> attempt("remove the mark of a copy", () -> copyMarks.remove(group)));
     }

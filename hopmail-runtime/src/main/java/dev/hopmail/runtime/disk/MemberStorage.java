@@ -147,11 +147,6 @@ final class MemberStorage implements Storage {
         });
     }
 
-    @Override
-    public void discard(String cause) {
-        callbacks().post(() -> dropDamaged(cause, true));
-    }
-
     /** Forgets the log, and the snapshot too if it is damaged or about to be replaced. */
     private void dropDamaged(String cause, boolean ofSnapshot) {
         LOG.error("Group {} drops what is damaged here, which its other members will restore: {}", group, cause);

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.operate;
 
+import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -245,7 +246,9 @@ public record ClusterStatus(
                 .collect(Collectors.joining("; "));
         String why = Stream.concat(
                         Stream.of(disks),
-                        accounts.stream().map(account -> account.log().waitingFor()))
+                        accounts.stream()
+                                .sorted(Comparator.comparing(account -> !LogStatus.needsOperator(account.log().waitingFor())))
+                                .map(account -> account.log().waitingFor()))
                 .filter(text -> !text.isEmpty())
                 .findFirst()
                 .orElse(accounts.isEmpty() ? "no member answers" : "electing a leader");

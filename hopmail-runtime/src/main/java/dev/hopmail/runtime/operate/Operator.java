@@ -1,5 +1,8 @@
 package dev.hopmail.runtime.operate;
 
+import java.util.ArrayList;
+import java.util.TreeMap;
+import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -273,42 +276,72 @@ public final class Operator {
     }
 
     /**
-     * Overrides the restart rule for that server's unverified members of stalled groups, and returns those groups. If its
-     * disk is in fact old, acknowledged mail can be lost.
+     * Overrides the restart rule for those servers' unverified members of stalled groups, and returns each one's groups. If
+     * a disk is in fact old, acknowledged mail can be lost, and any witness of that then halts the group.
      *
-     * @param acceptLoss even where it is known to have lost part of its log
+     * @param servers none for all that run
+     * @param acceptLoss even where one is known to have lost part of its log
      */
-    public List<String> trustDisk(String server, boolean acceptLoss) {
+    public Map<String, List<String>> trustDisks(List<String> servers, boolean acceptLoss) {
         ClusterStatus status = status();
-        if (status.servers().stream().noneMatch(known -> known.name().equals(server) && known.up())) {
-            throw new HopmailException(Problem.INVALID, "no running server is named " + server);
-        }
-        // By its own account, since a member that is leaving still votes. Any that will refuse goes first.
-        List<Integer> unverified = status.groups().stream()
-                .filter(group -> group.members().containsKey(server)
-                        && !group.waitingFor().isEmpty())
-                .map(group -> (ServerAnswer.MemberStatus)
-                        await(client.callMember(server, group.id(), new ServerRequest.GetStatus())))
-                .filter(member -> !member.log().verified())
-                .sorted(Comparator.comparing(member -> member.log().knownLoss().isEmpty()))
-                .map(ServerAnswer.MemberStatus::group)
+        List<String> running = status.servers().stream()
+                .filter(ClusterStatus.Server::up)
+                .map(ClusterStatus.Server::name)
                 .toList();
-        unverified.forEach(group -> await(client.callMember(server, group, new ServerRequest.TrustDisk(acceptLoss))));
-        List<ClusterStatus.Group> stalled = status.groups().stream()
-                .filter(group -> unverified.contains(group.id()))
-                .toList();
-        List<String> names = stalled.stream().map(ClusterStatus.Group::name).toList();
-        if (!names.isEmpty()) {
-            try {
-                ask(new RosterRequest.Note(
-                        "trust disk", server, String.join(", ", names) + (acceptLoss ? ", accepting loss" : "")));
-            } catch (HopmailException e) {
-                throw new HopmailException(
-                        e.problem(),
-                        server + "'s disk is now trusted, but the audit trail lacks it: " + e.getMessage());
+        for (String server : servers) {
+            if (!running.contains(server)) {
+                throw new HopmailException(Problem.INVALID, "no running server is named " + server);
             }
         }
-        return names;
+        // By its own account, since a member that is leaving still votes. Any that will refuse goes first.
+        List<ServerAnswer.MemberStatus> unverified = (servers.isEmpty() ? running : servers)
+                .stream()
+                        .distinct()
+                        .flatMap(server -> status.groups().stream()
+                                .filter(group -> group.members().containsKey(server)
+                                        && !group.waitingFor().isEmpty())
+                                .map(group -> (ServerAnswer.MemberStatus)
+                                        await(client.callMember(server, group.id(), new ServerRequest.GetStatus()))))
+                        .filter(member -> !member.log().verified())
+                        .sorted(Comparator.comparing(
+                                member -> member.log().knownLoss().isEmpty()))
+                        .toList();
+        Map<Integer, String> names =
+                status.groups().stream().collect(Collectors.toMap(ClusterStatus.Group::id, ClusterStatus.Group::name));
+        Map<String, List<String>> trusted = new TreeMap<>();
+        for (ServerAnswer.MemberStatus member : unverified) {
+            await(client.callMember(member.server(), member.group(), new ServerRequest.TrustDisk(acceptLoss)));
+            trusted.computeIfAbsent(member.server(), _ -> new ArrayList<>()).add(names.get(member.group()));
+        }
+        try {
+            trusted.forEach((server, groups) -> ask(new RosterRequest.Note(
+                    "trust disk", server, String.join(", ", groups) + (acceptLoss ? ", accepting loss" : ""))));
+        } catch (HopmailException e) {
+            throw new HopmailException(
+                    e.problem(),
+                    "the disk of " + String.join(", ", trusted.keySet())
+                            + " is now trusted, but the audit trail lacks it: " + e.getMessage());
+        }
+        return trusted;
+    }
+
+    /** Waits for as long as some group needs an operator, and says once what for. */
+    public void awaitRepairs(Consumer<String> say) {
+        long deadline = System.nanoTime() + 2 * ELECTION.toNanos();
+        boolean said = false;
+        for (ClusterStatus status = status(); status.groups().stream().anyMatch(ClusterStatus.Group::stalled); ) {
+            Optional<ClusterStatus.Group> stuck = status.groups().stream()
+                    .filter(group -> LogStatus.needsOperator(group.waitingFor()))
+                    .findFirst();
+            if (stuck.isEmpty() && System.nanoTime() - deadline > 0) {
+                return;
+            } else if (stuck.isPresent() && !said) {
+                said = true;
+                say.accept(stuck.get().name() + ": " + stuck.get().waitingFor());
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+            status = status();
+        }
     }
 
     /** As {@link Restoration#run}. */

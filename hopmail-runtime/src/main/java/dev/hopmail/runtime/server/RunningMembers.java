@@ -96,11 +96,10 @@ final class RunningMembers implements Members {
     }
 
     @Override
-    public void deleteStrays(Set<Integer> existing) {
+    public void deleteStrays() {
         List.copyOf(storage.groups()).stream()
                 .filter(group -> !running.containsKey(group))
                 .forEach(storage::delete);
-        storage.forgetAllBut(existing);
     }
 
     @Override

@@ -524,39 +524,6 @@ class FileStorageTest {
     }
 
     @Test
-    void aServerForgetsForGoodTheLogOfAGroupThatNoLongerExists() throws IOException {
-        try (FileStorage files = open()) {
-            for (int group = 1; group <= 2; group++) {
-                new TestLog(files, group).nextTerm().append(3).sync();
-                files.delete(group);
-            }
-            files.forgetAllBut(Set.of(1));
-            assertThat(files.group(2).leftAt()).isEqualTo(LogPosition.START);
-        }
-        try (FileStorage files = open()) {
-            assertThat(files.group(1).leftAt()).isEqualTo(new LogPosition(3, 1));
-            assertThat(files.group(2).leftAt()).isEqualTo(LogPosition.START);
-        }
-    }
-
-    @Test
-    void aShorterLogTakesThePlaceOfADiscardedOneForGood() throws IOException {
-        try (FileStorage files = open()) {
-            TestLog log = new TestLog(files, 1).nextTerm().append(20).sync();
-            log.snapshot();
-            log.append(5).sync().storage.discard("taken back");
-            log.thread.runUntil(() -> log.last == 0);
-            log.nextTerm().append(3).sync().snapshot();
-            log.append(2).sync();
-        }
-        try (FileStorage files = open()) {
-            TestLog log = new TestLog(files, 1).verify();
-            assertThat(log.recovered.snapshot().index()).isEqualTo(3);
-            assertThat(log.last).isEqualTo(5);
-        }
-    }
-
-    @Test
     void aCopyIsMarkedUntilItsGroupVouchesForItAndTheFolderItselfNeverIs(@TempDir Path saved) throws IOException {
         try (FileStorage files = open()) {
             List.of(1, 2)

@@ -13,6 +13,11 @@ public final class NoFalseAlarm {
     }
 
     public void start() {
+        check();
+        cluster.world().after(100 * World.MILLI, this::start);
+    }
+
+    public void check() {
         for (SimServer server : cluster.servers()) {
             server.members().values().forEach(running -> {
                 var refusal = running.member().haltRefusal();
@@ -27,6 +32,5 @@ public final class NoFalseAlarm {
                 }
             });
         }
-        cluster.world().after(100 * World.MILLI, this::start);
     }
 }

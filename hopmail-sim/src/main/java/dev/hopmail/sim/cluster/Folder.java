@@ -116,10 +116,6 @@ public final class Folder implements MapStore {
         return disk;
     }
 
-    void forgetAllBut(Collection<Integer> groups) {
-        left.keySet().retainAll(groups);
-    }
-
     /** Deletes the other groups' disks, as on leaving them. */
     public void keepOnly(Collection<Integer> groups) {
         disks.forEach((group, disk) -> {

@@ -231,9 +231,8 @@ public final class SimServer {
         }
 
         @Override
-        public void deleteStrays(Set<Integer> existing) {
+        public void deleteStrays() {
             folder.keepOnly(running.keySet());
-            folder.forgetAllBut(existing);
         }
 
         @Override

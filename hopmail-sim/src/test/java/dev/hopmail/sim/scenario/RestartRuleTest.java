@@ -86,7 +86,7 @@ class RestartRuleTest {
 
     private LogFrame.VoteRequest stand() {
         await(LogFrame.Poll.class);
-        fromBoth(new LogFrame.PollAnswer(0, PEER_BOOT, false, true));
+        fromBoth(new LogFrame.PollAnswer(0, PEER_BOOT, false, true, DiskOrigin.OWN));
         return await(LogFrame.VoteRequest.class);
     }
 

@@ -275,6 +275,8 @@ class WitnessTest {
         assertThat(deposed.members().get(depot).member().logStatus().lastIndex())
                 .isGreaterThan(deposed.members().get(depot).member().logStatus().appliedIndex());
 
+        assertThat(halt(depot)).isEmpty();
+
         rejoin.run();
         rig.runSeconds(15);
         expectService();
