@@ -1,7 +1,7 @@
 package dev.hopmail.sim;
 
-import dev.hopmail.sim.world.World;
 import dev.hopmail.sim.check.Violation;
+import dev.hopmail.sim.world.World;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Locale;

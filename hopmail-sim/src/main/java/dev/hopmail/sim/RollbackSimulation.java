@@ -62,7 +62,9 @@ public final class RollbackSimulation {
                 new SimCluster(world, plan.shape(), new Software(Map.of(TYPE, _ -> new Wanderer()), _ -> Map.of()));
         Nemesis nemesis = new Nemesis(
                 cluster,
-                plan.faults().stream().filter(fault -> !LEFT_OUT.contains(fault)).toList());
+                plan.faults().stream()
+                        .filter(fault -> !LEFT_OUT.contains(fault))
+                        .toList());
         Rollback rollback = new Rollback(cluster);
         cluster.start();
         ClientNode client = cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(5));
@@ -78,7 +80,9 @@ public final class RollbackSimulation {
         rollback.strike();
         WitnessesHeard witnesses = new WitnessesHeard(cluster);
         cluster.network().tap(witnesses);
-        cluster.machines().forEach(machine -> world.after(dice.anyScale(World.MILLI, 5 * World.SECOND), () -> cluster.restart(machine)));
+        cluster.machines()
+                .forEach(machine ->
+                        world.after(dice.anyScale(World.MILLI, 5 * World.SECOND), () -> cluster.restart(machine)));
         world.runFor(plan.stormNanos() / 2);
         nemesis.heal();
         world.runFor(10 * World.SECOND);
@@ -88,7 +92,8 @@ public final class RollbackSimulation {
         for (SimServer server : cluster.servers()) {
             server.members().forEach((group, running) -> {
                 if (running.member().leading() && witnesses.lostByHosts().contains(group)) {
-                    throw new Violation("WitnessesHeard", running.thread() + " serves, though its host saw a lost entry");
+                    throw new Violation(
+                            "WitnessesHeard", running.thread() + " serves, though its host saw a lost entry");
                 } else if (!running.member().logStatus().halt().isEmpty()) {
                     world.reach("halted " + running.service().getClass().getSimpleName());
                 }

@@ -1,10 +1,9 @@
 package dev.hopmail.cli.cluster;
 
-import dev.hopmail.runtime.operate.Operator;
-import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.cli.FolderOption;
 import dev.hopmail.cli.Table;
 import dev.hopmail.connectors.Connectors;
+import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Planner;
@@ -16,6 +15,7 @@ import dev.hopmail.runtime.cluster.MachinesFile;
 import dev.hopmail.runtime.cluster.Ports;
 import dev.hopmail.runtime.cluster.ProcessGroup;
 import dev.hopmail.runtime.cluster.Supervisor;
+import dev.hopmail.runtime.operate.Operator;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -121,8 +121,7 @@ public final class UpCommand implements Callable<Integer> {
     private static void awaitRepairs(ProcessGroup<ChildProcess> cluster, PrintWriter out) throws IOException {
         if (cluster.folder().hasCredentials(ClusterFolder.ADMIN)) {
             try (ClientNode client = cluster.connect()) {
-                new Operator(client)
-                        .awaitRepairs(why -> out.println("It waits for you, in another terminal. " + why));
+                new Operator(client).awaitRepairs(why -> out.println("It waits for you, in another terminal. " + why));
             }
         }
     }

@@ -23,7 +23,8 @@ public sealed interface LogFrame extends Frame {
     record Poll(long term, long lastIndex, long lastTerm) implements LogFrame, Control {}
 
     @Tag(3)
-    record PollAnswer(long term, long boot, boolean verified, boolean granted, DiskOrigin disk) implements LogFrame, Control {}
+    record PollAnswer(long term, long boot, boolean verified, boolean granted, DiskOrigin disk)
+            implements LogFrame, Control {}
 
     /** A request for a vote. {@code voterBoot} proves that it was made after the voter's last restart. */
     @Tag(4)

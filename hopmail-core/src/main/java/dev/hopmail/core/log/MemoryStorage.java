@@ -364,8 +364,9 @@ public final class MemoryStorage implements Storage {
     }
 
     @Override
-    public void forgetCopy() {
+    public void vouched() {
         copied = false;
+        damage = "";
     }
 
     @Override

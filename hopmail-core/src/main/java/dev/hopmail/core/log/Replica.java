@@ -22,6 +22,7 @@ final class Replica {
     final String self;
     final List<String> founders;
     final String damage;
+    final boolean copied;
     final LocalLog log;
     final Applier applier;
     final Snapshots snapshots;
@@ -38,8 +39,8 @@ final class Replica {
     // False until it is certain that this disk lacks nothing that an earlier boot promised.
     boolean verified;
 
-    // Until a committed roll names this boot.
-    boolean copied;
+    // False while the disk is a copy or damaged, and no committed roll names this boot.
+    private boolean vouched;
 
     private final Voter voter = new Voter(this);
     private Role role;
@@ -64,6 +65,7 @@ final class Replica {
         applier = new Applier(log, setup, new ReplayPace(this), () -> role().applied());
         snapshots = new Snapshots(log, applier, setup);
         copied = storage.copied() || log.roll().held();
+        vouched = !copied && damage.isEmpty();
         resumption = new Resumption(this);
         role = Candidate.after(this, rank(self) == 0 ? 0 : tuning.heartbeatMillis());
     }
@@ -112,11 +114,11 @@ final class Replica {
     DiskOrigin origin() {
         if (verified) {
             return lineage.isTrusted() ? DiskOrigin.TRUSTED : DiskOrigin.OWN;
-        } else if (!damage.isEmpty()) {
+        } else if (!vouched && !damage.isEmpty()) {
             return DiskOrigin.DAMAGED;
         } else if (resumption.rolledBack()) {
             return DiskOrigin.OLD;
-        } else if (copied) {
+        } else if (!vouched) {
             return DiskOrigin.COPY;
         }
         return log.lastIndex() == 0 ? DiskOrigin.EMPTY : DiskOrigin.OWN;
@@ -231,13 +233,13 @@ final class Replica {
     /** The restart rule: a boot is verified once it holds a committed entry that names it. Precedes each promise. */
     void verifyIfNamed() {
         lineage.checkRoll();
-        if ((!verified || copied)
+        if ((!verified || !vouched)
                 && log.rollAt(Math.min(log.commit(), log.synced())).names(self, boot)) {
             verified = true;
             // An operator's trust alone does not get here, since a restart ends that.
-            if (copied) {
-                copied = false;
-                storage.forgetCopy();
+            if (!vouched) {
+                vouched = true;
+                storage.vouched();
             }
         }
         resumption.leaveEvidence();

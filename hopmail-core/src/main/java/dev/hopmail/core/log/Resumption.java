@@ -30,8 +30,7 @@ final class Resumption {
         this.log = replica.log;
         this.durableBallot = log.ballot();
         RestartEvidence found = replica.storage.evidence();
-        this.request =
-                found != null && replica.damage.isEmpty() && !replica.copied ? requestFor(found) : null;
+        this.request = found != null && replica.damage.isEmpty() && !replica.copied ? requestFor(found) : null;
         this.rolledBack = found != null && isAhead(found);
     }
 

@@ -107,8 +107,8 @@ public interface Storage {
     /** Whether this disk is a copy that its group has not yet vouched for. */
     boolean copied();
 
-    /** Its group has vouched for it, so it no longer counts as a copy. */
-    void forgetCopy();
+    /** Its group has vouched for it, so no later start counts it as a copy, or reports the same damage. */
+    void vouched();
 
     /** Why nothing can be synced at present, or empty. Pending writes are kept, and complete when this clears. */
     String fault();

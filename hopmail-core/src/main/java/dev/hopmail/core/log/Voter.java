@@ -22,7 +22,8 @@ final class Voter {
                 && lead <= 0
                 && !(lead == 0 && claimsColdStart())
                 && !replica.leftAfter(new LogPosition(poll.lastIndex(), poll.lastTerm()));
-        replica.network.send(member, new PollAnswer(replica.term(), replica.boot, replica.verified, granted, replica.origin()));
+        replica.network.send(
+                member, new PollAnswer(replica.term(), replica.boot, replica.verified, granted, replica.origin()));
         if (granted && replica.role() instanceof Candidate candidate) {
             if (lead < 0 || replica.rank(member) < replica.rank(replica.self)) {
                 candidate.giveWay();

@@ -1,12 +1,9 @@
 package dev.hopmail.core.roster;
 
-import java.util.TreeSet;
-import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Env;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Finds the groups of which this server has had any log. One that never had a leader has nothing to move. */
 final class FormedGroups {

@@ -4,7 +4,6 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.group.LineQuality;
 import dev.hopmail.core.log.LogStatus;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** The members of groups that one server runs, as its {@link ServerSupervisor} controls them. Called on the supervisor's thread. */

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -169,8 +168,8 @@ public final class ServerSupervisor implements Node {
     /** The groups that run here although the map does not say so. */
     private List<Integer> left() {
         return running.stream()
-                .filter(id -> topology.map().groups().stream()
-                                .noneMatch(group -> group.id() == id && group.runsOn(server)))
+                .filter(id ->
+                        topology.map().groups().stream().noneMatch(group -> group.id() == id && group.runsOn(server)))
                 .toList();
     }
 

@@ -361,7 +361,7 @@ class RaftTest {
         TestGroup group = TestGroup.running(1, 1);
         group.member(0).disk.damage();
         group.run(5_000);
-        assertThat(group.member(0).log.status().waitingFor()).startsWith("an operator");
+        assertThat(group.member(0).log.status().waitingFor()).contains("s0's is damaged", "trust-disk");
 
         group.member(0).act(ReplicatedLog::trustDisk);
         group.await("a leader", () -> group.leader() != null);

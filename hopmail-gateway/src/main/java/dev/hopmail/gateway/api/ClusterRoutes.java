@@ -154,7 +154,8 @@ final class ClusterRoutes {
         if (call.tags().count(Subject.server(server), call.ifMatch()) != boot(call, server)) {
             throw HttpProblem.staleTag(server + " has restarted since that ETag was read, perhaps on another disk");
         }
-        call.answer(Map.of("groups", operator(call).trustDisks(List.of(server), false).getOrDefault(server, List.of())));
+        call.answer(Map.of(
+                "groups", operator(call).trustDisks(List.of(server), false).getOrDefault(server, List.of())));
     }
 
     private static void revoke(Call call) {

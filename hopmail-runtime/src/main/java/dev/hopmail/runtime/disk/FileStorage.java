@@ -48,6 +48,8 @@ public final class FileStorage implements Closeable {
     private final DataFolder folder;
     private final Segments segments;
     private final String damage;
+    private final List<String> scars;
+    private final Repairs repairs;
     private final Disk disk;
     private final AtomicLong tidyAtNanos = new AtomicLong(System.nanoTime());
     private volatile boolean shortOfRoom;
@@ -67,11 +69,15 @@ public final class FileStorage implements Closeable {
             LOG.info("Read {} log files in {} ms", recovery.used().size(), millis);
         }
         damage = recovery.damage();
+        scars = recovery.scars();
+        repairs = new Repairs(folder.root());
         copyMarks = new CopyMarks(folder, recovery.holdings().keySet());
         segments = new Segments(folder.wal(), disk, tuning.segmentBytes(), recovery);
         reader = new WalReader(disk, segments);
         writer = new WalWriter(disk, segments, housekeeper, tuning.segmentBytes(), recovery);
-        recovery.holdings().forEach((group, holding) -> members.put(group, new MemberStorage(this, group, holding)));
+        recovery.holdings()
+                .forEach((group, holding) ->
+                        members.put(group, new MemberStorage(this, group, repairs.review(group, holding))));
         writer.start();
     }
 
@@ -137,7 +143,8 @@ public final class FileStorage implements Closeable {
             evidence.delete(group);
             Recovery.Holding nothing = new Recovery.Holding();
             nothing.damage = damage;
-            return new MemberStorage(this, group, nothing);
+            nothing.scars.addAll(scars);
+            return new MemberStorage(this, group, repairs.review(group, nothing));
         });
     }
 
@@ -152,15 +159,18 @@ public final class FileStorage implements Closeable {
         if (member != null) {
             member.end();
             attempt("note where a log ended", () -> departures.note(group, member.furthest()));
-            forgetCopy(group);
+            vouched(group);
             writer.write(WalRecord.drop(group), null);
             writer.sync(this::reclaim);
             snapshotThread.execute(() -> attempt("delete a snapshot", () -> snapshots.delete(group)));
         }
     }
 
-    void forgetCopy(int group) {
-        housekeeper.execute(() -> attempt("remove the mark of a copy", () -> copyMarks.remove(group)));
+    void vouched(int group) {
+        housekeeper.execute(() -> attempt("note that a group has vouched for this disk", () -> {
+            copyMarks.remove(group);
+            repairs.repaired(group);
+        }));
     }
 
     /** The size of all members' snapshots. */

@@ -193,8 +193,8 @@ final class MemberStorage implements Storage {
     }
 
     @Override
-    public void forgetCopy() {
-        files.forgetCopy(group);
+    public void vouched() {
+        files.vouched(group);
     }
 
     long snapshotBytes() {

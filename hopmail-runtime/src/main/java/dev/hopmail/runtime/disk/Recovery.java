@@ -24,6 +24,9 @@ final class Recovery {
         Snapshot snapshot = Snapshot.NONE;
         long snapshotBytes;
         String damage = "";
+        /** A line for each damaged file, which changes if more of it is lost. */
+        final List<String> scars = new ArrayList<>();
+
         final List<Found> entries = new ArrayList<>();
 
         private void add(Found found) {
@@ -57,6 +60,7 @@ final class Recovery {
     private final Set<Integer> withSnapshots;
     private long end;
     private String damage = "";
+    private final List<String> scars = new ArrayList<>();
 
     Recovery(Path walFolder, Disk disk, SnapshotFiles snapshots) throws IOException {
         withSnapshots = snapshots.groups();
@@ -70,22 +74,32 @@ final class Recovery {
                 replay(scan);
             }
             if (scan.unreadable()) {
-                damage = scan.segment().file() + " has unreadable sectors";
+                noteDamage(
+                        scan.segment(), "has unreadable sectors", scan.records().size());
             }
         }
-        if (!damage.isEmpty()) {
-            holdings.values().forEach(holding -> holding.damage = damage);
-        }
+        holdings.values().forEach(this::withDamage);
+    }
+
+    private void noteDamage(Segment segment, String what, long remains) {
+        damage = segment.file() + " " + what;
+        scars.add(segment.file().getFileName() + " " + what + ": " + remains);
+    }
+
+    /** Adds any damage to the shared log, which may have hit any group. */
+    private void withDamage(Holding holding) {
+        holding.damage = damage.isEmpty() ? holding.damage : damage;
+        holding.scars.addAll(scars);
     }
 
     private void replay(SegmentScan scan) {
         Segment segment = scan.segment();
         if (scan.holed()) {
-            damage = segment.file() + " is damaged";
+            noteDamage(segment, "is damaged", scan.records().size());
         } else if (!used.isEmpty() && used.getLast().number() == segment.number() - 1 && scan.previousEnd() != end) {
-            damage = used.getLast().file() + " has lost its end";
+            noteDamage(used.getLast(), "has lost its end", end);
         } else if (!unused.isEmpty() && unused.getLast().number() == segment.number() - 1) {
-            damage = unused.getLast().file() + " has lost its contents";
+            noteDamage(unused.getLast(), "has lost its contents", 0);
         }
         used.add(segment);
         end = scan.end();
@@ -134,6 +148,10 @@ final class Recovery {
     /** Where the newest used segment ends. */
     long end() {
         return end;
+    }
+
+    List<String> scars() {
+        return scars;
     }
 
     /** Damage to the shared log, which may have hit any group, or empty. */

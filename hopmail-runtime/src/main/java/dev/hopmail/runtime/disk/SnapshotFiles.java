@@ -81,6 +81,7 @@ final class SnapshotFiles {
         }
         if (Files.exists(damaged(group))) {
             holding.damage = "a damaged snapshot was set aside as " + damaged(group);
+            holding.scars.add(damaged(group).getFileName() + " of " + Files.getLastModifiedTime(damaged(group)));
         }
     }
 

@@ -1,9 +1,9 @@
 package dev.hopmail.runtime.operate;
 
-import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.LogStatus;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -247,7 +247,8 @@ public record ClusterStatus(
         String why = Stream.concat(
                         Stream.of(disks),
                         accounts.stream()
-                                .sorted(Comparator.comparing(account -> !LogStatus.needsOperator(account.log().waitingFor())))
+                                .sorted(Comparator.comparing(account ->
+                                        !LogStatus.needsOperator(account.log().waitingFor())))
                                 .map(account -> account.log().waitingFor()))
                 .filter(text -> !text.isEmpty())
                 .findFirst()

@@ -43,7 +43,7 @@ class EarlierReleasesBackupTest {
         try (FileStorage files = open()) {
             files.adopt(Era.NONE);
             boolean copied = files.group(1).copied();
-            files.group(1).forgetCopy();
+            files.group(1).vouched();
             return copied;
         }
     }

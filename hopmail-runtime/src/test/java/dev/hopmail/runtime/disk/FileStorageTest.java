@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -291,7 +290,7 @@ class FileStorageTest {
     @Test
     void aFlippedBitInTheMiddleIsDamageAndTheLogGoesOnFromBeforeIt() throws IOException {
         Path segment = writeThreeBatches();
-        flip(segment, secondEntry(segment));
+        flip(segment, offsetOf(segment, 2));
         for (int expected : new int[] {1, 2}) {
             try (FileStorage files = open()) {
                 TestLog log = new TestLog(files, 1).verify();
@@ -318,6 +317,26 @@ class FileStorageTest {
         }
         try (FileStorage files = FileStorage.open(folder, owner(), faults, SMALL)) {
             assertThat(new TestLog(files, 1).verify().last).isEqualTo(entry);
+        }
+    }
+
+    @Test
+    void damageIsReportedUntilItsGroupHasVouchedForTheDiskAndAgainIfItSpreads() throws IOException {
+        Path segment = writeThreeBatches();
+        long first = offsetOf(segment, 1);
+        flip(segment, offsetOf(segment, 2));
+        try (FileStorage files = open()) {
+            TestLog log = new TestLog(files, 1).nextTerm().append(2).sync();
+            assertThat(log.recovered.damage()).isNotEmpty();
+            log.storage.vouched();
+        }
+        try (FileStorage files = open()) {
+            assertThat(new TestLog(files, 1).recovered.damage()).isEmpty();
+            assertThat(new TestLog(files, 2).recovered.damage()).isNotEmpty();
+        }
+        flip(segment, first);
+        try (FileStorage files = open()) {
+            assertThat(new TestLog(files, 1).recovered.damage()).isNotEmpty();
         }
     }
 
@@ -368,7 +387,7 @@ class FileStorageTest {
         Path segment = writeThreeBatches();
         try (FileStorage files = open()) {
             TestLog log = new TestLog(files, 1);
-            flip(segment, secondEntry(segment));
+            flip(segment, offsetOf(segment, 2));
             log.verify();
             assertThat(log.last).isZero();
             assertThat(log.recovered.ballot().term()).isEqualTo(1);
@@ -381,9 +400,9 @@ class FileStorageTest {
                 Segment.of(segment), new Disk.Contents(MemorySegment.ofArray(Files.readAllBytes(segment)), 0));
     }
 
-    private static long secondEntry(Path segment) throws IOException {
+    private static long offsetOf(Path segment, int entry) throws IOException {
         return scan(segment).records().stream()
-                .filter(found -> found.record().index() == 2)
+                .filter(found -> found.record().index() == entry)
                 .findFirst()
                 .orElseThrow()
                 .place()
@@ -538,7 +557,7 @@ class FileStorageTest {
         copy(saved, folder.resolve("wal"));
         try (FileStorage files = open()) {
             assertThat(files.group(1).copied()).isTrue();
-            files.group(1).forgetCopy();
+            files.group(1).vouched();
         }
         try (FileStorage files = open()) {
             assertThat(Stream.of(1, 2, 3).map(group -> files.group(group).copied()))

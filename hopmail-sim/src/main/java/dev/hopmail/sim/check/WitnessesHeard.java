@@ -81,7 +81,8 @@ public final class WitnessesHeard implements Network.Tap {
         for (SimServer.Running running : reached) {
             if (running.member().leading()) {
                 throw new Violation(
-                        "WitnessesHeard", running.thread() + " serves, though a witness of a lost entry has reached it");
+                        "WitnessesHeard",
+                        running.thread() + " serves, though a witness of a lost entry has reached it");
             }
         }
         Integer group = frame instanceof Testimony word ? lost.get(word.seen()) : null;

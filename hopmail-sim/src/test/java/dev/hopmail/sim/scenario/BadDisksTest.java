@@ -60,7 +60,8 @@ class BadDisksTest {
     }
 
     private void expectWait(String flaw) {
-        assertThat(servers).noneMatch(server -> server.members().get(depot).member().elected());
+        assertThat(servers)
+                .noneMatch(server -> server.members().get(depot).member().elected());
         assertThat(servers.getFirst().members().get(depot).member().logStatus().waitingFor())
                 .contains("server-3's is " + flaw, "trust-disk", "restore");
     }
