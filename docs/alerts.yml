@@ -62,7 +62,7 @@ groups:
           summary: "{{ $value }} alerts of the kind {{ $labels.cause }}. 'hopmail status' lists them."
 
       - alert: HopmailManyHostsDown
-        expr: sum(hopmail_hosts{state="down"}) / sum(hopmail_hosts) > 0.05
+        expr: sum(hopmail_hosts{state="down"}) / sum(hopmail_hosts{state!="unknown"}) > 0.05
         for: 2m
         labels: {severity: warning}
         annotations:

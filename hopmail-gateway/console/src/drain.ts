@@ -29,7 +29,7 @@ export function drainButton(caller: Caller, what: string, hosts: Host[]): HTMLEl
 /** How far the drain has come among `hosts`, or an empty string. Nothing is called safe on old or missing news. */
 export function drainProgress(hosts: Host[], stale: boolean): string {
   const draining = hosts.filter((host) => host.draining);
-  const agents = draining.reduce((sum, host) => sum + host.agents, 0);
+  const agents = draining.reduce((sum, host) => sum + (host.agents ?? 0), 0);
   if (draining.length === 0) {
     return "";
   }
@@ -39,7 +39,7 @@ export function drainProgress(hosts: Host[], stale: boolean): string {
   if (agents > 0) {
     return `${counted(agents, "agent")} to go`;
   }
-  const parked = draining.reduce((sum, host) => sum + host.parked, 0);
+  const parked = draining.reduce((sum, host) => sum + (host.parked ?? 0), 0);
   const note = parked === 0 ? "" : `; ${counted(parked, "agent")} parked`;
   if (draining.length < hosts.length) {
     return `${draining.length} of ${counted(hosts.length, "host")} drained; the rest are in use${note}`;

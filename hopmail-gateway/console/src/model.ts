@@ -13,7 +13,8 @@ export interface Status {
   time: string;
   bundle: number;
   agentTypes: string[];
-  totals: { agents: number; mailbox: number; outbox: number; effects: number; pointers: number; parcels: number };
+  /** A count that is null is unknown, since a depot has no leader. */
+  totals: Record<"agents" | "mailbox" | "outbox" | "effects" | "pointers" | "parcels", number | null>;
   rates: Rates | null;
   alerts: Alert[];
   servers: Server[];
@@ -52,7 +53,7 @@ export interface Group {
   id: number;
   kind: "roster" | "home" | "depot";
   health: "healthy" | "degraded" | "stalled";
-  agents: number;
+  agents: number | null;
   leader: string;
   waitingFor: string;
   members: { server: string; state: "ok" | "down" | "unverified" | "behind" | "joining" | "leaving" }[];
@@ -65,8 +66,8 @@ export interface Host {
   state: "up" | "down" | "unknown";
   draining: boolean;
   drainKnown: boolean;
-  agents: number;
-  parked: number;
+  agents: number | null;
+  parked: number | null;
 }
 
 export const PHASES = ["running", "hopping", "unseated", "parked", "paused", "retiring"] as const;

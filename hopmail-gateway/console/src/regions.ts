@@ -15,7 +15,7 @@ export function regionsOf(hosts: Host[]): Region[] {
   for (const host of hosts) {
     const region = regions.get(host.region) ?? { name: host.region, hosts: [], agents: 0, down: 0, heard: true };
     region.hosts.push(host);
-    region.agents += host.agents;
+    region.agents += host.agents ?? 0;
     region.down += host.state === "down" ? 1 : 0;
     region.heard &&= host.state !== "unknown";
     regions.set(host.region, region);

@@ -302,11 +302,25 @@ async function marksOldAndUnknownFigures(): Promise<void> {
   await see("As read at", card("State"));
 
   await alter<Status>("**/v1/status", ({ hosts }) => {
-    Object.assign(hosts.find((host) => host.name === "host-1") ?? {}, { state: "unknown", agents: 0 });
+    Object.assign(hosts.find((host) => host.name === "host-1") ?? {}, { state: "unknown", agents: null });
   });
   await page.goto(`${new URL(link).origin}/#/agents?host=host-1`);
   await see("agents unknown", ".title");
   await page.unrouteAll({ behavior: "wait" });
+
+  await alter<Status>("**/v1/status", ({ groups, hosts }) => {
+    for (const group of groups) {
+      Object.assign(group, { leader: "", health: "stalled", agents: null });
+    }
+    for (const host of hosts) {
+      Object.assign(host, { state: "unknown", agents: null, parked: null });
+    }
+  });
+  await tab("overview");
+  await see(/^unknown$/, card("Agents"));
+  await shoot("stalled");
+  await page.unrouteAll({ behavior: "wait" });
+  await page.goto(`${new URL(link).origin}/#/agents?host=host-1`);
 
   await page.getByLabel("Host", { exact: true }).fill("");
   await see("meter-05", "table");

@@ -68,7 +68,7 @@ function paintHosts(context: CanvasRenderingContext2D, { dots, dotRadius }: Disc
     context.fill();
     if (dotRadius >= 11 && host.state === "up") {
       const ink = host.agents || host.draining ? "#050b18" : "#8fa0c0";
-      write(context, count(host.agents), x, y + 0.5, `600 11px ${FONT}`, ink, 2 * dotRadius - 4);
+      write(context, count(host.agents ?? 0), x, y + 0.5, `600 11px ${FONT}`, ink, 2 * dotRadius - 4);
     }
     if (dotRadius >= 11 && dots.length <= NAMED_HOSTS) {
       write(context, host.name, x, y + dotRadius + 10, `11px ${FONT}`, "#b4c1dc", 5 * dotRadius);
@@ -83,7 +83,7 @@ function colourOf(host: Host, average: number): string {
   if (host.draining) {
     return host.agents ? "#fbbf24" : "#8f7434";
   }
-  return LOAD[Math.min(LOAD.length - 1, Math.ceil((3 * host.agents) / (average || 1)))] as string;
+  return LOAD[Math.min(LOAD.length - 1, Math.ceil((3 * (host.agents ?? 0)) / (average || 1)))] as string;
 }
 
 function write(

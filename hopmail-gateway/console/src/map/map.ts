@@ -57,7 +57,7 @@ export function liveMap({ feed, signal }: Visit): HTMLElement {
       fill(
         tip,
         el("b", "", name),
-        `${state}${draining ? ", draining" : ""} · ${counted(agents, "agent")} · depot ${depot}`,
+        `${state}${draining ? ", draining" : ""} · ${agents === null ? "agents unknown" : counted(agents, "agent")} · depot ${depot}`,
       );
       tip.style.left = `${dot.x}px`;
       tip.style.top = `${dot.y}px`;

@@ -105,7 +105,7 @@ function hostHeading({ caller, feed }: Visit, name: string): HTMLElement[] {
   if (!host) {
     return [el("h1", "", "Agents")];
   }
-  const agents = host.state === "unknown" ? "agents unknown" : counted(host.agents, "agent");
+  const agents = host.agents === null ? "agents unknown" : counted(host.agents, "agent");
   return [
     el("h1", "", `Agents on ${host.name}`),
     badge(host.draining && host.state === "up" ? "draining" : host.state),

@@ -12,7 +12,9 @@ export const clusterPage: Page = ({ caller, feed, signal }) => {
     fill(title, el("h1", "", "Cluster"), el("span", "muted", `${code} · types: ${status.agentTypes.join(", ")}`));
     const regionRows = regionsOf(status.hosts).map(({ name, hosts, down, agents, heard }) => [
       name,
-      ...[hosts.length, down, hosts.filter((host) => host.draining).length].map(count),
+      count(hosts.length),
+      heard ? count(down) : "unknown",
+      count(hosts.filter((host) => host.draining).length),
       heard ? count(agents) : "unknown",
       drainProgress(hosts, feed.trouble !== ""),
       el("div", "buttons", drainButton(caller, name, hosts)),
@@ -44,7 +46,7 @@ function groupRow({ id, kind, health, leader, members, agents, waitingFor }: Gro
     `${kind} ${id}`,
     badge(health),
     el("div", "cells", ...badges),
-    kind !== "roster" && leader && count(agents),
+    kind !== "roster" && (agents === null ? "unknown" : count(agents)),
     waitingFor,
   ];
 }

@@ -27,9 +27,7 @@ export const hostsPage: Page = ({ caller, feed, signal }) => {
         badge(host.state),
         host.region,
         String(host.depot),
-        host.state === "unknown"
-          ? "unknown"
-          : count(host.agents) + (host.parked > 0 ? ` (${count(host.parked)} parked)` : ""),
+        host.agents === null ? "unknown" : count(host.agents) + (host.parked ? ` (${count(host.parked)} parked)` : ""),
         drainProgress([host], feed.trouble !== ""),
         el("div", "buttons", drainButton(caller, host.name, [host])),
       ]);

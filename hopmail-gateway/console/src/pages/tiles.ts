@@ -7,7 +7,7 @@ import type { Visit } from "../page";
 interface Tile {
   title: string;
   colour: string;
-  read: (moment: Moment) => number | undefined;
+  read: (moment: Moment) => number | null | undefined;
   unit?: string;
   note: (status: Status) => string;
 }
@@ -33,7 +33,7 @@ const TILES: Tile[] = [
     colour: "#7c9cff",
     read: (moment) => moment.rates?.perSecond.hops,
     unit: "/s",
-    note: ({ totals }) => `${count(totals.pointers)} pointers`,
+    note: ({ totals }) => `${count(totals.pointers ?? 0)} pointers`,
   },
   {
     title: "Agents",
@@ -46,7 +46,7 @@ const TILES: Tile[] = [
     title: "Mail waiting",
     colour: "#f9a8d4",
     read: (moment) => moment.totals.mailbox,
-    note: ({ totals }) => `${count(totals.outbox)} in outboxes`,
+    note: ({ totals }) => `${count(totals.outbox ?? 0)} in outboxes`,
   },
 ];
 
@@ -61,10 +61,15 @@ function liveTile(tile: Tile, { feed, signal }: Visit): HTMLElement {
   const chart = canvas2d(el("canvas", { ariaHidden: "true" }));
   feed.watch((status) => {
     const value = tile.read(status);
-    fill(figure, value === undefined ? "–" : measure(value), tile.unit && el("small", "", tile.unit));
     const silent = status.groups.filter((group) => group.kind === "depot" && !group.leader).length;
-    note.textContent = silent ? `leaves out ${counted(silent, "silent depot")}` : tile.note(status);
-    const values = feed.history.map(tile.read).filter((past) => past !== undefined);
+    if (silent) {
+      fill(figure, "unknown");
+      note.textContent = `${counted(silent, "depot")} without a leader`;
+    } else {
+      fill(figure, typeof value === "number" ? measure(value) : "–", tile.unit && el("small", "", tile.unit));
+      note.textContent = tile.note(status);
+    }
+    const values = feed.history.map(tile.read).filter((past) => typeof past === "number");
     requestAnimationFrame(() => plot(chart, values, tile.colour));
   }, signal);
   const heading = el("h2", "", tile.title);

@@ -1,5 +1,6 @@
 package dev.hopmail.cli.cluster;
 
+import dev.hopmail.runtime.cluster.MachinesFile;
 import dev.hopmail.cli.FolderOption;
 import dev.hopmail.cli.Output;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -80,6 +81,12 @@ public final class CredentialsCommand {
                         "Default: every client in the folder, and every server and host that is still in the cluster.")
         private List<String> names = List.of();
 
+        @Option(
+                names = "--api-name",
+                paramLabel = "HOST",
+                description = "Put this name, such as a load balancer's, in servers' certificates from now on. Repeat it for each; together they replace the earlier ones.")
+        private List<String> apiNames = List.of();
+
         @Mixin
         private final FolderOption folder = new FolderOption();
 
@@ -99,6 +106,9 @@ public final class CredentialsCommand {
                                     || identity.may(Identity.Role.READ)
                                     || current.contains(identity.name()))
                             .toList();
+            if (!apiNames.isEmpty()) {
+                here.authority().setApiNames(apiNames.stream().map(MachinesFile::checkHost).toList());
+            }
             identities.forEach(here::issue);
             List<String> renewed = identities.stream().map(Identity::name).toList();
             output.print(

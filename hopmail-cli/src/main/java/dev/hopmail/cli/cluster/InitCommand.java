@@ -42,13 +42,14 @@ public final class InitCommand implements Callable<Integer> {
         ClusterFile planned = MachinesFile.plan(machines, BuiltInTypes.offered());
         // From the clock, so that a device's gateway which knew an earlier cluster does not take this one for stale.
         ClusterFile file = planned.with(planned.map().inEra(System.currentTimeMillis(), List.of()));
+        List<String> apiNames = MachinesFile.apiNames(machines);
         Connectors.open(file.connectors());
         ClusterMap map = file.map();
         Path kits = folder.folder().path().resolve("machines");
         if (!dryRun) {
             output.progress("Issuing credentials for " + map.servers().size() + " servers and "
                     + map.hosts().size() + " hosts");
-            ClusterFolder here = ClusterFolder.begin(folder.folder().path(), map);
+            ClusterFolder here = ClusterFolder.begin(folder.folder().path(), map, apiNames);
             output.progress("Writing each machine's folder");
             map.namesByMachine().entrySet().parallelStream().forEach(machine -> {
                 try {

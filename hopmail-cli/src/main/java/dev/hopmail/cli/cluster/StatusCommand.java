@@ -34,8 +34,6 @@ public final class StatusCommand extends OperatorCommand {
     private void summarise(ClusterStatus status) {
         long stalled =
                 status.groups().stream().filter(ClusterStatus.Group::stalled).count();
-        long agents =
-                status.hosts().stream().mapToLong(ClusterStatus.Host::agents).sum();
         String health = status.healthy()
                 ? "healthy"
                 : stalled > 0
@@ -43,14 +41,25 @@ public final class StatusCommand extends OperatorCommand {
                         : status.whole() && !status.alerts().isEmpty() ? "IN NEED OF ATTENTION" : "DEGRADED";
         output.line("Cluster " + status.cluster() + " is " + health + ": "
                 + status.servers().stream().filter(ClusterStatus.Server::up).count() + " of "
-                + status.servers().size() + " servers and "
-                + status.hosts().stream().filter(ClusterStatus.Host::up).count() + " of "
-                + status.hosts().size() + " hosts up, "
-                + agents + (agents == 1 ? " agent" : " agents")
+                + status.servers().size() + " servers" + hostsAndAgents(status.hosts())
                 + (status.bundle() == 0 ? "." : ", code version " + status.bundle() + "."));
         if (status.trial()) {
             output.line("It is a trial, all on one machine.");
         }
+    }
+
+    /** A depot without a leader says nothing of its hosts, which is not to say that they are down or empty. */
+    static String hostsAndAgents(List<ClusterStatus.Host> hosts) {
+        long up = hosts.stream().filter(ClusterStatus.Host::up).count();
+        long unknown = hosts.stream().filter(host -> !host.known()).count();
+        long agents = hosts.stream().mapToLong(ClusterStatus.Host::agents).sum();
+        String counted = agents + (agents == 1 ? " agent" : " agents");
+        if (unknown == 0) {
+            return " and " + up + " of " + hosts.size() + " hosts up, " + counted;
+        }
+        return unknown == hosts.size()
+                ? " up, hosts and agents unknown"
+                : " and " + up + " of " + hosts.size() + " hosts up with " + counted + ", " + unknown + " hosts unknown";
     }
 
     private void servers(ClusterStatus status) {
@@ -78,7 +87,7 @@ public final class StatusCommand extends OperatorCommand {
                     group.name(),
                     group.leader().isEmpty() ? "NONE" : group.leader(),
                     String.join(" ", group.members().keySet()),
-                    group.id() == ClusterMap.ROSTER || group.leader().isEmpty() ? "" : group.agents(),
+                    group.id() == ClusterMap.ROSTER ? "" : group.leader().isEmpty() ? "unknown" : group.agents(),
                     group.healthy() && !group.stalled() ? "ok" : group.trouble()
                 });
     }
@@ -90,7 +99,7 @@ public final class StatusCommand extends OperatorCommand {
                 "hosts",
                 new Table("HOST", "STATE", "REGION", "DEPOT", "AGENTS"),
                 host -> new Object[] {
-                    host.name(), state(host), host.region(), host.depot(), host.known() ? host.agents() : ""
+                    host.name(), state(host), host.region(), host.depot(), host.known() ? host.agents() : "unknown"
                 });
     }
 

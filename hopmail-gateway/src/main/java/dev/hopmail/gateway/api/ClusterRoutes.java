@@ -1,5 +1,6 @@
 package dev.hopmail.gateway.api;
 
+import org.jspecify.annotations.Nullable;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Identity;
@@ -26,7 +27,7 @@ final class ClusterRoutes {
 
     record EventView(Instant time, String server, String kind, String subject, String text) {}
 
-    record Draining(int hosts, int empty, long agents, long parked, boolean safe) {}
+    record Draining(int hosts, int empty, @Nullable Long agents, @Nullable Long parked, boolean safe) {}
 
     private ClusterRoutes() {}
 
@@ -99,7 +100,8 @@ final class ClusterRoutes {
                 .toList();
         DrainProgress progress = operator(call).drainProgress(hosts);
         boolean safe = !hosts.isEmpty() && progress.empty() == hosts.size();
-        call.answer(new Draining(hosts.size(), progress.empty(), progress.agents(), progress.parked(), safe));
+        boolean known = progress.unknown() == 0;
+        call.answer(new Draining(hosts.size(), progress.empty(), known ? progress.agents() : null, known ? progress.parked() : null, safe));
     }
 
     private static void addHosts(Call call) {

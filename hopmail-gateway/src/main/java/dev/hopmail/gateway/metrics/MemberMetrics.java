@@ -71,7 +71,7 @@ final class MemberMetrics {
         all.addGroups(own);
         all.addMembers();
         all.addCounters();
-        all.addDepots();
+        all.addDepots(own);
         all.addRoster();
         return new MetricSnapshots(all.metrics);
     }
@@ -131,7 +131,7 @@ final class MemberMetrics {
         byName.values().forEach(metric -> metrics.add(metric.build()));
     }
 
-    private void addDepots() {
+    private void addDepots(OwnMembers own) {
         gauge("mailbox_messages", "Messages saved and not yet handled", depots, d -> (double) d.mailbox());
         gauge("outbox_messages", "Messages sent and not yet known to be saved", depots, d -> (double) d.outbox());
         gauge("unfinished_effects", "Effects without an outcome", depots, d -> (double) d.effects());
@@ -148,7 +148,15 @@ final class MemberMetrics {
                     .collect(Collectors.groupingBy(DepotStatus.Alert::kind, TreeMap::new, Collectors.counting()))
                     .forEach((kind, count) -> alerts.put(labels.add("cause", kind), count));
         });
-        gauge("hosts", "Hosts of the district", hosts, Long::doubleValue);
+        for (OwnMembers.Member member : own.members()) {
+            MemberStatus status = member.status();
+            if (own.map() != null && member.group().kind() == ClusterMap.Kind.DEPOT && status != null && status.depot() == null && status.log().leader().isEmpty()) {
+                hosts.put(
+                        labels(member.group()).add("state", "unknown"),
+                        own.map().hosts().stream().filter(host -> host.depot() == member.group().id()).count());
+            }
+        }
+        gauge("hosts", "Hosts of the district. Each member of a depot without a leader calls them unknown", hosts, Long::doubleValue);
         gauge("alerts", "Agents and hosts that need an operator", alerts, Long::doubleValue);
         addHistograms();
     }

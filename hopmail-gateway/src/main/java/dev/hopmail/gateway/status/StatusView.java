@@ -29,7 +29,10 @@ record StatusView(
     /** The gravest first. Other kinds follow, and then single hosts, which fail as a matter of routine. */
     private static final List<String> GRAVE = List.of("halted", "group-stalled", "unknown-effect", "server-down");
 
-    record Totals(long agents, long mailbox, long outbox, long effects, long pointers, long parcels) {}
+    /** Like every count here, each is null while it is unknown. */
+    record Totals(@Nullable Long agents, @Nullable Long mailbox, @Nullable Long outbox, @Nullable Long effects, @Nullable Long pointers, @Nullable Long parcels) {
+        static final Totals UNKNOWN = new Totals(null, null, null, null, null, null);
+    }
 
     record Server(String name, String address, String region, String machine, boolean up, boolean retiring) {}
 
@@ -46,7 +49,7 @@ record StatusView(
             ClusterMap.Kind kind,
             Health health,
             String leader,
-            long agents,
+            @Nullable Long agents,
             String waitingFor,
             List<Member> members) {}
 
@@ -63,8 +66,8 @@ record StatusView(
             HostState state,
             boolean draining,
             boolean drainKnown,
-            int agents,
-            int parked) {}
+            @Nullable Integer agents,
+            @Nullable Integer parked) {}
 
     static StatusView of(Sample sample, Instant time, @Nullable Rates rates) {
         ClusterStatus status = sample.summary();
@@ -95,7 +98,7 @@ record StatusView(
         List<Member> members = group.members().entrySet().stream()
                 .map(member -> new Member(member.getKey(), member.getValue()))
                 .toList();
-        return new Group(group.id(), kind, health(group), group.leader(), group.agents(), group.waitingFor(), members);
+        return new Group(group.id(), kind, health(group), group.leader(), group.leader().isEmpty() ? null : group.agents(), group.waitingFor(), members);
     }
 
     private static Health health(ClusterStatus.Group group) {
@@ -114,11 +117,14 @@ record StatusView(
                 host.known() ? seen : HostState.UNKNOWN,
                 host.draining(),
                 host.drainKnown(),
-                host.agents(),
-                host.parked());
+                host.known() ? host.agents() : null,
+ host.known() ? host.parked() : null);
     }
 
     private static Totals totals(Sample sample, List<Group> groups) {
+        if (groups.stream().anyMatch(group -> group.kind() == ClusterMap.Kind.DEPOT && group.leader().isEmpty())) {
+            return Totals.UNKNOWN;
+        }
         Map<Integer, String> leaders = groups.stream().collect(Collectors.toMap(Group::id, Group::leader));
         List<DepotStatus> depots = sample.members().stream()
                 .filter(member -> member.server().equals(leaders.get(member.group())))
@@ -128,7 +134,7 @@ record StatusView(
         return new Totals(
                 groups.stream()
                         .filter(group -> group.kind() == ClusterMap.Kind.DEPOT)
-                        .mapToLong(Group::agents)
+                        .mapToLong(group -> Objects.requireNonNull(group.agents()))
                         .sum(),
                 sum(depots, DepotStatus::mailbox),
                 sum(depots, DepotStatus::outbox),

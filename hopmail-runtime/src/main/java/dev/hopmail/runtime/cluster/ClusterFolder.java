@@ -54,21 +54,22 @@ public final class ClusterFolder {
 
     /** Makes a new cluster's authority, and credentials for {@link #ADMIN} and for every server and host. */
     public static ClusterFolder create(Path path, ClusterMap map, Map<String, String> connectors) throws IOException {
-        ClusterFolder folder = begin(path, map);
+        ClusterFolder folder = begin(path, map, List.of());
         folder.write(new ClusterFile(map, connectors));
         return folder;
     }
 
     /** As {@link #create}, but it can be begun again until the caller {@linkplain #write writes} the cluster file. */
-    public static ClusterFolder begin(Path path, ClusterMap map) throws IOException {
+    public static ClusterFolder begin(Path path, ClusterMap map, List<String> apiNames) throws IOException {
         ClusterFolder folder = new ClusterFolder(path);
         if (folder.exists()) {
             throw new IllegalArgumentException(path + " holds a cluster already; choose another folder");
         }
         PrivateFiles.folder(path);
-        // An authority without a cluster file is what an interrupted attempt leaves.
+        // An authority without a cluster file is what an interrupted attempt leaves, or a company's own.
         Authority authority =
                 folder.hasAuthority() ? folder.authority() : Authority.create(folder.authorityPath(), map.cluster());
+        authority.setApiNames(apiNames);
         map.servers()
                 .forEach(server -> folder.issue(
                         authority, new Identity(Identity.Role.SERVER, server.name()), List.of(server.address())));
@@ -142,22 +143,14 @@ public final class ClusterFolder {
         if (!hasCredentials(name)) {
             throw new IllegalArgumentException(path + " knows no server, host or client named " + name);
         }
-        return Credentials.identityOf(certificate(credentials(name).resolve(Credentials.CERTIFICATE_FILE)));
+        return Credentials.identityOf(Credentials.certificateIn(credentials(name)));
     }
 
     /** The authority that signed the credentials here, which tells two clusters of one name apart. */
     public Optional<X509Certificate> issuer() throws IOException {
         return credentialNames().stream()
                 .findFirst()
-                .map(name -> certificate(credentials(name).resolve(Credentials.CA_FILE)));
-    }
-
-    private static X509Certificate certificate(Path file) {
-        try (InputStream pem = Files.newInputStream(file)) {
-            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
-        } catch (IOException | GeneralSecurityException e) {
-            throw new IllegalArgumentException("cannot read " + file + ": " + e.getMessage(), e);
-        }
+                .map(name -> Credentials.chainIn(credentials(name)).get(1));
     }
 
     /** The server or host of that name, or else the client that this folder has credentials for. */
@@ -211,7 +204,16 @@ public final class ClusterFolder {
             throw new IllegalArgumentException(
                     path + " has no authority to sign credentials; use the folder that \"hopmail init\" made");
         }
-        return Authority.load(authorityPath());
+        Authority authority = Authority.load(authorityPath());
+        if (exists() && hasCredentials(ADMIN)) {
+            X509Certificate inUse = Credentials.chainIn(credentials(ADMIN)).get(1);
+            if (!inUse.getPublicKey().equals(authority.certificate().getPublicKey())) {
+                throw new IllegalArgumentException(credentials(ADMIN) + " was issued by " + inUse.getSubjectX500Principal()
+                        + ", so the cluster would refuse whatever " + authorityPath() + " signs. Have that authority issue it,"
+                        + " or put its ca.pem and ca-key.pem there");
+            }
+        }
+        return authority;
     }
 
     /** Issues or renews credentials, and returns their folder. A server must be in the cluster file. */

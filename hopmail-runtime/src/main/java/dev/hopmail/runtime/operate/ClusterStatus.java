@@ -304,6 +304,7 @@ public record ClusterStatus(
                 wanted.size(),
                 (int) drained.stream().filter(Host::drained).count(),
                 drained.stream().mapToLong(Host::agents).sum(),
-                drained.stream().mapToLong(Host::parked).sum());
+                drained.stream().mapToLong(Host::parked).sum(),
+(int) drained.stream().filter(host -> !host.known()).count());
     }
 }

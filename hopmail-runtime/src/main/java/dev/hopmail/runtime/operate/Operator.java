@@ -196,7 +196,7 @@ public final class Operator {
                     progress.accept(now);
                     return emptyReadings.updateAndGet(count -> now.done() ? count + 1 : 0) >= 2;
                 },
-                last -> last.agents() + " agents are still on " + (last.hosts() - last.empty())
+                last -> last.agentsLeft() + " are still on " + (last.hosts() - last.empty())
                         + " hosts; the drain goes on");
     }
 

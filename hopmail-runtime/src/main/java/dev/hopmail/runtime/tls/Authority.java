@@ -1,5 +1,11 @@
 package dev.hopmail.runtime.tls;
 
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.net.Addresses;
@@ -47,13 +53,20 @@ public final class Authority {
     // A substation's clock may be behind the issuer's.
     private static final Duration BACKDATING = Duration.ofDays(1);
     private static final String KEY_FILE = "ca-key.pem";
+    private static final String API_NAMES_FILE = "api-names";
     private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final Path folder;
+    /** Its own certificate, and those above it if it is a company's intermediate. */
+    private final List<X509Certificate> chain;
 
     private final X509Certificate certificate;
     private final PrivateKey key;
 
-    private Authority(X509Certificate certificate, PrivateKey key) {
-        this.certificate = certificate;
+    private Authority(Path folder, List<X509Certificate> chain, PrivateKey key) {
+        this.folder = folder;
+        this.chain = chain;
+        this.certificate = chain.getFirst();
         this.key = key;
     }
 
@@ -69,9 +82,9 @@ public final class Authority {
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
             X509Certificate certificate = seal(draft, pair.getPrivate());
-            Pem.write(folder.resolve(Credentials.CA_FILE), certificate);
+            Pem.write(folder.resolve(Credentials.CA_FILE), List.of(certificate));
             Pem.write(folder.resolve(KEY_FILE), pair.getPrivate());
-            return new Authority(certificate, pair.getPrivate());
+            return new Authority(folder, List.of(certificate), pair.getPrivate());
         } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException("cannot make a certificate authority", e);
         }
@@ -83,8 +96,32 @@ public final class Authority {
     }
 
     public static Authority load(Path folder) {
-        return new Authority(
-                Pem.readCertificate(folder.resolve(Credentials.CA_FILE)), Pem.readKey(folder.resolve(KEY_FILE)));
+        Path file = folder.resolve(Credentials.CA_FILE);
+        List<X509Certificate> held = Pem.readCertificates(file);
+        X509Certificate own = Chains.lowest(held);
+        PrivateKey key = Pem.readKey(folder.resolve(KEY_FILE), own);
+        if (own.getBasicConstraints() < 0 || !Chains.isKeyOf(own, key)) {
+            throw new IllegalArgumentException(
+                    folder.resolve(KEY_FILE) + " must be the key of the lowest authority in " + file);
+        }
+        return new Authority(folder, Chains.from(own, held), key);
+    }
+
+    /** Sets the names that every server's certificate carries from now on, such as a load balancer's. */
+    public void setApiNames(List<String> names) {
+        Pem.writePrivately(
+                folder.resolve(API_NAMES_FILE),
+                names.stream().map(name -> name + "\n").collect(Collectors.joining()).getBytes(StandardCharsets.UTF_8));
+    }
+
+    public List<String> apiNames() {
+        try {
+            return Files.readString(folder.resolve(API_NAMES_FILE)).lines().filter(line -> !line.isBlank()).map(String::strip).toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public X509Certificate certificate() {
@@ -92,7 +129,7 @@ public final class Authority {
     }
 
     public String cluster() {
-        return Credentials.subjectPart(certificate, "O");
+        return Credentials.clusterOf(certificate);
     }
 
     /**
@@ -101,9 +138,9 @@ public final class Authority {
      *
      * @param addresses a server's hosts or {@code host:port}s, which browsers and curl check
      */
-    public void issue(Identity identity, List<String> addresses, Path folder) {
+    public void issue(Identity identity, List<String> addresses, Path into) {
         KeyPair pair = Credentials.newKeyPair();
-        Credentials.save(folder, certificate, sign(identity, pair.getPublic(), addresses), pair.getPrivate());
+        Credentials.save(into, chain, sign(identity, pair.getPublic(), addresses), pair.getPrivate());
     }
 
     public X509Certificate sign(Identity identity, PublicKey subjectKey, List<String> addresses) {
@@ -123,17 +160,23 @@ public final class Authority {
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-                    .addExtension(
-                            Extension.authorityKeyIdentifier,
-                            false,
-                            new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey()));
-            if (!addresses.isEmpty()) {
-                draft.addExtension(Extension.subjectAlternativeName, false, alternativeNames(addresses));
+                    .addExtension(Extension.authorityKeyIdentifier, false, keyIdentifier());
+            List<String> names = identity.role() == Identity.Role.SERVER
+                    ? Stream.concat(addresses.stream(), apiNames().stream()).toList()
+                    : addresses;
+            if (!names.isEmpty()) {
+                draft.addExtension(Extension.subjectAlternativeName, false, alternativeNames(names));
             }
             return seal(draft, key);
         } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException("cannot sign a certificate for " + identity.name(), e);
         }
+    }
+
+    /** Its own, however a company's tools made it, and without its serial number, which changes when it is renewed. */
+    private AuthorityKeyIdentifier keyIdentifier() throws GeneralSecurityException {
+        return new AuthorityKeyIdentifier(
+                new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate).getKeyIdentifierOctets());
     }
 
     private static GeneralNames alternativeNames(List<String> addresses) {
@@ -179,6 +222,6 @@ public final class Authority {
     private static X509Certificate seal(X509v3CertificateBuilder draft, PrivateKey signer)
             throws GeneralSecurityException, OperatorCreationException {
         return new JcaX509CertificateConverter()
-                .getCertificate(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer)));
+                .getCertificate(draft.build(new JcaContentSignerBuilder(Chains.signatureAlgorithm(signer)).build(signer)));
     }
 }

@@ -1,5 +1,7 @@
 package dev.hopmail.runtime.tls;
 
+import java.util.stream.Stream;
+import java.util.Arrays;
 import dev.hopmail.core.node.Identity;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -29,7 +31,11 @@ import javax.net.ssl.TrustManagerFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One identity's folder: the cluster's certificate, its own, and its key. A renewal is picked up without a restart. */
+/**
+ * One identity's folder: the trusted certificates, its own, and its key. A renewal is picked up without a restart. The
+ * cluster's authority is whoever issued its own certificate. A company's root is not, or each of its other authorities
+ * could admit an admin.
+ */
 public final class Credentials {
     public static final String CA_FILE = "ca.pem";
     public static final String CERTIFICATE_FILE = "cert.pem";
@@ -40,8 +46,12 @@ public final class Credentials {
     private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
     private static final Duration RECHECK = Duration.ofSeconds(2);
 
-    /** A certificate and its key, as their files held them at those times of change. */
-    record Proof(X509Certificate certificate, PrivateKey key, List<Long> written) {}
+    /** A certificate with its issuers, and its key, as their files held them at those times of change. */
+    record Proof(List<X509Certificate> chain, PrivateKey key, List<Long> written) {
+        X509Certificate certificate() {
+            return chain.getFirst();
+        }
+    }
 
     private final Path folder;
     private final X509Certificate authority;
@@ -52,8 +62,8 @@ public final class Credentials {
 
     private Credentials(Path folder) {
         this.folder = folder;
-        authority = Pem.readCertificate(folder.resolve(CA_FILE));
         proof = readProof();
+        authority = proof.chain().get(1);
         identity = identityOf(proof.certificate());
     }
 
@@ -64,9 +74,34 @@ public final class Credentials {
 
     /** The certificate goes last, since it is what marks a folder as complete. */
     public static void save(Path folder, X509Certificate authority, X509Certificate certificate, PrivateKey key) {
-        Pem.write(folder.resolve(CA_FILE), authority);
+        save(folder, List.of(authority), certificate, key);
+    }
+
+    /** {@code issuers} begins with the cluster's authority. */
+    static void save(Path folder, List<X509Certificate> issuers, X509Certificate certificate, PrivateKey key) {
+        Pem.write(folder.resolve(CA_FILE), issuers);
         Pem.write(folder.resolve(KEY_FILE), key);
-        Pem.write(folder.resolve(CERTIFICATE_FILE), certificate);
+        Pem.write(folder.resolve(CERTIFICATE_FILE), Chains.withoutRoot(Stream.concat(Stream.of(certificate), issuers.stream()).toList()));
+    }
+
+    /** A folder's own certificate and then its issuers, even if they have expired. The second is the cluster's authority. */
+    public static List<X509Certificate> chainIn(Path folder) {
+        List<X509Certificate> trusted = Pem.readCertificates(folder.resolve(CA_FILE));
+        Path file = folder.resolve(CERTIFICATE_FILE);
+        List<X509Certificate> own = Pem.readCertificates(file);
+        List<X509Certificate> chain = Chains.from(
+                Chains.lowest(own), Stream.concat(trusted.stream(), own.stream()).toList());
+        if (chain.stream().skip(1).noneMatch(trusted::contains)) {
+            throw new IllegalArgumentException(file + " is from another cluster than the " + CA_FILE
+                    + " beside it, or lacks an intermediate certificate: " + CA_FILE + " does not hold the issuer "
+                    + chain.getLast().getIssuerX500Principal());
+        }
+        return chain;
+    }
+
+    /** A folder's own certificate, whatever else is wrong with it. */
+    public static X509Certificate certificateIn(Path folder) {
+        return Chains.lowest(Pem.readCertificates(folder.resolve(CERTIFICATE_FILE)));
     }
 
     public static KeyPair newKeyPair() {
@@ -81,13 +116,16 @@ public final class Credentials {
 
     /** Whom a certificate names. It does not check who signed it. */
     public static Identity identityOf(X509Certificate certificate) {
-        String role = subjectPart(certificate, "OU");
-        for (Identity.Role known : Identity.Role.values()) {
-            if (known.name().equalsIgnoreCase(role)) {
-                return new Identity(known, subjectPart(certificate, "CN"));
-            }
+        List<String> units = subjectParts(certificate, "OU");
+        List<Identity.Role> roles = Arrays.stream(Identity.Role.values())
+                .filter(role -> units.stream().anyMatch(role.name()::equalsIgnoreCase))
+                .toList();
+        List<String> names = subjectParts(certificate, "CN");
+        if (roles.size() != 1 || names.size() != 1) {
+            throw new IllegalArgumentException("the certificate for " + certificate.getSubjectX500Principal()
+                    + " has an unknown role or name: it needs one CN, and one OU that is read, send, admin, host or server");
         }
-        throw new IllegalArgumentException("the certificate has the unknown role '" + role + "'");
+        return new Identity(roles.getFirst(), names.getFirst());
     }
 
     /** A handshake checks this too, but a connection outlives its handshake, and a resumed session has none. */
@@ -95,27 +133,28 @@ public final class Credentials {
         return certificate.getNotAfter().toInstant().isBefore(Instant.now());
     }
 
-    static String subjectPart(X509Certificate certificate, String type) {
+    /** The organisation in an authority's subject, which a company's authority may lack. */
+    static String clusterOf(X509Certificate authority) {
+        return subjectParts(authority, "O").stream().findFirst().orElse("hopmail");
+    }
+
+    private static List<String> subjectParts(X509Certificate certificate, String type) {
         String subject = certificate.getSubjectX500Principal().getName();
         try {
-            for (Rdn part : new LdapName(subject).getRdns()) {
-                if (part.getType().equals(type) && part.getValue() instanceof String value) {
-                    return value;
-                }
-            }
+            return new LdapName(subject).getRdns().stream()
+                    .filter(part -> part.getType().equals(type) && part.getValue() instanceof String)
+                    .map(part -> (String) part.getValue())
+                    .toList();
         } catch (InvalidNameException e) {
             throw new IllegalArgumentException("cannot read the certificate's subject " + subject, e);
         }
-        throw new IllegalArgumentException("the certificate for " + subject + " was not issued by Hopmail");
     }
 
     private Proof readProof() {
         Path file = folder.resolve(CERTIFICATE_FILE);
         List<Long> written = written();
-        X509Certificate certificate = Pem.readCertificate(file);
-        if (!certificate.getIssuerX500Principal().equals(authority.getSubjectX500Principal())) {
-            throw new IllegalArgumentException(file + " is from another cluster than the " + CA_FILE + " beside it");
-        }
+        List<X509Certificate> chain = chainIn(folder);
+        X509Certificate certificate = chain.getFirst();
         Instant expiry = certificate.getNotAfter().toInstant();
         // One that was always short-lived, such as a join token's, is not meant to be renewed.
         boolean longLived =
@@ -125,9 +164,9 @@ public final class Credentials {
         } else if (longLived && expiry.isBefore(Instant.now().plus(EXPIRY_WARNING))) {
             LOG.warn("{} expires at {}: have it issued again", file, expiry);
         }
-        PrivateKey key = Pem.readKey(folder.resolve(KEY_FILE));
+        PrivateKey key = Pem.readKey(folder.resolve(KEY_FILE), certificate);
         warnIfShared(folder.resolve(KEY_FILE));
-        return new Proof(certificate, key, written);
+        return new Proof(chain, key, written);
     }
 
     private List<Long> written() {
@@ -141,18 +180,11 @@ public final class Credentials {
         if (!identityOf(renewed.certificate()).equals(identity)) {
             throw new IllegalArgumentException("the new certificate is not for " + identity.name());
         }
-        try {
-            renewed.certificate().verify(authority.getPublicKey());
-            Signature signature = Signature.getInstance("SHA256withECDSA");
-            signature.initSign(renewed.key());
-            byte[] signed = signature.sign();
-            signature.initVerify(renewed.certificate().getPublicKey());
-            if (!signature.verify(signed)) {
-                throw new IllegalArgumentException(
-                        KEY_FILE + " is not the key of " + CERTIFICATE_FILE + " in " + folder);
-            }
-        } catch (GeneralSecurityException e) {
-            throw new IllegalArgumentException("the new certificate is not this cluster's: " + e.getMessage(), e);
+        if (!renewed.chain().get(1).getPublicKey().equals(authority.getPublicKey())) {
+            throw new IllegalArgumentException("the new certificate is not from this cluster's authority");
+        }
+        if (!Chains.isKeyOf(renewed.certificate(), renewed.key())) {
+            throw new IllegalArgumentException(KEY_FILE + " is not the key of " + CERTIFICATE_FILE + " in " + folder);
         }
     }
 
@@ -196,7 +228,7 @@ public final class Credentials {
     }
 
     public String cluster() {
-        return subjectPart(authority, "O");
+        return clusterOf(authority);
     }
 
     public X509Certificate authority() {
@@ -254,13 +286,13 @@ public final class Credentials {
         }
     }
 
-    /** Writes the key and both certificates in the form that browsers import. */
+    /** Writes the key and its chain in the form that browsers import. */
     public void exportPkcs12(Path file, char[] password) {
         Proof now = proof();
         try {
             KeyStore store = KeyStore.getInstance("PKCS12");
             store.load(null, null);
-            store.setKeyEntry(identity.name(), now.key(), password, new Certificate[] {now.certificate(), authority});
+            store.setKeyEntry(identity.name(), now.key(), password, now.chain().toArray(Certificate[]::new));
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();
             store.store(bytes, password);
             Pem.writePrivately(file, bytes.toByteArray());

@@ -23,10 +23,10 @@ final class OwnKey extends X509ExtendedKeyManager {
     }
 
     private @Nullable String choose(String... keyTypes) {
-        if (Arrays.stream(keyTypes).noneMatch(type -> type.startsWith("EC"))) {
+        Credentials.Proof proof = credentials.proof();
+        if (Arrays.stream(keyTypes).noneMatch(type -> type.split("_", 2)[0].equals(proof.key().getAlgorithm()))) {
             return null;
         }
-        Credentials.Proof proof = credentials.proof();
         String alias = proof.certificate().getSerialNumber().toString(16);
         offered.put(alias, proof);
         return alias;
@@ -34,7 +34,7 @@ final class OwnKey extends X509ExtendedKeyManager {
 
     @Override
     public X509Certificate[] getCertificateChain(String alias) {
-        return new X509Certificate[] {Objects.requireNonNull(offered.get(alias)).certificate()};
+        return Chains.withoutRoot(Objects.requireNonNull(offered.get(alias)).chain()).toArray(X509Certificate[]::new);
     }
 
     @Override

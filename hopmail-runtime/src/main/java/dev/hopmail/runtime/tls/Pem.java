@@ -1,5 +1,8 @@
 package dev.hopmail.runtime.tls;
 
+import java.util.regex.Pattern;
+import java.util.ArrayList;
+import java.util.List;
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -21,32 +24,50 @@ import java.util.Base64;
 final class Pem {
     private Pem() {}
 
-    static X509Certificate readCertificate(Path file) {
+    /** All that the file holds, which is at least one. */
+    static List<X509Certificate> readCertificates(Path file) {
         String text = read(file);
         try {
-            return (X509Certificate)
-                    CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(body(text)));
+            List<X509Certificate> certificates = new ArrayList<>();
+            for (byte[] body : bodies(text, "CERTIFICATE")) {
+                certificates.add((X509Certificate)
+                        CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(body)));
+            }
+            return certificates;
         } catch (CertificateException | IllegalArgumentException e) {
             throw new IllegalArgumentException(file + " is not a PEM certificate: " + e.getMessage(), e);
         }
     }
 
-    static PrivateKey readKey(Path file) {
+    /** Reads a key of the kind that the certificate has. */
+    static PrivateKey readKey(Path file, X509Certificate certificate) {
         String text = read(file);
+        String algorithm = certificate.getPublicKey().getAlgorithm();
+        if (!List.of("EC", "RSA").contains(algorithm)) {
+            throw new IllegalArgumentException("the certificate for " + file + " must have an EC or RSA key, not " + algorithm);
+        }
         try {
-            return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(body(text)));
+            return KeyFactory.getInstance(algorithm)
+                    .generatePrivate(new PKCS8EncodedKeySpec(bodies(text, "PRIVATE KEY").getFirst()));
         } catch (GeneralSecurityException | IllegalArgumentException e) {
-            throw new IllegalArgumentException(file + " is not a P-256 key in PKCS#8 PEM: " + e.getMessage(), e);
+            throw new IllegalArgumentException(
+                    file + " is not an " + algorithm + " key in PKCS#8 PEM without a password: " + e.getMessage()
+                            + ". To convert one, run: openssl pkcs8 -topk8 -nocrypt",
+                    e);
         }
     }
 
     /** JDK 25 has no final PEM API, and loading Bouncy Castle for it would slow every host's start. */
-    private static byte[] body(String text) {
-        String[] parts = text.split("-----", -1);
-        if (parts.length < 5) {
-            throw new IllegalArgumentException("it has no BEGIN and END lines");
+    private static List<byte[]> bodies(String text, String label) {
+        List<byte[]> bodies = Pattern.compile("-----BEGIN " + label + "-----([^-]*)-----END")
+                .matcher(text)
+                .results()
+                .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
+                .toList();
+        if (bodies.isEmpty()) {
+            throw new IllegalArgumentException("it has no lines BEGIN " + label + " and END " + label);
         }
-        return Base64.getMimeDecoder().decode(parts[2]);
+        return bodies;
     }
 
     private static String read(Path file) {
@@ -60,22 +81,25 @@ final class Pem {
         }
     }
 
-    static void write(Path file, X509Certificate certificate) {
+    static void write(Path file, List<X509Certificate> certificates) {
+        StringBuilder text = new StringBuilder();
         try {
-            write(file, "CERTIFICATE", certificate.getEncoded());
+            for (X509Certificate certificate : certificates) {
+                text.append(block("CERTIFICATE", certificate.getEncoded()));
+            }
         } catch (CertificateException e) {
             throw new IllegalArgumentException("cannot encode the certificate for " + file, e);
         }
+        writePrivately(file, text.toString().getBytes(StandardCharsets.US_ASCII));
     }
 
     static void write(Path file, PrivateKey key) {
-        write(file, "PRIVATE KEY", key.getEncoded());
+        writePrivately(file, block("PRIVATE KEY", key.getEncoded()).getBytes(StandardCharsets.US_ASCII));
     }
 
-    private static void write(Path file, String label, byte[] der) {
+    private static String block(String label, byte[] der) {
         String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
-        String text = "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n";
-        writePrivately(file, text.getBytes(StandardCharsets.US_ASCII));
+        return "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n";
     }
 
     /** Replaces a file in one step, since a running process may read it at any moment. Only its owner can read it. */

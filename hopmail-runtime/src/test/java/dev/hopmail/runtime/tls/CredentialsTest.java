@@ -130,7 +130,7 @@ final class CredentialsTest {
         assertThatThrownBy(() -> Credentials.load(own)).hasMessageContaining("cert.pem expired at");
         authority.issue(SERVER, List.of(), own);
         Files.writeString(own.resolve("key.pem"), "oops");
-        assertThatThrownBy(() -> Credentials.load(own)).hasMessageContaining("key.pem is not a P-256 key");
+        assertThatThrownBy(() -> Credentials.load(own)).hasMessageContaining("key.pem is not an EC key");
     }
 
     @Test
@@ -146,7 +146,7 @@ final class CredentialsTest {
         char[] password = "secret".toCharArray();
         Credentials.load(own).exportPkcs12(folder.resolve("own.p12"), password);
         KeyStore store = KeyStore.getInstance(folder.resolve("own.p12").toFile(), password);
-        assertThat(store.getKey("server-0", password)).isEqualTo(Pem.readKey(own.resolve("key.pem")));
+        assertThat(store.getKey("server-0", password)).isEqualTo(Credentials.load(own).proof().key());
         assertThat(store.getCertificateChain("server-0")).hasSize(2);
     }
 
@@ -160,7 +160,7 @@ final class CredentialsTest {
         assertThat(credentials.certificate()).isEqualTo(before);
         copyIn(next, "key.pem");
         assertThat(credentials.certificate()).isEqualTo(Credentials.load(next).certificate());
-        assertThat(credentials.proof().key()).isEqualTo(Pem.readKey(next.resolve("key.pem")));
+        assertThat(credentials.proof().key()).isEqualTo(Credentials.load(next).proof().key());
     }
 
     @Test
