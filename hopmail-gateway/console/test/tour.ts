@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import type { Caller, Status } from "../src/model";
 import { launch } from "./browser";
 
-const [link = "", hostile = "", screenshots = ".", gateway = "", credentials = ""] = process.argv.slice(2);
+const [link = "", hostile = "", screenshots = ".", gateway = "", credentials = "", ...majority] = process.argv.slice(2);
 const browser = await launch();
 const page = await (await browser.newContext({ viewport: { width: 1440, height: 900 } })).newPage();
 page.setDefaultTimeout(60_000);
@@ -417,6 +417,28 @@ async function saysWhenItIsOutOfDate(): Promise<void> {
   await page.getByText("out of date").waitFor({ state: "hidden" });
 }
 
+/** Two of the three servers stand still, as the operator sends, gives up, and sends the same again. */
+async function neverDoublesASendInAnOutage(): Promise<void> {
+  await openAgent("meter-11");
+  const signal = (name: string) => majority.map((pid) => process.kill(Number(pid), name));
+  for (const [round, millis] of [0, 1500, 4000].entries()) {
+    await button("Send").waitFor();
+    signal("SIGSTOP");
+    try {
+      await confirm("Send", trip(round));
+      await page.waitForTimeout(millis);
+      await closeDialog();
+      await confirm("Send", trip(round));
+    } finally {
+      signal("SIGCONT");
+    }
+    await see(new RegExp(`Saved.* as message ${round + 1}\\b`), "dialog [role]");
+    await see(new RegExp(`Saved.* as message ${round + 1}\\b`), ".toast");
+    await closeDialog();
+  }
+  await see(/\[\s*0,\s*1,\s*2\s*]/, card("State"));
+}
+
 async function isServedToACertificate(): Promise<void> {
   const certificate = { origin: gateway, certPath: `${credentials}/cert.pem`, keyPath: `${credentials}/key.pem` };
   // This browser has not imported the cluster's authority.
@@ -444,6 +466,7 @@ try {
     drainsARegion,
     saysWhenItIsOutOfDate,
     isServedToACertificate,
+    neverDoublesASendInAnOutage,
   ]) {
     await step();
     console.log(`ok ${step.name}`);

@@ -75,8 +75,9 @@ class ConsoleTest {
                         HOSTILE_NAME,
                         screenshots,
                         gateway,
-                        credentials))
-                .contains("ok isServedToACertificate");
+                        credentials,
+ String.valueOf(grid.cluster.process("server-1").pid()), String.valueOf(grid.cluster.process("server-2").pid())))
+                .contains("ok neverDoublesASendInAnOutage");
     }
 
     @Test
