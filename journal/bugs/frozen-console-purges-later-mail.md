@@ -6,8 +6,8 @@
 
 **Cause.** The console serves plain HTTP, so the kernel took the connection and the request without it.
 
-**Fix.** Without TLS, connections that are accepted within 2 s of a freeze's end count as frozen too.
+**Fix.** Each order [names the count of orders that its caller saw](../late-http-orders.md). That replaced a first fix, which watched the caller's connection.
 
-**Test.** The script of this name, which failed without the fix, and `CallerConnectionTest.withoutTlsSoMayOneThatIsAcceptedJustAfterIt`.
+**Test.** The script of this name, `OrdersTest` and `LateOrderTest`.
 
-**Cost.** The console refuses orders for 2 s after a freeze.
+**Cost.** A read before each order.

@@ -6,8 +6,8 @@
 
 **Cause.** An order is bound to its agent's count of orders, which a gateway learns only when it reads the request.
 
-**Fix.** Once it has a count, the gateway reads the caller's connection, and drops the order if that has ended. A caller that still waits then has had no later order answered before that count. [A hang-up that does not arrive](../late-http-orders.md) is not seen.
+**Fix.** Each order [names the count of orders that its caller saw](../late-http-orders.md). That replaced a first fix, which watched the caller's connection.
 
-**Test.** `LateOrderTest.anOrderWhoseCallerHasHungUpIsNotGiven`, and `CallerConnectionTest`, which was written with its class.
+**Test.** The script of this name, `OrdersTest` and `LateOrderTest`.
 
-**Cost.** One read of a socket for each order. A caller that closes its sending side before it has the answer is refused, and a request that is pipelined behind an order must be sent again.
+**Cost.** A read before each order.

@@ -6,8 +6,8 @@
 
 **Cause.** A second read of later requests' bytes counted as a hang-up, to bound the reading.
 
-**Fix.** Up to 1 MiB is read, and only the end of the stream is a hang-up.
+**Fix.** Each order [names the count of orders that its caller saw](../late-http-orders.md). That replaced a first fix, which watched the caller's connection.
 
-**Test.** `CallerConnectionTest.oneThatHasSentItsNextRequestsStillDoesAndIsToldToSendThoseAgain`.
+**Test.** The script of this name, `OrdersTest` and `LateOrderTest`.
 
-**Cost.** The requests behind the first must still be sent again.
+**Cost.** A read before each order.

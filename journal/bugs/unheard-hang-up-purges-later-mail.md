@@ -6,8 +6,8 @@
 
 **Cause.** The server took a request that it had just read for one that had just come. This was first thought to have no fix, since a caller that still waits sends the same bytes. That overlooked that the server may refuse both.
 
-**Fix.** A gateway looks at its clock four times a second. After a gap of 3 s it gives no order from a connection that was then open, answers 504, and closes it. [An order that the line holds up](../late-http-orders.md) is still not seen.
+**Fix.** Each order [names the count of orders that its caller saw](../late-http-orders.md). That replaced a first fix, which watched the caller's connection.
 
-**Test.** `CallerConnectionTest.oneWhoseConnectionWasOpenDuringAFreezeMayHaveLeftAndIsToldToUseAnother`, and the script of this name, which failed without the fix.
+**Test.** The script of this name, `OrdersTest` and `LateOrderTest`.
 
-**Cost.** After a freeze, each open connection serves one more request. If that is an order, or opens a lane, it must be sent again.
+**Cost.** A read before each order.
