@@ -1,6 +1,5 @@
 package dev.hopmail.cli.cluster;
 
-import dev.hopmail.runtime.cluster.MachinesFile;
 import dev.hopmail.cli.FolderOption;
 import dev.hopmail.cli.Output;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -8,6 +7,7 @@ import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.cluster.MachinesFile;
 import dev.hopmail.runtime.operate.Operator;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -84,7 +84,8 @@ public final class CredentialsCommand {
         @Option(
                 names = "--api-name",
                 paramLabel = "HOST",
-                description = "Put this name, such as a load balancer's, in servers' certificates from now on. Repeat it for each; together they replace the earlier ones.")
+                description =
+                        "Put this name, such as a load balancer's, in servers' certificates from now on. Repeat it for each; together they replace the earlier ones.")
         private List<String> apiNames = List.of();
 
         @Mixin
@@ -107,7 +108,9 @@ public final class CredentialsCommand {
                                     || current.contains(identity.name()))
                             .toList();
             if (!apiNames.isEmpty()) {
-                here.authority().setApiNames(apiNames.stream().map(MachinesFile::checkHost).toList());
+                here.authority()
+                        .setApiNames(
+                                apiNames.stream().map(MachinesFile::checkHost).toList());
             }
             identities.forEach(here::issue);
             List<String> renewed = identities.stream().map(Identity::name).toList();

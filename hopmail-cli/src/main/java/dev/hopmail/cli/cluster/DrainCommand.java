@@ -50,8 +50,7 @@ public final class DrainCommand extends OperatorCommand {
         DrainProgress end = operator.awaitDrained(
                 names,
                 wait,
-                now -> progress(
-                        now.empty() + " of " + now.hosts() + " hosts empty, " + now.agentsLeft() + " to go"));
+                now -> progress(now.empty() + " of " + now.hosts() + " hosts empty, " + now.agentsLeft() + " to go"));
         output.print(
                 Map.of("hosts", names, "draining", true, "safeToSwitchOff", true, "parked", end.parked()),
                 "Safe to switch off: " + these + ". End the drain with --undo." + parked(end.parked()));

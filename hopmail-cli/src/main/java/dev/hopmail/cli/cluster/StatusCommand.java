@@ -59,7 +59,8 @@ public final class StatusCommand extends OperatorCommand {
         }
         return unknown == hosts.size()
                 ? " up, hosts and agents unknown"
-                : " and " + up + " of " + hosts.size() + " hosts up with " + counted + ", " + unknown + " hosts unknown";
+                : " and " + up + " of " + hosts.size() + " hosts up with " + counted + ", " + unknown
+                        + " hosts unknown";
     }
 
     private void servers(ClusterStatus status) {

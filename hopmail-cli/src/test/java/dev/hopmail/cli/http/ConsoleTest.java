@@ -76,7 +76,8 @@ class ConsoleTest {
                         screenshots,
                         gateway,
                         credentials,
- String.valueOf(grid.cluster.process("server-1").pid()), String.valueOf(grid.cluster.process("server-2").pid())))
+                        String.valueOf(grid.cluster.process("server-1").pid()),
+                        String.valueOf(grid.cluster.process("server-2").pid())))
                 .contains("ok neverDoublesASendInAnOutage");
     }
 

@@ -29,7 +29,6 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
-import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
 import java.time.Duration;
 import java.util.Comparator;
@@ -223,8 +222,7 @@ public final class ClientNode implements Node, Client {
 
     /** How many orders the roster has decided. */
     public CompletableFuture<Long> rosterOrders() {
-        return call(ClusterMap.ROSTER, new RosterRequest.CountOrders())
-                .thenApply(answer -> ((RosterAnswer.Count) answer).count());
+        return submit(rosterOrders::count);
     }
 
     private AgentOrder newOrder(String agent, AgentRequest.Verb verb, String argument, long token) {

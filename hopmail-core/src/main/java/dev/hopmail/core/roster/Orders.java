@@ -1,8 +1,6 @@
 package dev.hopmail.core.roster;
 
-import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
-import dev.hopmail.core.call.ServerAnswer;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +38,6 @@ final class Orders {
     /** For an order that is not remembered: why it cannot be decided as it is, or null. */
     @Nullable
     Answer objection(RosterRequest.Order order) {
-        if (order.after() == count()) {
-            return null;
-        }
-        return count() - order.after() <= RosterRequest.Order.REMEMBERED
-                ? new RosterAnswer.Count(count())
-                : new ServerAnswer.Refused(
-                        Problem.TIMEOUT, "many orders came after this one, which may or may not have taken effect");
+        return order.after() == count() ? null : new RosterAnswer.Count(count());
     }
 }

@@ -18,7 +18,8 @@ public sealed interface RosterRequest extends Request {
     sealed interface Change extends RosterRequest {}
 
     /**
-     * Answered as its change is, or with {@link RosterAnswer.Count} if it was not obeyed and is to be repeated with that.
+     * Answered as its change is, or with {@link RosterAnswer.Count} if it names another count.
+     * It was then not obeyed, unless over {@link #REMEMBERED} orders have followed.
      *
      * @param token drawn at random, so that a copy gets the first answer
      * @param after the count of orders that it follows

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Deploying agents' code, and rolling it back. */
 final class BundleRoutes {
@@ -54,8 +55,10 @@ final class BundleRoutes {
     private BundleRoutes() {}
 
     private static void list(Call call) {
-        call.offerTag(Subject.CLUSTER, call.client().rosterOrders().join());
-        answer(call, new Bundles(call.client()).list());
+        CompletableFuture<Long> count = call.client().rosterOrders();
+        RosterAnswer.Bundles shelf = new Bundles(call.client()).list();
+        call.offerTag(Subject.CLUSTER, count.join());
+        answer(call, shelf);
     }
 
     private static void deploy(Call call) {

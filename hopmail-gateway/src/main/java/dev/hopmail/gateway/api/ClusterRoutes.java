@@ -1,6 +1,5 @@
 package dev.hopmail.gateway.api;
 
-import org.jspecify.annotations.Nullable;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Identity;
@@ -15,6 +14,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Status, the audit trail, drains and membership. */
 final class ClusterRoutes {
@@ -27,7 +27,12 @@ final class ClusterRoutes {
 
     record EventView(Instant time, String server, String kind, String subject, String text) {}
 
-    record Draining(int hosts, int empty, @Nullable Long agents, @Nullable Long parked, boolean safe) {}
+    record Draining(
+            int hosts,
+            int empty,
+            @Nullable Long agents,
+            @Nullable Long parked,
+            boolean safe) {}
 
     private ClusterRoutes() {}
 
@@ -101,7 +106,12 @@ final class ClusterRoutes {
         DrainProgress progress = operator(call).drainProgress(hosts);
         boolean safe = !hosts.isEmpty() && progress.empty() == hosts.size();
         boolean known = progress.unknown() == 0;
-        call.answer(new Draining(hosts.size(), progress.empty(), known ? progress.agents() : null, known ? progress.parked() : null, safe));
+        call.answer(new Draining(
+                hosts.size(),
+                progress.empty(),
+                known ? progress.agents() : null,
+                known ? progress.parked() : null,
+                safe));
     }
 
     private static void addHosts(Call call) {

@@ -150,13 +150,23 @@ final class MemberMetrics {
         });
         for (OwnMembers.Member member : own.members()) {
             MemberStatus status = member.status();
-            if (own.map() != null && member.group().kind() == ClusterMap.Kind.DEPOT && status != null && status.depot() == null && status.log().leader().isEmpty()) {
+            if (own.map() != null
+                    && member.group().kind() == ClusterMap.Kind.DEPOT
+                    && status != null
+                    && status.depot() == null
+                    && status.log().leader().isEmpty()) {
                 hosts.put(
                         labels(member.group()).add("state", "unknown"),
-                        own.map().hosts().stream().filter(host -> host.depot() == member.group().id()).count());
+                        own.map().hosts().stream()
+                                .filter(host -> host.depot() == member.group().id())
+                                .count());
             }
         }
-        gauge("hosts", "Hosts of the district. Each member of a depot without a leader calls them unknown", hosts, Long::doubleValue);
+        gauge(
+                "hosts",
+                "Hosts of the district. Each member of a depot without a leader calls them unknown",
+                hosts,
+                Long::doubleValue);
         gauge("alerts", "Agents and hosts that need an operator", alerts, Long::doubleValue);
         addHistograms();
     }

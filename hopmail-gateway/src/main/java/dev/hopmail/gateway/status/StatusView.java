@@ -30,7 +30,13 @@ record StatusView(
     private static final List<String> GRAVE = List.of("halted", "group-stalled", "unknown-effect", "server-down");
 
     /** Like every count here, each is null while it is unknown. */
-    record Totals(@Nullable Long agents, @Nullable Long mailbox, @Nullable Long outbox, @Nullable Long effects, @Nullable Long pointers, @Nullable Long parcels) {
+    record Totals(
+            @Nullable Long agents,
+            @Nullable Long mailbox,
+            @Nullable Long outbox,
+            @Nullable Long effects,
+            @Nullable Long pointers,
+            @Nullable Long parcels) {
         static final Totals UNKNOWN = new Totals(null, null, null, null, null, null);
     }
 
@@ -98,7 +104,14 @@ record StatusView(
         List<Member> members = group.members().entrySet().stream()
                 .map(member -> new Member(member.getKey(), member.getValue()))
                 .toList();
-        return new Group(group.id(), kind, health(group), group.leader(), group.leader().isEmpty() ? null : group.agents(), group.waitingFor(), members);
+        return new Group(
+                group.id(),
+                kind,
+                health(group),
+                group.leader(),
+                group.leader().isEmpty() ? null : group.agents(),
+                group.waitingFor(),
+                members);
     }
 
     private static Health health(ClusterStatus.Group group) {
@@ -118,11 +131,13 @@ record StatusView(
                 host.draining(),
                 host.drainKnown(),
                 host.known() ? host.agents() : null,
- host.known() ? host.parked() : null);
+                host.known() ? host.parked() : null);
     }
 
     private static Totals totals(Sample sample, List<Group> groups) {
-        if (groups.stream().anyMatch(group -> group.kind() == ClusterMap.Kind.DEPOT && group.leader().isEmpty())) {
+        if (groups.stream()
+                .anyMatch(group ->
+                        group.kind() == ClusterMap.Kind.DEPOT && group.leader().isEmpty())) {
             return Totals.UNKNOWN;
         }
         Map<Integer, String> leaders = groups.stream().collect(Collectors.toMap(Group::id, Group::leader));

@@ -8,13 +8,10 @@ import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.tls.Authority;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
@@ -208,9 +205,11 @@ public final class ClusterFolder {
         if (exists() && hasCredentials(ADMIN)) {
             X509Certificate inUse = Credentials.chainIn(credentials(ADMIN)).get(1);
             if (!inUse.getPublicKey().equals(authority.certificate().getPublicKey())) {
-                throw new IllegalArgumentException(credentials(ADMIN) + " was issued by " + inUse.getSubjectX500Principal()
-                        + ", so the cluster would refuse whatever " + authorityPath() + " signs. Have that authority issue it,"
-                        + " or put its ca.pem and ca-key.pem there");
+                throw new IllegalArgumentException(
+                        credentials(ADMIN) + " was issued by " + inUse.getSubjectX500Principal()
+                                + ", so the cluster would refuse whatever " + authorityPath()
+                                + " signs. Have that authority issue it,"
+                                + " or put its ca.pem and ca-key.pem there");
             }
         }
         return authority;

@@ -305,6 +305,6 @@ public record ClusterStatus(
                 (int) drained.stream().filter(Host::drained).count(),
                 drained.stream().mapToLong(Host::agents).sum(),
                 drained.stream().mapToLong(Host::parked).sum(),
-(int) drained.stream().filter(host -> !host.known()).count());
+                (int) drained.stream().filter(host -> !host.known()).count());
     }
 }

@@ -1,18 +1,15 @@
 package dev.hopmail.runtime.tls;
 
-import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
-import java.io.UncheckedIOException;
-import java.nio.file.NoSuchFileException;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.net.Addresses;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -27,10 +24,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -111,12 +111,19 @@ public final class Authority {
     public void setApiNames(List<String> names) {
         Pem.writePrivately(
                 folder.resolve(API_NAMES_FILE),
-                names.stream().map(name -> name + "\n").collect(Collectors.joining()).getBytes(StandardCharsets.UTF_8));
+                names.stream()
+                        .map(name -> name + "\n")
+                        .collect(Collectors.joining())
+                        .getBytes(StandardCharsets.UTF_8));
     }
 
     public List<String> apiNames() {
         try {
-            return Files.readString(folder.resolve(API_NAMES_FILE)).lines().filter(line -> !line.isBlank()).map(String::strip).toList();
+            return Files.readString(folder.resolve(API_NAMES_FILE))
+                    .lines()
+                    .filter(line -> !line.isBlank())
+                    .map(String::strip)
+                    .toList();
         } catch (NoSuchFileException _) {
             return List.of();
         } catch (IOException e) {
@@ -175,8 +182,9 @@ public final class Authority {
 
     /** Its own, however a company's tools made it, and without its serial number, which changes when it is renewed. */
     private AuthorityKeyIdentifier keyIdentifier() throws GeneralSecurityException {
-        return new AuthorityKeyIdentifier(
-                new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate).getKeyIdentifierOctets());
+        return new AuthorityKeyIdentifier(new JcaX509ExtensionUtils()
+                .createAuthorityKeyIdentifier(certificate)
+                .getKeyIdentifierOctets());
     }
 
     private static GeneralNames alternativeNames(List<String> addresses) {
@@ -222,6 +230,7 @@ public final class Authority {
     private static X509Certificate seal(X509v3CertificateBuilder draft, PrivateKey signer)
             throws GeneralSecurityException, OperatorCreationException {
         return new JcaX509CertificateConverter()
-                .getCertificate(draft.build(new JcaContentSignerBuilder(Chains.signatureAlgorithm(signer)).build(signer)));
+                .getCertificate(
+                        draft.build(new JcaContentSignerBuilder(Chains.signatureAlgorithm(signer)).build(signer)));
     }
 }

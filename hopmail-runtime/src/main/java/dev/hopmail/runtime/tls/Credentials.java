@@ -1,7 +1,5 @@
 package dev.hopmail.runtime.tls;
 
-import java.util.stream.Stream;
-import java.util.Arrays;
 import dev.hopmail.core.node.Identity;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,17 +11,17 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.KeyStore;
 import java.security.PrivateKey;
-import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
-import javax.naming.ldap.Rdn;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -81,7 +79,10 @@ public final class Credentials {
     static void save(Path folder, List<X509Certificate> issuers, X509Certificate certificate, PrivateKey key) {
         Pem.write(folder.resolve(CA_FILE), issuers);
         Pem.write(folder.resolve(KEY_FILE), key);
-        Pem.write(folder.resolve(CERTIFICATE_FILE), Chains.withoutRoot(Stream.concat(Stream.of(certificate), issuers.stream()).toList()));
+        Pem.write(
+                folder.resolve(CERTIFICATE_FILE),
+                Chains.withoutRoot(
+                        Stream.concat(Stream.of(certificate), issuers.stream()).toList()));
     }
 
     /** A folder's own certificate and then its issuers, even if they have expired. The second is the cluster's authority. */
@@ -90,7 +91,8 @@ public final class Credentials {
         Path file = folder.resolve(CERTIFICATE_FILE);
         List<X509Certificate> own = Pem.readCertificates(file);
         List<X509Certificate> chain = Chains.from(
-                Chains.lowest(own), Stream.concat(trusted.stream(), own.stream()).toList());
+                Chains.lowest(own),
+                Stream.concat(trusted.stream(), own.stream()).toList());
         if (chain.stream().skip(1).noneMatch(trusted::contains)) {
             throw new IllegalArgumentException(file + " is from another cluster than the " + CA_FILE
                     + " beside it, or lacks an intermediate certificate: " + CA_FILE + " does not hold the issuer "
@@ -122,8 +124,9 @@ public final class Credentials {
                 .toList();
         List<String> names = subjectParts(certificate, "CN");
         if (roles.size() != 1 || names.size() != 1) {
-            throw new IllegalArgumentException("the certificate for " + certificate.getSubjectX500Principal()
-                    + " has an unknown role or name: it needs one CN, and one OU that is read, send, admin, host or server");
+            throw new IllegalArgumentException(
+                    "the certificate for " + certificate.getSubjectX500Principal()
+                            + " has an unknown role or name: it needs one CN, and one OU that is read, send, admin, host or server");
         }
         return new Identity(roles.getFirst(), names.getFirst());
     }
@@ -141,10 +144,11 @@ public final class Credentials {
     private static List<String> subjectParts(X509Certificate certificate, String type) {
         String subject = certificate.getSubjectX500Principal().getName();
         try {
-            return new LdapName(subject).getRdns().stream()
-                    .filter(part -> part.getType().equals(type) && part.getValue() instanceof String)
-                    .map(part -> (String) part.getValue())
-                    .toList();
+            return new LdapName(subject)
+                    .getRdns().stream()
+                            .filter(part -> part.getType().equals(type) && part.getValue() instanceof String)
+                            .map(part -> (String) part.getValue())
+                            .toList();
         } catch (InvalidNameException e) {
             throw new IllegalArgumentException("cannot read the certificate's subject " + subject, e);
         }

@@ -24,7 +24,8 @@ final class OwnKey extends X509ExtendedKeyManager {
 
     private @Nullable String choose(String... keyTypes) {
         Credentials.Proof proof = credentials.proof();
-        if (Arrays.stream(keyTypes).noneMatch(type -> type.split("_", 2)[0].equals(proof.key().getAlgorithm()))) {
+        if (Arrays.stream(keyTypes)
+                .noneMatch(type -> type.split("_", 2)[0].equals(proof.key().getAlgorithm()))) {
             return null;
         }
         String alias = proof.certificate().getSerialNumber().toString(16);
@@ -34,7 +35,8 @@ final class OwnKey extends X509ExtendedKeyManager {
 
     @Override
     public X509Certificate[] getCertificateChain(String alias) {
-        return Chains.withoutRoot(Objects.requireNonNull(offered.get(alias)).chain()).toArray(X509Certificate[]::new);
+        return Chains.withoutRoot(Objects.requireNonNull(offered.get(alias)).chain())
+                .toArray(X509Certificate[]::new);
     }
 
     @Override

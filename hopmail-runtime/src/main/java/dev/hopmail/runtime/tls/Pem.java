@@ -1,8 +1,5 @@
 package dev.hopmail.runtime.tls;
 
-import java.util.regex.Pattern;
-import java.util.ArrayList;
-import java.util.List;
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -18,7 +15,10 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
+import java.util.regex.Pattern;
 
 /** Certificates and keys as files. */
 final class Pem {
@@ -44,11 +44,13 @@ final class Pem {
         String text = read(file);
         String algorithm = certificate.getPublicKey().getAlgorithm();
         if (!List.of("EC", "RSA").contains(algorithm)) {
-            throw new IllegalArgumentException("the certificate for " + file + " must have an EC or RSA key, not " + algorithm);
+            throw new IllegalArgumentException(
+                    "the certificate for " + file + " must have an EC or RSA key, not " + algorithm);
         }
         try {
             return KeyFactory.getInstance(algorithm)
-                    .generatePrivate(new PKCS8EncodedKeySpec(bodies(text, "PRIVATE KEY").getFirst()));
+                    .generatePrivate(
+                            new PKCS8EncodedKeySpec(bodies(text, "PRIVATE KEY").getFirst()));
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IllegalArgumentException(
                     file + " is not an " + algorithm + " key in PKCS#8 PEM without a password: " + e.getMessage()

@@ -58,7 +58,8 @@ final class CompanyAuthorityTest {
                         name,
                         keys.getPublic())
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(authority));
-        var signer = new JcaContentSignerBuilder("SHA256withRSA").build((issuer == null ? keys : issuer.keys()).getPrivate());
+        var signer = new JcaContentSignerBuilder("SHA256withRSA")
+                .build((issuer == null ? keys : issuer.keys()).getPrivate());
         return new Issued(new JcaX509CertificateConverter().getCertificate(draft.build(signer)), keys);
     }
 
@@ -101,12 +102,14 @@ final class CompanyAuthorityTest {
 
     @Test
     void theRootsOtherAuthoritiesAdmitNobody() throws Exception {
-        var trust = (X509TrustManager) load(certificates(root), certificates(server, intermediate)).trustManager();
+        var trust = (X509TrustManager)
+                load(certificates(root), certificates(server, intermediate)).trustManager();
         Issued laptops = issue(root, "CN=Laptops", true);
         Issued intruder = issue(laptops, "CN=eve,OU=admin", false);
 
         trust.checkClientTrusted(certificates(server, intermediate).toArray(X509Certificate[]::new), "RSA");
-        assertThatThrownBy(() -> trust.checkClientTrusted(certificates(intruder, laptops).toArray(X509Certificate[]::new), "RSA"))
+        assertThatThrownBy(() -> trust.checkClientTrusted(
+                        certificates(intruder, laptops).toArray(X509Certificate[]::new), "RSA"))
                 .isInstanceOf(CertificateException.class);
     }
 
@@ -119,7 +122,8 @@ final class CompanyAuthorityTest {
         Pem.write(ca.resolve("ca-key.pem"), intermediate.keys().getPrivate());
         Authority.load(ca).setApiNames(List.of("api.example"));
 
-        Authority.load(ca).issue(new Identity(Role.SERVER, "server-1"), List.of("10.0.0.1:7400"), folder.resolve("own"));
+        Authority.load(ca)
+                .issue(new Identity(Role.SERVER, "server-1"), List.of("10.0.0.1:7400"), folder.resolve("own"));
 
         X509Certificate[] shown = shown(Credentials.load(folder.resolve("own")), "EC");
         assertThat(shown).hasSize(2).endsWith(intermediate.certificate());

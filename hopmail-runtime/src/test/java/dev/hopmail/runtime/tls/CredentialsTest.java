@@ -146,7 +146,8 @@ final class CredentialsTest {
         char[] password = "secret".toCharArray();
         Credentials.load(own).exportPkcs12(folder.resolve("own.p12"), password);
         KeyStore store = KeyStore.getInstance(folder.resolve("own.p12").toFile(), password);
-        assertThat(store.getKey("server-0", password)).isEqualTo(Credentials.load(own).proof().key());
+        assertThat(store.getKey("server-0", password))
+                .isEqualTo(Credentials.load(own).proof().key());
         assertThat(store.getCertificateChain("server-0")).hasSize(2);
     }
 
@@ -160,7 +161,8 @@ final class CredentialsTest {
         assertThat(credentials.certificate()).isEqualTo(before);
         copyIn(next, "key.pem");
         assertThat(credentials.certificate()).isEqualTo(Credentials.load(next).certificate());
-        assertThat(credentials.proof().key()).isEqualTo(Credentials.load(next).proof().key());
+        assertThat(credentials.proof().key())
+                .isEqualTo(Credentials.load(next).proof().key());
     }
 
     @Test
