@@ -11,6 +11,7 @@ import dev.hopmail.cli.agent.RecallCommand;
 import dev.hopmail.cli.agent.RetryCommand;
 import dev.hopmail.cli.agent.SendCommand;
 import dev.hopmail.cli.agent.SpawnCommand;
+import dev.hopmail.cli.backup.BackupCommand;
 import dev.hopmail.cli.bench.BenchCommand;
 import dev.hopmail.cli.cluster.CredentialsCommand;
 import dev.hopmail.cli.cluster.DrainCommand;
@@ -85,6 +86,7 @@ public final class Main {
             TokenCommand.class,
             JoinCommand.class,
             TrustDiskCommand.class,
+            BackupCommand.class,
             RestoredCommand.class,
             PrepareCommand.class,
             SimCommand.class,

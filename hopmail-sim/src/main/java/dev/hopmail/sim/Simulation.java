@@ -8,6 +8,7 @@ import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.cluster.Software;
 import dev.hopmail.sim.fault.HostDiskTrouble;
 import dev.hopmail.sim.fault.Nemesis;
+import dev.hopmail.sim.load.Backups;
 import dev.hopmail.sim.load.Devices;
 import dev.hopmail.sim.load.Extras;
 import dev.hopmail.sim.load.Load;
@@ -54,6 +55,7 @@ public final class Simulation {
         new NoFalseAlarm(cluster).start();
         Nemesis nemesis = new Nemesis(cluster, plan.faults());
         Load load = new Load(stage, cluster);
+        Backups backups = new Backups(stage, cluster, seed);
 
         cluster.network().fragments(plan.fragmentBytes());
         if (plan.bitsPerSecond() > 0) {
@@ -65,6 +67,7 @@ public final class Simulation {
         }
         cluster.start();
         load.start();
+        backups.start();
         nemesis.start(plan.faultGapNanos());
         HostDiskTrouble hostDisks = new HostDiskTrouble(cluster);
         hostDisks.start(4 * plan.faultGapNanos());
@@ -81,6 +84,7 @@ public final class Simulation {
         }
         world.runFor(World.SECOND);
         stage.windDown();
+        backups.finish();
         Progress progress = new Progress(cluster, ledger);
         progress.awaitWork();
         load.audit();

@@ -6,17 +6,23 @@ import dev.hopmail.core.group.EntryHeader;
 import dev.hopmail.core.group.GroupState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One cut, whose files have been checked against its manifest. They stay open, so a backup that prunes them does no harm.
  *
- * <pre>snapshot, log = for each chunk or entry: its length (4 bytes), its bytes</pre>
+ * <pre>snapshot, log = for the file's name and then each chunk or entry: its length (4 bytes), its bytes</pre>
  */
 public final class Backup implements AutoCloseable {
     private static final int BLOCK_BYTES = 1 << 20;
@@ -40,11 +46,9 @@ public final class Backup implements AutoCloseable {
             for (Manifest.File file : backup.manifest.files()) {
                 backup.files.computeIfAbsent(file.name(), store::open);
             }
-            List<String> faults = new ArrayList<>();
-            backup.manifest.files().forEach(file -> backup.check(file, faults));
-            if (!faults.isEmpty()) {
-                throw new BackupException(String.join("; ", faults));
-            }
+            refuse(backup.manifest.files().stream()
+                    .map(file -> fault(backup.files.get(file.name()), List.of(file)))
+                    .toList());
             return backup;
         } catch (RuntimeException e) {
             backup.close();
@@ -52,22 +56,73 @@ public final class Backup implements AutoCloseable {
         }
     }
 
-    private void check(Manifest.File file, List<String> faults) {
-        BackupStore.Reader reader = files.get(file.name());
-        if (reader == null) {
-            faults.add(file.name() + " is missing");
-        } else if (reader.size() < file.bytes()) {
-            faults.add(file.name() + " is short: it has " + reader.size() + " of " + file.bytes() + " bytes");
-        } else {
-            Sha256 digest = new Sha256();
-            for (long at = 0; at < file.bytes(); at += BLOCK_BYTES) {
-                byte[] block = reader.read(at, (int) Math.min(BLOCK_BYTES, file.bytes() - at));
-                digest.add(block, 0, block.length);
-            }
-            if (!digest.hex().equals(file.sha256())) {
-                faults.add(file.name() + " is damaged, or is another file: it does not match its checksum");
+    /**
+     * Checks the files of every kept cut as {@link #open} does, and returns how many cuts there are.
+     *
+     * @param checked one that has been opened already
+     */
+    public static int checkAll(BackupStore store, Manifest checked) {
+        Catalog catalog = new Catalog(store);
+        Map<Catalog.Id, List<String>> faults = new TreeMap<>(Catalog.Id.OLDEST_FIRST);
+        Map<String, Map<Catalog.Id, Manifest.File>> uses = new TreeMap<>();
+        for (Catalog.Id id : catalog.cuts()) {
+            faults.put(id, new ArrayList<>());
+            try {
+                for (Manifest.File file : catalog.manifest(id).files()) {
+                    uses.computeIfAbsent(file.name(), _ -> new HashMap<>()).put(id, file);
+                }
+            } catch (BackupException e) {
+                faults.put(id, new ArrayList<>(List.of(String.valueOf(e.getMessage()))));
             }
         }
+        Set<Manifest.File> whole = Set.copyOf(checked.files());
+        uses.forEach((name, users) -> {
+            if (!whole.containsAll(users.values())) {
+                try (BackupStore.Reader reader = store.open(name)) {
+                    String fault = fault(reader, users.values());
+                    users.keySet()
+                            .forEach(id ->
+                                    faults.getOrDefault(id, new ArrayList<>()).add(fault));
+                }
+            }
+        });
+        // A running backup may have pruned some meanwhile.
+        faults.keySet().retainAll(Set.copyOf(catalog.cuts()));
+        refuse(faults.values().stream().flatMap(List::stream).toList());
+        return faults.size();
+    }
+
+    private static void refuse(List<String> faults) {
+        String all =
+                faults.stream().filter(fault -> !fault.isEmpty()).distinct().collect(Collectors.joining("; "));
+        if (!all.isEmpty()) {
+            throw new BackupException(all);
+        }
+    }
+
+    /** What is wrong with those starts of one file, or empty. */
+    private static String fault(BackupStore.@Nullable Reader reader, Collection<Manifest.File> starts) {
+        Sha256 digest = new Sha256();
+        long at = 0;
+        for (Manifest.File file : starts.stream()
+                .sorted(Comparator.comparingLong(Manifest.File::bytes))
+                .toList()) {
+            if (reader == null) {
+                return file.name() + " is missing";
+            }
+            if (reader.size() < file.bytes()) {
+                return file.name() + " is short: it has " + reader.size() + " of " + file.bytes() + " bytes";
+            }
+            while (at < file.bytes()) {
+                byte[] block = reader.read(at, (int) Math.min(BLOCK_BYTES, file.bytes() - at));
+                digest.add(block, 0, block.length);
+                at += block.length;
+            }
+            if (!digest.hex().equals(file.sha256())) {
+                return file.name() + " is damaged, or is another file: it does not match its checksum";
+            }
+        }
+        return "";
     }
 
     public Manifest manifest() {
@@ -116,6 +171,8 @@ public final class Backup implements AutoCloseable {
         Records(Manifest.File file) {
             reader = Objects.requireNonNull(files.get(file.name()));
             end = file.bytes();
+            // Its name, by which no two files are alike.
+            var _ = next();
         }
 
         @Override

@@ -76,7 +76,7 @@ public final class Catalog {
     }
 
     /** Its files must be durable. */
-    void add(Manifest manifest) {
+    public void add(Manifest manifest) {
         write(Id.of(manifest).file(), Manifest.class, manifest);
         write(LATEST, Id.class, Id.of(manifest));
     }

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 /**
  * One cut of a cluster, and the files that hold it.
  *
+ * @param authority the id of the authority that issues the cluster's certificates, which tells it from others of its name
  * @param cut it has just those entries of that era whose cut number is at most this
  * @param format the record format of the release that wrote it. Entries and chunks name their own, which may be older.
  * @param beganMicros by the backup's clock. It has all that was acknowledged before then.
@@ -14,7 +15,14 @@ import java.util.stream.Stream;
  * @param parts one for each group, the roster first
  */
 public record Manifest(
-        String cluster, long era, long cut, int format, long beganMicros, boolean prunable, List<Part> parts) {
+        String cluster,
+        String authority,
+        long era,
+        long cut,
+        int format,
+        long beganMicros,
+        boolean prunable,
+        List<Part> parts) {
     /**
      * One group's share.
      *

@@ -80,6 +80,11 @@ public final class ClientNode implements Node, Client {
         calls.onMap(listener);
     }
 
+    /** For a tool that runs on the client's thread. */
+    public Env env() {
+        return env;
+    }
+
     /** Sets how many bytes of messages it may hold. Before it is used. */
     public void limitWaitingMail(long bytes) {
         waitingMail = new WaitingMail(bytes);

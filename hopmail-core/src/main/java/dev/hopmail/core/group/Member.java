@@ -2,6 +2,7 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
@@ -63,6 +64,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final Seen seen;
     private final Witnesses witnesses;
     private final CrossCheck crossCheck;
+    private final BackupDesk backups;
     private Topology topology;
     // A halted leader is in office, but its service does not lead.
     private boolean inOffice;
@@ -100,6 +102,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.batches = new Batches<>(this, service, positions, state, cut);
         this.headroom = new Headroom(this, memory, () -> service.footprint() + batches.pendingFootprint());
         this.log = logs.create(env, new Fellows(), new Machine());
+        this.backups = new BackupDesk(this, log, state, cut);
         this.witnesses = new Witnesses(this, service, log);
         this.crossCheck = new CrossCheck(this, leaders, log);
     }
@@ -292,6 +295,8 @@ public final class Member<R> implements Node, GroupContext<R> {
                     call.id(), new ServerAnswer.Refused(Problem.DENIED, caller.lacks(request.needs()))));
         } else if (request instanceof ServerRequest.GetStatus) {
             service.depotStatus(depot -> link.send(CallFrame.Return.of(call.id(), status(depot))));
+        } else if (request instanceof BackupRequest backup && backups.canAnswer(backup)) {
+            backups.answer(link, call.id(), backup);
         } else if (request instanceof ServerRequest.GetEvents) {
             link.send(CallFrame.Return.of(call.id(), new ServerAnswer.Events(events.latest())));
         } else if (request instanceof ServerRequest.TrustDisk(boolean acceptLoss)) {
@@ -358,6 +363,7 @@ public final class Member<R> implements Node, GroupContext<R> {
             count(Counter.LINKS_ENDED);
         }
         cut.closed(link);
+        backups.closed(link);
         Peers.Peer peer = peers.closed(link);
         if (peer == null) {
             service.closed(link);

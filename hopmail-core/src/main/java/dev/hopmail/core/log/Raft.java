@@ -150,6 +150,11 @@ public final class Raft implements ReplicatedLog {
     }
 
     @Override
+    public CommittedLog committed() {
+        return new CommittedLog(replica().log, setup);
+    }
+
+    @Override
     public long appliedIndex() {
         return replica().applier.applied();
     }

@@ -77,6 +77,9 @@ public interface ReplicatedLog {
 
     long appliedIndex();
 
+    /** To use at once, since it is of this boot. */
+    CommittedLog committed();
+
     /** The last entry applied. Only while the state machine has been told that it leads, as are the next six. */
     Landmark landmark();
 

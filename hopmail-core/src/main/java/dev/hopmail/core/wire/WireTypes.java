@@ -3,6 +3,8 @@ package dev.hopmail.core.wire;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.BackupAnswer;
+import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
@@ -43,10 +45,15 @@ public final class WireTypes implements Unions {
                                 HostFrame.class,
                                 DepotFrame.class,
                                 TrunkFrame.class),
-                // Tags of requests and of answers: servers 1 to 19, agents 20 to 49, roster 50 on.
+                // Tags of requests and of answers: servers 1 to 19, agents 20 to 49, roster 50 to 99, backups 100 on.
                 Request.class,
-                        List.of(ServerRequest.class, RosterRequest.class, SupervisorRequest.class, AgentRequest.class),
-                Answer.class, List.of(ServerAnswer.class, RosterAnswer.class, AgentAnswer.class),
+                        List.of(
+                                ServerRequest.class,
+                                BackupRequest.class,
+                                RosterRequest.class,
+                                SupervisorRequest.class,
+                                AgentRequest.class),
+                Answer.class, List.of(ServerAnswer.class, BackupAnswer.class, RosterAnswer.class, AgentAnswer.class),
                 Cargo.class, List.of(Newborn.class, AgentImage.class));
     }
 }

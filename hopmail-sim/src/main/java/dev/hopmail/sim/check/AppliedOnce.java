@@ -47,6 +47,11 @@ public final class AppliedOnce extends Checker {
                 () -> letter + " got a reply other than its committed turn's");
     }
 
+    /** Those that were acknowledged, and are yet to be applied. */
+    List<Letter> awaited() {
+        return List.copyOf(awaited.values());
+    }
+
     /** What a read that starts now must include. */
     public List<Letter> awaitedBy(String agent) {
         return awaited.values().stream()

@@ -24,6 +24,7 @@ public final class Ledger implements Observer {
     private final OneIncarnation oneIncarnation;
     private final NeverLost neverLost;
     private final EffectsOnce effectsOnce;
+    private final WholeCuts wholeCuts;
     private final List<Checker> checkers;
     private long lastId;
 
@@ -33,7 +34,9 @@ public final class Ledger implements Observer {
         oneIncarnation = new OneIncarnation(world);
         neverLost = new NeverLost(world, letters, retiring, purges);
         effectsOnce = new EffectsOnce(world);
+        wholeCuts = new WholeCuts(world, appliedOnce);
         checkers = List.of(
+                wholeCuts,
                 appliedOnce,
                 new SenderOrder(world, letters),
                 neverLost,
@@ -131,6 +134,10 @@ public final class Ledger implements Observer {
 
     public OneIncarnation oneIncarnation() {
         return oneIncarnation;
+    }
+
+    public WholeCuts wholeCuts() {
+        return wholeCuts;
     }
 
     public NeverLost neverLost() {

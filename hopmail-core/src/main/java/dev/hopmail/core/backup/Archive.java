@@ -1,0 +1,127 @@
+package dev.hopmail.core.backup;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+
+/**
+ * A backup's folder, for the one job that writes it. A data file stays while a manifest names it or a copy writes it.
+ * Manifests are written last and deleted first, so no crash leaves one without its files.
+ */
+final class Archive {
+    private static final Pattern DATA = Pattern.compile("[a-z]+(-\\d+)?-[0-9a-f]{16}\\.(snapshot|log)");
+
+    private final BackupStore store;
+    private final Catalog catalog;
+    private final RandomGenerator random;
+    private final Map<Catalog.Id, Manifest> manifests = new TreeMap<>(Catalog.Id.OLDEST_FIRST);
+    private final Map<String, Integer> users = new HashMap<>();
+    private final Set<DataFile> open = new LinkedHashSet<>();
+
+    /** Refuses another cluster's folder, and clears away what a killed job has left. */
+    Archive(BackupStore store, String authority, RandomGenerator random, Consumer<String> warn) {
+        this.store = store;
+        this.catalog = new Catalog(store);
+        this.random = random;
+        List<Catalog.Id> cuts = catalog.cuts();
+        for (Catalog.Id id : cuts) {
+            try {
+                hold(catalog.manifest(id));
+            } catch (BackupException damage) {
+                warn.accept("an earlier cut is spoilt, since " + damage.getMessage());
+            }
+        }
+        for (Manifest earlier : manifests.values()) {
+            if (!earlier.authority().equals(authority)) {
+                throw new BackupException("it holds backups of another cluster, named " + earlier.cluster());
+            }
+        }
+        if (manifests.size() == cuts.size() && hasLatest()) {
+            store.names().stream()
+                    .filter(name -> DATA.matcher(name).matches() && !users.containsKey(name))
+                    .forEach(store::delete);
+        }
+    }
+
+    /** If a manifest is lost or damaged, someone may yet find it, and need its files. */
+    private boolean hasLatest() {
+        try {
+            return !store.names().contains(Catalog.LATEST) || manifests.containsKey(catalog.latest());
+        } catch (BackupException damage) {
+            return false;
+        }
+    }
+
+    /** The start of the names of a new copy's files. */
+    String newStem(ClusterMap.Group group) {
+        return group.label().replace(' ', '-') + "-" + HexFormat.of().toHexDigits(random.nextLong());
+    }
+
+    DataFile create(String name) {
+        users.merge(name, 1, Integer::sum);
+        DataFile file = new DataFile(store.create(name), name);
+        open.add(file);
+        var _ = file.append(List.of(name.getBytes(StandardCharsets.UTF_8)));
+        return file;
+    }
+
+    void close(DataFile file) {
+        open.remove(file);
+        file.close();
+        release(file.name());
+    }
+
+    /** Deletes what was being copied, unless a cut names it. */
+    void close() {
+        List.copyOf(open).forEach(this::close);
+    }
+
+    void add(Manifest manifest) {
+        // First, since a failure may leave the manifest in place.
+        hold(manifest);
+        try {
+            catalog.add(manifest);
+        } catch (BackupException e) {
+            if (!catalog.cuts().contains(Catalog.Id.of(manifest))) {
+                forget(manifest);
+            }
+            throw e;
+        }
+    }
+
+    private void forget(Manifest manifest) {
+        manifests.remove(Catalog.Id.of(manifest));
+        manifest.files().forEach(file -> release(file.name()));
+    }
+
+    private void hold(Manifest manifest) {
+        manifests.put(Catalog.Id.of(manifest), manifest);
+        manifest.files().forEach(file -> users.merge(file.name(), 1, Integer::sum));
+    }
+
+    /** An earlier era's cuts stay, since they may be all that is left of what a restore gave up. */
+    void prune(Manifest newest, Retention retention) {
+        List<Manifest> candidates = new ArrayList<>(manifests.values());
+        candidates.removeIf(each -> !each.prunable() || each.era() != newest.era() || each.cut() > newest.cut());
+        for (Manifest expired : retention.expired(candidates)) {
+            store.delete(Catalog.Id.of(expired).file());
+            forget(expired);
+        }
+    }
+
+    private void release(String name) {
+        if (users.computeIfPresent(name, (_, count) -> count > 1 ? count - 1 : null) == null) {
+            store.delete(name);
+        }
+    }
+}

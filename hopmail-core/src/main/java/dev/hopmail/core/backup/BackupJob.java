@@ -1,0 +1,378 @@
+package dev.hopmail.core.backup;
+
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.BackupAnswer;
+import dev.hopmail.core.call.BackupRequest;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.roster.RosterRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes cuts of a running cluster into a {@link BackupStore}. Nothing in the cluster pauses for it.
+ *
+ * <ol>
+ *   <li>Copy each group's snapshot, and its log until that has caught up.
+ *   <li>Have each depot and home commit an entry. The highest of their cut numbers is {@code n}, so cut {@code n} has
+ *       those snapshots, and all that has been acknowledged.
+ *   <li>Have each commit an entry with {@code n + 1}, which ends its part of the cut.
+ *   <li>Have the roster commit one last, since a group may rest on any map up to now. If the map has a group that is not
+ *       being copied, start again.
+ *   <li>Copy the logs through those entries, and write the manifest.
+ * </ol>
+ */
+public final class BackupJob {
+    private static final long CHECK_NANOS = 10_000_000;
+    private static final long RETRY_NANOS = 200_000_000;
+    private static final long REPORT_NANOS = 1_000_000_000;
+    private static final long TROUBLE_NANOS = 5_000_000_000L;
+    private static final int MOST_LOSSES = 20;
+
+    /**
+     * What to do.
+     *
+     * @param authority identifies the cluster
+     * @param every from the start of one cut to that of the next, or null for one cut
+     * @param follow whether logs are copied between cuts too
+     * @param keep null if its cuts are for good
+     * @param bytesPerSecond for what groups held before it began
+     * @param patience how long a job for one cut waits for a group. The others wait for ever.
+     * @param alertAfter the age of its newest cut at which the cluster should alert, or zero for never
+     */
+    public record Settings(
+            String authority,
+            @Nullable Duration every,
+            boolean follow,
+            @Nullable Retention keep,
+            long bytesPerSecond,
+            Duration patience,
+            Duration alertAfter) {
+        public static final long DEFAULT_BYTES_PER_SECOND = 100_000_000;
+
+        public static Settings once(String authority) {
+            return new Settings(
+                    authority, null, false, null, DEFAULT_BYTES_PER_SECOND, Duration.ofMinutes(1), Duration.ZERO);
+        }
+    }
+
+    /** Called on the client's thread. */
+    public interface Listener {
+        Listener NONE = new Listener() {};
+
+        /** Each second while a cut takes longer than that. {@code bytes} counts all that the cut will name. */
+        default void progress(int groupsCaughtUp, int groups, long bytes) {}
+
+        /** Something holds it up, or an earlier cut is spoilt. While a cut takes long it is called each second, if need be with nothing. */
+        default void trouble(String what) {}
+
+        /** A cut will have all that has been acknowledged until now. */
+        default void cutting() {}
+
+        /** That cut is durable. */
+        default void taken(Manifest manifest) {}
+    }
+
+    /** A call that a group's leader has yet to answer. */
+    private record Unanswered(long sinceNanos, String refusal) {}
+
+    private final Session session;
+    private final Env env;
+    private final BackupStore store;
+    private final Settings settings;
+    private final Listener listener;
+    private final Pace pace;
+    private final CompletableFuture<Manifest> result = new CompletableFuture<>();
+    private final Map<Integer, GroupCopy> copies = new TreeMap<>();
+    private final Map<Integer, Unanswered> unanswered = new TreeMap<>();
+    private @Nullable Archive archive;
+    private @Nullable Topology topology;
+    private boolean cutting;
+    private long roundNanos;
+
+    private BackupJob(ClientNode client, BackupStore store, Settings settings, Listener listener) {
+        this.session = new Session(client, this::fail);
+        this.env = session.env;
+        this.store = store;
+        this.settings = settings;
+        this.listener = listener;
+        this.pace = new Pace(settings.bytesPerSecond(), env.nanos());
+    }
+
+    /**
+     * Runs a job on the client's thread, which it blocks on the store. Nobody else may write there meanwhile.
+     *
+     * @return the cut, if only one is wanted. Otherwise it completes only by failing.
+     */
+    public static CompletableFuture<Manifest> start(
+            ClientNode client, BackupStore store, Settings settings, Listener listener) {
+        BackupJob job = new BackupJob(client, store, settings, listener);
+        job.env.execute(() -> job.session.run(job::begin));
+        return job.result;
+    }
+
+    private void begin() {
+        archive = new Archive(store, settings.authority(), env.random(), listener::trouble);
+        session.after(REPORT_NANOS, this::review);
+        round();
+    }
+
+    private void round() {
+        roundNanos = env.nanos();
+        cutting = true;
+        readMap(this::copy);
+    }
+
+    private void readMap(Consumer<ClusterMap> then) {
+        askLeaders(
+                List.of(ClusterMap.ROSTER),
+                new RosterRequest.ReadMap(),
+                answers -> then.accept(
+                        ((ServerAnswer.CurrentMap) Objects.requireNonNull(answers.get(ClusterMap.ROSTER))).map()));
+    }
+
+    private void copy(ClusterMap map) {
+        if (topology != null && topology.map().era() != map.era()) {
+            copies.values().forEach(GroupCopy::close);
+            copies.clear();
+        }
+        topology = new Topology(map);
+        for (ClusterMap.Group group : map.groups()) {
+            copies.computeIfAbsent(group.id(), id -> {
+                Source source = new Source(session, id, () -> topology().members(id));
+                return new GroupCopy(paced -> new LogCopy(session, archive(), source, pace, group, paced));
+            });
+        }
+        await(
+                () -> {
+                    copies.values().forEach(GroupCopy::mend);
+                    return copies.values().stream()
+                            .allMatch(copy -> copy.current().caughtUp());
+                },
+                () -> new Cut(map).readNumbers());
+    }
+
+    /** One attempt, with the copies as they were when it began. */
+    private final class Cut {
+        private final ClusterMap map;
+        private final long beganMicros = env.micros();
+        private final List<Integer> others;
+        private final Map<Integer, Long> through = new TreeMap<>();
+        private final Map<Integer, Long> copiedBefore = new TreeMap<>();
+        private long number;
+
+        Cut(ClusterMap map) {
+            this.map = map;
+            this.others = copies.keySet().stream()
+                    .filter(group -> group != ClusterMap.ROSTER)
+                    .toList();
+            copies.forEach(
+                    (group, copy) -> copiedBefore.put(group, copy.current().lastIndex()));
+        }
+
+        void readNumbers() {
+            listener.cutting();
+            askLeaders(others, new BackupRequest.RaiseCut(0), answers -> {
+                answers.values().forEach(answer -> number = Math.max(number, ((BackupAnswer.Raised) answer).cut()));
+                seal(others, number + 1, () -> seal(List.of(ClusterMap.ROSTER), 0, () -> readMap(this::finish)));
+            });
+        }
+
+        private void seal(List<Integer> groups, long atLeast, Runnable then) {
+            askLeaders(groups, new BackupRequest.RaiseCut(atLeast), answers -> {
+                answers.forEach((group, answer) -> {
+                    long index = ((BackupAnswer.Raised) answer).index();
+                    through.put(group, index);
+                    if (index > copiedBefore.getOrDefault(group, 0L)) {
+                        copyOf(group).hurryTo(index);
+                    } else {
+                        // An operator has accepted the loss of entries that the copy has.
+                        copyOf(group).lose();
+                    }
+                });
+                then.run();
+            });
+        }
+
+        private void finish(ClusterMap later) {
+            BooleanSupplier spoilt = () -> later.era() != map.era()
+                    || later.groups().size() != map.groups().size()
+                    || through.keySet().stream().anyMatch(group -> copyOf(group).lost());
+            await(
+                    () -> spoilt.getAsBoolean()
+                            || through.entrySet().stream()
+                                    .allMatch(end -> copyOf(end.getKey()).lastIndex() >= end.getValue()),
+                    () -> {
+                        if (spoilt.getAsBoolean()) {
+                            copy(later);
+                        } else {
+                            publish(manifest());
+                        }
+                    });
+        }
+
+        private Manifest manifest() {
+            List<Manifest.Part> parts = new ArrayList<>();
+            through.forEach((group, index) -> parts.add(copyOf(group).part(index)));
+            return new Manifest(
+                    map.cluster(),
+                    settings.authority(),
+                    map.era(),
+                    number,
+                    Codec.FORMAT,
+                    beganMicros,
+                    settings.keep() != null,
+                    parts);
+        }
+    }
+
+    private void publish(Manifest manifest) {
+        archive().add(manifest);
+        cutting = false;
+        listener.taken(manifest);
+        if (settings.keep() != null) {
+            archive().prune(manifest, settings.keep());
+        }
+        Duration every = settings.every();
+        if (every == null) {
+            session.end();
+            archive().close();
+            result.complete(manifest);
+            return;
+        }
+        copies.values().forEach(settings.follow() ? GroupCopy::renew : GroupCopy::pause);
+        session.after(Math.max(0, roundNanos + every.toNanos() - env.nanos()), () -> {
+            if (!settings.follow()) {
+                copies.values().forEach(GroupCopy::resume);
+            }
+            round();
+        });
+    }
+
+    private void askLeaders(List<Integer> groups, Request request, Consumer<Map<Integer, Answer>> then) {
+        Map<Integer, Answer> answers = new TreeMap<>();
+        for (int group : groups) {
+            unanswered.put(group, new Unanswered(env.nanos(), ""));
+            askLeader(group, request, answer -> {
+                unanswered.remove(group);
+                answers.put(group, answer);
+                if (answers.size() == groups.size()) {
+                    then.accept(answers);
+                }
+            });
+        }
+    }
+
+    private void askLeader(int group, Request request, Consumer<Answer> then) {
+        session.when(session.client.call(group, request), then, refusal -> {
+            unanswered.computeIfPresent(group, (_, call) -> new Unanswered(call.sinceNanos(), refusal));
+            session.after(RETRY_NANOS, () -> askLeader(group, request, then));
+        });
+    }
+
+    private void await(BooleanSupplier condition, Runnable then) {
+        if (condition.getAsBoolean()) {
+            then.run();
+        } else {
+            session.after(CHECK_NANOS, () -> await(condition, then));
+        }
+    }
+
+    private void review() {
+        session.after(REPORT_NANOS, this::review);
+        if (!cutting || env.nanos() - roundNanos < REPORT_NANOS) {
+            return;
+        }
+        List<LogCopy> all = copies.values().stream().map(GroupCopy::current).toList();
+        listener.progress(
+                (int) all.stream().filter(LogCopy::caughtUp).count(),
+                all.size(),
+                all.stream().mapToLong(LogCopy::bytes).sum());
+        String hopeless = trouble(settings.patience().toNanos());
+        if (settings.every() == null && !hopeless.isEmpty()) {
+            throw new BackupException("no cut was taken, since " + hopeless);
+        }
+        String trouble = trouble(TROUBLE_NANOS);
+        listener.trouble(trouble.isEmpty() ? "" : "the next cut waits, since " + trouble);
+        // Members may have moved.
+        session.when(
+                session.client.topology(),
+                newer -> {
+                    if (topology != null && newer.map().era() > topology.map().era()) {
+                        copies.values().forEach(copy -> copy.current().lose());
+                    } else if (topology != null
+                            && newer.map().version() > topology.map().version()) {
+                        topology = newer;
+                    }
+                },
+                _ -> {});
+    }
+
+    /** What has held it up for that long, or empty. */
+    private String trouble(long nanos) {
+        long now = env.nanos();
+        Map<Integer, String> causes = new TreeMap<>();
+        copies.forEach((group, copy) -> {
+            if (copy.losses() > MOST_LOSSES) {
+                causes.put(group, " writes its log faster than it can be copied");
+            } else if (!copy.current().lost() && now - copy.current().advancedAt() > nanos) {
+                causes.put(group, " has no member that gives its log");
+            }
+        });
+        unanswered.forEach((group, call) -> {
+            if (now - call.sinceNanos() > nanos) {
+                causes.put(
+                        group,
+                        call.refusal().isEmpty() ? " has no leader that answers" : " refuses: " + call.refusal());
+            }
+        });
+        Function<Integer, String> label = id -> id == ClusterMap.ROSTER
+                ? "the roster"
+                : topology().map().groups().stream()
+                        .filter(group -> group.id() == id)
+                        .map(ClusterMap.Group::label)
+                        .collect(Collectors.joining());
+        return causes.entrySet().stream()
+                .map(cause -> label.apply(cause.getKey()) + cause.getValue())
+                .collect(Collectors.joining("; "));
+    }
+
+    private void fail(RuntimeException cause) {
+        session.end();
+        try {
+            if (archive != null) {
+                archive.close();
+            }
+        } catch (BackupException also) {
+            cause.addSuppressed(also);
+        }
+        result.completeExceptionally(cause);
+    }
+
+    private LogCopy copyOf(int group) {
+        return Objects.requireNonNull(copies.get(group)).current();
+    }
+
+    private Archive archive() {
+        return Objects.requireNonNull(archive);
+    }
+
+    private Topology topology() {
+        return Objects.requireNonNull(topology);
+    }
+}

@@ -1,0 +1,232 @@
+package dev.hopmail.core.backup;
+
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.BackupAnswer;
+import dev.hopmail.core.call.BackupRequest;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.log.Storage;
+import java.util.function.Consumer;
+
+/**
+ * Copies one member's snapshot of a group, and then the committed entries after it, from whichever member serves. It has
+ * one call under way at most. Members keep nothing for it, so it is <b>lost</b> if what it needs next has gone.
+ */
+final class LogCopy {
+    private static final long POLL_NANOS = 200_000_000;
+    private static final long HURRIED_POLL_NANOS = 20_000_000;
+    // Several heartbeats, by which a follower would have heard of a commit.
+    private static final long LAG_NANOS = 1_000_000_000;
+    private static final long LEAST_OVERGROWN_BYTES = 64 << 20;
+
+    private final Session session;
+    private final Archive archive;
+    private final Source source;
+    private final Pace pace;
+    private final ClusterMap.Group group;
+    private final boolean paced;
+    private final DataFile snapshot;
+    private final DataFile log;
+
+    private LogPosition base = LogPosition.START;
+    private LogPosition last = LogPosition.START;
+    private long newestSnapshot;
+    /** It has caught up once it has this entry, which was committed when it began or resumed. */
+    private long backlogEnd = Long.MAX_VALUE;
+
+    private long wanted;
+    private long advancedAt;
+    private long switchedAt;
+    /** Rises to void the step that is under way. */
+    private int run;
+
+    private boolean polling;
+    private boolean lost;
+
+    LogCopy(Session session, Archive archive, Source source, Pace pace, ClusterMap.Group group, boolean paced) {
+        this.session = session;
+        this.archive = archive;
+        this.source = source;
+        this.pace = pace;
+        this.group = group;
+        this.paced = paced;
+        String stem = archive.newStem(group);
+        snapshot = archive.create(stem + ".snapshot");
+        log = archive.create(stem + ".log");
+        whenItsTurn(this::describe);
+    }
+
+    private void whenItsTurn(Runnable step) {
+        advancedAt = session.env.nanos();
+        if (pace.enter(this)) {
+            step.run();
+        } else {
+            later(HURRIED_POLL_NANOS, () -> whenItsTurn(step));
+        }
+    }
+
+    private void describe() {
+        String member = source.server();
+        ask(member, new BackupRequest.DescribeLog(), this::describe, answer -> {
+            BackupAnswer.Extent extent = (BackupAnswer.Extent) answer;
+            if (extent.leading() && source.spare(member)) {
+                later(HURRIED_POLL_NANOS, this::describe);
+                return;
+            }
+            base = extent.snapshot();
+            last = base;
+            if (base.index() == 0) {
+                readLog();
+            } else {
+                readSnapshot(member, 0);
+            }
+        });
+    }
+
+    private void readSnapshot(String member, long position) {
+        ask(member, new BackupRequest.ReadSnapshot(base.index(), position), this::lose, answer -> {
+            if (answer instanceof BackupAnswer.Chunks piece) {
+                advancedAt = session.env.nanos();
+                later(
+                        delayAfter(snapshot.append(piece.chunks())),
+                        piece.next() == Storage.Piece.END ? this::readLog : () -> readSnapshot(member, piece.next()));
+            } else {
+                lose();
+            }
+        });
+    }
+
+    private void readLog() {
+        polling = false;
+        String member = source.server();
+        ask(member, new BackupRequest.ReadLog(last), this::readLog, answer -> {
+            if (answer instanceof BackupAnswer.Entries entries) {
+                take(member, entries);
+            } else {
+                lose();
+            }
+        });
+    }
+
+    private void take(String member, BackupAnswer.Entries read) {
+        long now = session.env.nanos();
+        BackupAnswer.Extent extent = read.extent();
+        int bytes = log.append(read.entries());
+        last = read.last();
+        newestSnapshot = extent.snapshot().index();
+        backlogEnd = Math.min(backlogEnd, extent.commitIndex());
+        if (caughtUp()) {
+            pace.leave(this);
+        }
+        if (bytes > 0 || last.index() >= wanted) {
+            advancedAt = now;
+            switchedAt = now;
+        }
+        if (last.index() < extent.commitIndex()) {
+            later(caughtUp() ? 0 : delayAfter(bytes), this::readLog);
+            return;
+        }
+        if (now - switchedAt > LAG_NANOS) {
+            switchedAt = now;
+            source.fail(member);
+        } else if (extent.leading()) {
+            var _ = source.spare(member);
+        }
+        polling = true;
+        later(last.index() < wanted ? HURRIED_POLL_NANOS : POLL_NANOS, this::readLog);
+    }
+
+    private long delayAfter(int bytes) {
+        return paced ? pace.nanosAfter(bytes, session.env.nanos()) : 0;
+    }
+
+    private void ask(String member, BackupRequest request, Runnable failed, Consumer<Answer> answered) {
+        int asked = run;
+        source.ask(
+                member,
+                request,
+                answer -> {
+                    if (run == asked) {
+                        answered.accept(answer);
+                    }
+                },
+                () -> {
+                    if (run == asked) {
+                        failed.run();
+                    }
+                });
+    }
+
+    private void later(long nanos, Runnable step) {
+        int planned = run;
+        session.after(nanos, () -> {
+            if (run == planned) {
+                step.run();
+            }
+        });
+    }
+
+    void lose() {
+        pause();
+        lost = true;
+    }
+
+    boolean lost() {
+        return lost;
+    }
+
+    boolean caughtUp() {
+        return !lost && last.index() >= backlogEnd;
+    }
+
+    long lastIndex() {
+        return last.index();
+    }
+
+    /** When it last copied something, or had nothing to copy. */
+    long advancedAt() {
+        return advancedAt;
+    }
+
+    long bytes() {
+        return snapshot.bytes() + log.bytes();
+    }
+
+    /** Whether a fresh copy would be much smaller, and so quicker to restore. */
+    boolean overgrown() {
+        return newestSnapshot > base.index() && log.bytes() > Math.max(LEAST_OVERGROWN_BYTES, 2 * snapshot.bytes());
+    }
+
+    /** That entry has committed, and a cut waits for it. */
+    void hurryTo(long index) {
+        wanted = index;
+        switchedAt = session.env.nanos();
+        if (polling) {
+            run++;
+            readLog();
+        }
+    }
+
+    /** Only once it has caught up, unless it is for good. */
+    void pause() {
+        run++;
+        polling = false;
+        pace.leave(this);
+    }
+
+    void resume() {
+        backlogEnd = Long.MAX_VALUE;
+        whenItsTurn(this::readLog);
+    }
+
+    /** Makes all that it has durable. */
+    Manifest.Part part(long through) {
+        return new Manifest.Part(group.id(), group.kind(), base.index(), snapshot.sync(), log.sync(), through);
+    }
+
+    void close() {
+        lose();
+        archive.close(snapshot);
+        archive.close(log);
+    }
+}

@@ -1,0 +1,81 @@
+package dev.hopmail.core.backup;
+
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.BackupRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The member that a group is read from: a follower if one will serve, and by choice not the leader's heir. */
+final class Source {
+    private static final long LEAST_PATIENCE_NANOS = 2_000_000_000L;
+    private static final long MOST_PATIENCE_NANOS = 64_000_000_000L;
+    private static final long SHUNNED_NANOS = 30_000_000_000L;
+
+    private final Session session;
+    private final int group;
+    private final Supplier<List<String>> members;
+    private final Map<String, Long> failedAt = new HashMap<>();
+    private long patienceNanos = LEAST_PATIENCE_NANOS;
+    private String server;
+
+    Source(Session session, int group, Supplier<List<String>> members) {
+        this.session = session;
+        this.group = group;
+        this.members = members;
+        this.server = members.get().getLast();
+    }
+
+    String server() {
+        return server;
+    }
+
+    /** Runs one of the callbacks, once. Patience grows while nobody answers in time, since the line may be slow. */
+    void ask(String member, BackupRequest request, Consumer<Answer> answered, Runnable failed) {
+        long askedAt = session.env.nanos();
+        boolean[] ended = {false};
+        Consumer<Runnable> once = outcome -> {
+            if (!ended[0]) {
+                ended[0] = true;
+                outcome.run();
+            }
+        };
+        Runnable giveUp = () -> once.accept(() -> {
+            patienceNanos = Math.min(2 * patienceNanos, MOST_PATIENCE_NANOS);
+            fail(member);
+            failed.run();
+        });
+        session.after(patienceNanos, giveUp);
+        session.when(
+                session.client.callMember(member, group, request),
+                answer -> once.accept(() -> {
+                    long took = session.env.nanos() - askedAt;
+                    patienceNanos = Math.max(Math.max(LEAST_PATIENCE_NANOS, 4 * took), patienceNanos / 8 * 7);
+                    answered.accept(answer);
+                }),
+                _ -> session.after(LEAST_PATIENCE_NANOS / 10, giveUp));
+    }
+
+    /** It does not answer, or is not keeping up with its group. */
+    void fail(String member) {
+        failedAt.put(member, session.env.nanos());
+        if (member.equals(server)) {
+            List<String> all = members.get();
+            server = all.get(Math.floorMod(all.indexOf(member) - 1, all.size()));
+        }
+    }
+
+    /** Turns from a member that leads to one that has not failed lately, and says whether there is one. */
+    boolean spare(String leader) {
+        long now = session.env.nanos();
+        for (String other : members.get().reversed()) {
+            if (!other.equals(leader) && now - failedAt.getOrDefault(other, now - SHUNNED_NANOS) >= SHUNNED_NANOS) {
+                server = other;
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,237 @@
+package dev.hopmail.core.backup;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.depot.Depot;
+import dev.hopmail.core.depot.state.AgentImage;
+import dev.hopmail.core.depot.state.AgentImages;
+import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.group.Chunks;
+import dev.hopmail.core.group.GroupState;
+import dev.hopmail.core.home.Home;
+import dev.hopmail.core.home.HomeItem;
+import dev.hopmail.core.parcel.Cargo;
+import dev.hopmail.core.parcel.Inbound;
+import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.core.roster.Roster;
+import dev.hopmail.core.roster.RosterView;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
+
+/** Replays a cut, and checks that its groups agree. It holds one group's state at a time, and every agent's name. */
+public final class Verifier {
+    private static final int MOST_FAULTS = 10;
+    private static final int STEP_BYTES = 1 << 20;
+    private static final Codec<Cargo> CARGO = Codec.of(Cargo.class);
+    private static final Codec<HomeItem> HOME_ITEMS = Codec.of(HomeItem.class);
+
+    /**
+     * What a cut holds.
+     *
+     * @param agents those that live, of which {@code moving} are in parcels
+     * @param messages in their mailboxes and outboxes
+     * @param commands those that have not ended, with reads
+     * @param digest of all agents and names. It is the same for equal states, whichever members they were copied from.
+     */
+    public record Summary(
+            long agents, long moving, long retired, long messages, long commands, int bundles, String digest) {}
+
+    private record Channel(int source, int target) {}
+
+    /** What is kept of an agent. {@code ended} ones wait for their home to know of it. */
+    private record Found(String place, long incarnation, boolean ended, long messages, long commands) {}
+
+    private record Shipped(Channel channel, long number, String agent, Found found) {}
+
+    private final Manifest manifest;
+    private final Map<Integer, String> labels = new HashMap<>();
+    private final Map<String, Found> agents = new HashMap<>();
+    private final List<HomeItem.Name> names = new ArrayList<>();
+    private final List<Shipped> parcels = new ArrayList<>();
+    private final Map<Channel, Long> issued = new HashMap<>();
+    private final Map<Channel, Inbound.Landed> landed = new HashMap<>();
+    private final List<String> faults = new ArrayList<>();
+    private final long[] digest = new long[2];
+    private int bundles;
+
+    private Verifier(Manifest manifest) {
+        this.manifest = manifest;
+        manifest.parts().forEach(part -> labels.put(part.group(), part.label()));
+    }
+
+    /** Throws {@link BackupException} if the groups disagree. */
+    public static Summary verify(Backup backup) {
+        return verify(backup, (_, _) -> {});
+    }
+
+    /** {@code replayed} sees each group's state in turn, the roster's first. */
+    public static Summary verify(Backup backup, BiConsumer<Manifest.Part, GroupState> replayed) {
+        Verifier verifier = new Verifier(backup.manifest());
+        for (Manifest.Part part : backup.manifest().parts()) {
+            GroupState state = backup.replay(part);
+            switch (part.kind()) {
+                case ROSTER -> verifier.add(RosterView.of((Roster) state.service()));
+                case HOME -> verifier.add(part.group(), (Home) state.service());
+                case DEPOT -> verifier.add(part.group(), ((Depot) state.service()).state());
+            }
+            replayed.accept(part, state);
+        }
+        return verifier.judge();
+    }
+
+    private void add(RosterView roster) {
+        ClusterMap map = roster.map();
+        for (ClusterMap.Group group : map.groups()) {
+            if (!labels.containsKey(group.id())) {
+                faults.add("it lacks " + group.label());
+            }
+        }
+        if (map.groups().size() < labels.size()) {
+            faults.add("its map lacks a group");
+        }
+        bundles = roster.bundles().size();
+        if (map.bundle() != 0 && roster.bundles().stream().noneMatch(bundle -> bundle.version() == map.bundle())) {
+            faults.add("it lacks the active bundle, " + map.bundle());
+        }
+    }
+
+    private void add(int group, Home home) {
+        home.snapshot(STEP_BYTES)
+                .forEachRemaining(chunk -> Chunks.unpack(HomeItem.class, chunk, item -> {
+                    if (item instanceof HomeItem.Name name) {
+                        names.add(name);
+                        addToDigest(HOME_ITEMS.encode(name));
+                    } else if (item instanceof HomeItem.Issued(Map<Integer, Long> numbers)) {
+                        addIssued(group, numbers);
+                    } else if (item instanceof HomeItem.Shipping(Parcel parcel)) {
+                        add(group, parcel);
+                    }
+                }));
+    }
+
+    private void add(int group, DepotState depot) {
+        addIssued(group, depot.outbound.issued());
+        depot.outbound.parcels().forEach(parcel -> add(group, parcel));
+        depot.inbound.landed().forEach(each -> landed.put(new Channel(each.source(), group), each));
+        String place = label(group);
+        AgentImages.of(depot).forEach(image -> place(image.name(), found(place, image)));
+    }
+
+    private void addIssued(int source, Map<Integer, Long> numbers) {
+        numbers.forEach((target, last) -> issued.put(new Channel(source, target), last));
+    }
+
+    private void add(int source, Parcel parcel) {
+        Found found = found("a parcel of " + label(source), parcel.cargo());
+        Channel channel = new Channel(source, parcel.id().group());
+        parcels.add(new Shipped(channel, parcel.id().number(), parcel.cargo().name(), found));
+    }
+
+    private Found found(String place, Cargo cargo) {
+        addToDigest(CARGO.encode(cargo));
+        if (!(cargo instanceof AgentImage image)) {
+            return new Found(place, 1, false, 0, 0);
+        }
+        long unsettled =
+                image.outbox().queues().values().stream().mapToLong(List::size).sum();
+        return new Found(
+                place,
+                image.incarnation(),
+                image.ended(),
+                image.mailbox().entries().size() + unsettled,
+                image.effects().pending().size());
+    }
+
+    /** A sum, since members keep their agents in different orders. */
+    private void addToDigest(byte[] encoded) {
+        ByteBuffer hash = ByteBuffer.wrap(Sha256.of(encoded));
+        digest[0] += hash.getLong();
+        digest[1] += hash.getLong();
+    }
+
+    private void place(String agent, Found found) {
+        Found other = agents.put(agent, found);
+        if (other != null) {
+            faults.add(agent + " is in " + other.place() + " and in " + found.place());
+        }
+    }
+
+    private Summary judge() {
+        long moving = checkChannels();
+        long messages = agents.values().stream().mapToLong(Found::messages).sum();
+        long commands = agents.values().stream().mapToLong(Found::commands).sum();
+        long living = agents.values().stream().filter(found -> !found.ended()).count();
+        checkNames();
+        if (!faults.isEmpty()) {
+            throw new BackupException("the groups of cut " + manifest.cut() + " disagree: "
+                    + String.join("; ", faults.subList(0, Math.min(faults.size(), MOST_FAULTS))));
+        }
+        String hex = HexFormat.of().toHexDigits(digest[0]) + HexFormat.of().toHexDigits(digest[1]);
+        return new Summary(living, moving, names.size() - living, messages, commands, bundles, hex);
+    }
+
+    /** Each parcel that was issued has landed or is kept, and no other has landed. Returns how many have yet to. */
+    private long checkChannels() {
+        Map<Channel, Set<Long>> travelling = new HashMap<>();
+        for (Shipped parcel : parcels) {
+            if (!hasLanded(parcel.channel(), parcel.number())) {
+                travelling
+                        .computeIfAbsent(parcel.channel(), _ -> new HashSet<>())
+                        .add(parcel.number());
+                place(parcel.agent(), parcel.found());
+            }
+        }
+        landed.forEach((channel, taken) -> {
+            long highest = taken.above().stream().reduce(taken.low(), Math::max);
+            if (highest > issued.getOrDefault(channel, 0L)) {
+                faults.add(label(channel.target()) + " has a parcel that " + label(channel.source()) + " has not sent");
+            }
+        });
+        issued.forEach((channel, last) -> {
+            Set<Long> kept = travelling.getOrDefault(channel, Set.of());
+            if (!LongStream.rangeClosed(landedOn(channel).low() + 1, last)
+                    .allMatch(number -> kept.contains(number) || hasLanded(channel, number))) {
+                faults.add(
+                        label(channel.source()) + " has dropped a parcel that " + label(channel.target()) + " lacks");
+            }
+        });
+        return travelling.values().stream().mapToLong(Set::size).sum();
+    }
+
+    private Inbound.Landed landedOn(Channel channel) {
+        return landed.getOrDefault(channel, new Inbound.Landed(channel.source(), 0, List.of()));
+    }
+
+    private boolean hasLanded(Channel channel, long number) {
+        Inbound.Landed taken = landedOn(channel);
+        return number <= taken.low() || taken.above().contains(number);
+    }
+
+    private void checkNames() {
+        for (HomeItem.Name name : names) {
+            Found found = agents.remove(name.agent());
+            if (name.lastLanes() != null) {
+                if (found != null && !found.ended()) {
+                    faults.add(name.agent() + " has retired, but lives in " + found.place());
+                }
+            } else if (found == null) {
+                faults.add(name.agent() + " is in no depot or parcel");
+            } else if (found.incarnation() < name.location().incarnation()) {
+                faults.add("the home of " + name.agent() + " knows of a hop that " + found.place() + " lacks");
+            }
+        }
+        agents.forEach((agent, found) -> faults.add(agent + " is in " + found.place() + ", but no home knows it"));
+    }
+
+    private String label(int group) {
+        return labels.getOrDefault(group, "group " + group);
+    }
+}

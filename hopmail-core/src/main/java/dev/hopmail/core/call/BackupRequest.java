@@ -1,0 +1,29 @@
+package dev.hopmail.core.call;
+
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.node.Identity;
+
+/** What a backup asks of members. It reads all that the cluster holds, so only an admin may. */
+public sealed interface BackupRequest extends Request {
+    @Override
+    default Identity.Role needs() {
+        return Identity.Role.ADMIN;
+    }
+
+    /** Of a leader: commits an entry with at least that cut number. Answered with {@link BackupAnswer.Raised}. */
+    @Tag(100)
+    record RaiseCut(long atLeast) implements BackupRequest {}
+
+    /** Of any member. Answered with {@link BackupAnswer.Extent}. */
+    @Tag(101)
+    record DescribeLog() implements BackupRequest {}
+
+    /** Of any member. Answered with {@link BackupAnswer.Chunks} or {@link BackupAnswer.Gone}. The first position is 0. */
+    @Tag(102)
+    record ReadSnapshot(long index, long position) implements BackupRequest {}
+
+    /** Of any member. Answered with {@link BackupAnswer.Entries} or {@link BackupAnswer.Gone}. */
+    @Tag(103)
+    record ReadLog(LogPosition after) implements BackupRequest {}
+}

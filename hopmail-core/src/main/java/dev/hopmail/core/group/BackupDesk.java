@@ -1,0 +1,94 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.BackupAnswer;
+import dev.hopmail.core.call.BackupRequest;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.log.LogEntry;
+import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.log.ReplicatedLog;
+import dev.hopmail.core.log.Storage;
+import dev.hopmail.core.node.Link;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A member's part in backups. It holds nothing for them, so one that is slow or dead costs it nothing. */
+final class BackupDesk {
+    private static final byte[] ROLL = {};
+
+    private final GroupContext<?> context;
+    private final ReplicatedLog log;
+    private final GroupState state;
+    private final CutNumber cut;
+    private final Map<Link, Long> lastReads = new HashMap<>();
+
+    BackupDesk(GroupContext<?> context, ReplicatedLog log, GroupState state, CutNumber cut) {
+        this.context = context;
+        this.log = log;
+        this.state = state;
+        this.cut = cut;
+    }
+
+    boolean canAnswer(BackupRequest request) {
+        return context.leading() || !(request instanceof BackupRequest.RaiseCut);
+    }
+
+    void answer(Link link, long id, BackupRequest request) {
+        Consumer<Answer> reply = answer -> link.send(CallFrame.Return.of(id, answer));
+        switch (request) {
+            case BackupRequest.RaiseCut(long atLeast) -> {
+                cut.raise(atLeast);
+                context.afterCommit(() -> reply.accept(new BackupAnswer.Raised(state.cut(), log.appliedIndex())));
+            }
+            case BackupRequest.DescribeLog _ -> reply.accept(extent());
+            case BackupRequest.ReadSnapshot(long index, long position) -> {
+                if (isNew(link, id)) {
+                    log.committed().readSnapshot(index, position, piece -> reply.accept(chunks(piece)));
+                }
+            }
+            case BackupRequest.ReadLog(LogPosition after) -> {
+                if (isNew(link, id)) {
+                    log.committed()
+                            .readAfter(
+                                    after,
+                                    found -> reply.accept(
+                                            found == null ? new BackupAnswer.Gone() : entries(after, found)));
+                }
+            }
+        }
+    }
+
+    /** A client asks after a slow call again, with its id negated. A second large answer would only slow the first. */
+    private boolean isNew(Link link, long id) {
+        return !Long.valueOf(Math.abs(id)).equals(lastReads.put(link, Math.abs(id)));
+    }
+
+    private static Answer chunks(Storage.Piece piece) {
+        return piece.next() == Storage.Piece.GONE
+                ? new BackupAnswer.Gone()
+                : new BackupAnswer.Chunks(piece.chunks(), piece.next());
+    }
+
+    private Answer entries(LogPosition after, List<LogEntry> found) {
+        return new BackupAnswer.Entries(
+                found.stream()
+                        .map(entry -> entry.roll() ? ROLL : entry.data().toBytes())
+                        .toList(),
+                found.isEmpty()
+                        ? after
+                        : new LogPosition(
+                                after.index() + found.size(), found.getLast().term()),
+                extent());
+    }
+
+    private BackupAnswer.Extent extent() {
+        return new BackupAnswer.Extent(
+                log.committed().snapshot(), log.committed().commitIndex(), log.elected());
+    }
+
+    void closed(Link link) {
+        lastReads.remove(link);
+    }
+}
