@@ -48,6 +48,12 @@ groups:
         annotations:
           summary: "{{ $labels.kind }} {{ $labels.group }} keeps holding elections. Check its servers' disks and links."
 
+      - alert: HopmailDevicesLocked
+        expr: max(hopmail_device_locks) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A restore has locked devices, which get no commands until you unlock them. 'hopmail locks' lists them."
+
       - alert: HopmailUnknownEffect
         expr: sum(hopmail_alerts{cause="unknown-effect"}) > 0
         labels: {severity: critical}

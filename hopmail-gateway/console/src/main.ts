@@ -9,6 +9,7 @@ import { agentsPage } from "./pages/agents";
 import { clusterPage } from "./pages/cluster";
 import { auditPage, eventsPage } from "./pages/history";
 import { hostsPage } from "./pages/hosts";
+import { locksPage } from "./pages/locks";
 import { overviewPage } from "./pages/overview";
 
 const PAGES = new Map<string, Page>([
@@ -17,10 +18,11 @@ const PAGES = new Map<string, Page>([
   ["agent", agentPage],
   ["cluster", clusterPage],
   ["hosts", hostsPage],
+  ["locks", locksPage],
   ["events", eventsPage],
   ["audit", auditPage],
 ]);
-const TABS = ["overview", "agents", "hosts", "cluster", "events", "audit"];
+const TABS = ["overview", "agents", "hosts", "cluster", "locks", "events", "audit"];
 const CAUSES: Record<Cause, { badge: string; banner: string }> = {
   "sign-in": { badge: "Signed out", banner: "You are signed out" },
   connection: { badge: "Not connected", banner: "This page has lost its connection" },

@@ -48,6 +48,9 @@ function alertList({ alerts, hosts }: Status): HTMLElement[] {
 }
 
 function subjectLink({ kind, subject }: Alert, hosts: Host[]): HTMLElement {
+  if (kind === "device-locked") {
+    return el("a", { href: href("locks") }, subject);
+  }
   if (kind === "certificate" && hosts.some((host) => host.name === subject)) {
     return hostLink(subject);
   }

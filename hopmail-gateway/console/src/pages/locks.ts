@@ -1,0 +1,141 @@
+import { actionButton } from "../actions";
+import { describe, poll, STATUS_PATH } from "../api";
+import { badge, el, empty, fill, table } from "../dom";
+import { repeat } from "../feed";
+import { clock, count, counted } from "../format";
+import { agentLink } from "../links";
+import type { Caller } from "../model";
+import { orderer } from "../orders";
+import type { Page } from "../page";
+
+interface Command {
+  time: string;
+  device: string;
+  agent: string;
+  id: string;
+  summary: string;
+}
+
+interface Lock {
+  host: string;
+  device: string;
+  connector: string;
+  except: string[];
+  balanced: boolean;
+  lostKnown: boolean;
+  lostCount: number;
+  lost: Command[];
+  withheldCount: number;
+  withheld: Command[];
+}
+
+interface Locks {
+  locks: Lock[];
+  total: number;
+  unreported: string[];
+}
+
+const SHOWN = 100;
+const HOSTS_NAMED = 20;
+
+/** The devices that a restore has locked, each with its lost commands beside the withheld. */
+export const locksPage: Page = ({ caller, signal }) => {
+  const input = el("input", { placeholder: "Only this host", ariaLabel: "Only this host", autocomplete: "off" });
+  const list = el("div", "stack");
+  const show = async () => {
+    const host = input.value.trim();
+    const parts = await poll<Locks>(host ? `/v1/locks?${new URLSearchParams({ host })}` : "/v1/locks").then(
+      (locks) => cards(caller, locks),
+      (error) => [el("p", "problem", describe(error))],
+    );
+    if (host === input.value.trim()) {
+      fill(list, ...parts);
+    }
+  };
+  input.onchange = show;
+  repeat(show, signal, 2000);
+  return el("div", "stack", el("div", "title", el("h1", "", "Locked devices")), el("div", "filters", input), list);
+};
+
+function cards(caller: Caller, { locks, total, unreported }: Locks): HTMLElement[] {
+  const parts = locks.slice(0, SHOWN).map((lock) => lockCard(caller, lock));
+  if (total === 0) {
+    parts.push(
+      el("div", "card", empty("Nothing is locked. A restore locks each device that was commanded after its backup.")),
+    );
+  } else if (total > SHOWN) {
+    parts.push(empty(`and ${count(total - SHOWN)} more. Name a host to see its own.`));
+  }
+  if (unreported.length > 0) {
+    const names = unreported.slice(0, HOSTS_NAMED).join(", ") + (unreported.length > HOSTS_NAMED ? ", …" : "");
+    parts.push(
+      empty(`Not heard since the restore, and may lock more: ${counted(unreported.length, "host")} (${names}).`),
+    );
+  }
+  return parts;
+}
+
+function label({ host, device, connector }: Lock): string {
+  return connector ? `the shared connector ${connector}` : `${device || "every device"} of ${host}`;
+}
+
+function lockCard(caller: Caller, lock: Lock): HTMLElement {
+  const lost = lock.lostKnown
+    ? count(lock.lostCount)
+    : lock.lostCount
+      ? `at least ${count(lock.lostCount)}`
+      : "not known";
+  const name = label(lock) + (lock.except.length > 0 ? `, except ${lock.except.join(", ")}` : "");
+  return el(
+    "section",
+    { className: "card lock", ariaLabel: label(lock) },
+    el(
+      "div",
+      "title",
+      el("strong", "", name),
+      lock.balanced ? badge("healthy", "As many withheld as lost") : badge("device-locked", "A repeat may still come"),
+      el("div", "buttons", unlockButton(caller, lock)),
+    ),
+    el(
+      "div",
+      "beside",
+      el(
+        "div",
+        "",
+        el("h2", "", `Sent after the backup: ${lost}`),
+        commands(lock.lost, "No host has a record of any."),
+      ),
+      el(
+        "div",
+        "",
+        el("h2", "", `Withheld since the restore: ${count(lock.withheldCount)}`),
+        commands(lock.withheld, "None yet."),
+      ),
+    ),
+  );
+}
+
+function commands(all: Command[], whenEmpty: string): HTMLElement {
+  const rows = all.map(({ time, device, agent, summary }) => [clock(time), device, agentLink(agent), summary]);
+  return table(["Recorded", "Device", "Agent", "Command"], rows, whenEmpty);
+}
+
+function unlockButton(caller: Caller, lock: Lock): HTMLElement {
+  const { host, device, connector, balanced } = lock;
+  const target = connector ? { connector } : device ? { host, device } : { host };
+  return actionButton(
+    caller,
+    balanced ? "Unlock" : "Write off and unlock",
+    (order = orderer(STATUS_PATH)) => ({
+      question: balanced
+        ? `Let commands reach ${label(lock)} again? Those that were withheld are not sent.`
+        : `An agent may yet send one of the lost commands again, and it would then be carried out twice. Unlock ${label(lock)} all the same?`,
+      danger: !balanced,
+      perform: async () => {
+        await order("/v1/unlock", { ...target, writeOff: !balanced });
+        return `Unlocked ${label(lock)}`;
+      },
+    }),
+    JSON.stringify(target),
+  );
+}
