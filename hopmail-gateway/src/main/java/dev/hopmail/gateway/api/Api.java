@@ -37,7 +37,7 @@ public final class Api {
         return Stream.of(
                         AgentRoutes.ALL,
                         FailureRoutes.ALL,
- LockRoutes.ALL,
+                        LockRoutes.ALL,
                         MailRoutes.ALL,
                         ClusterRoutes.all(status, authority),
                         BundleRoutes.ALL)

@@ -45,7 +45,13 @@ final class LockRoutes {
 
     record CommandView(Instant time, String connector, String device, String agent, String id, String summary) {
         static CommandView of(CommandNote note) {
-            return new CommandView(AgentView.time(note.micros()), note.connector(), note.device(), note.agent(), note.id(), note.summary());
+            return new CommandView(
+                    AgentView.time(note.micros()),
+                    note.connector(),
+                    note.device(),
+                    note.agent(),
+                    note.id(),
+                    note.summary());
         }
     }
 

@@ -27,7 +27,8 @@ record StatusView(
         List<Group> groups,
         List<Host> hosts) {
     /** The gravest first. Other kinds follow, and then single hosts, which fail as a matter of routine. */
-    private static final List<String> GRAVE = List.of("halted", "group-stalled", "device-locked", "unknown-effect", "server-down");
+    private static final List<String> GRAVE =
+            List.of("halted", "group-stalled", "device-locked", "unknown-effect", "server-down");
 
     /** Like every count here, each is null while it is unknown. */
     record Totals(

@@ -1,0 +1,80 @@
+package dev.hopmail.core.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.core.node.Identity.Role;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ErasTest {
+    private static final Era FIRST = new Era(100, false);
+    private static final Era RESTORED = new Era(200, true);
+
+    private static Eras in(Role role, Era era) {
+        Eras eras = new Eras(role);
+        eras.enter(era);
+        return eras;
+    }
+
+    private static boolean admits(Eras server, Role role, Era theirs) {
+        return server.admit(new Identity(role, "peer"), theirs, false).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLinkJoinsOneEraAndOnlyServersAndAdminsStopAServer(Role role) {
+        assertThat(admits(in(Role.SERVER, RESTORED), role, RESTORED)).isTrue();
+        assertThat(admits(in(Role.SERVER, RESTORED), role, FIRST)).isFalse();
+        assertThat(admits(in(Role.SERVER, RESTORED), role, Era.NONE)).isEqualTo(role != Role.SERVER);
+
+        Eras server = in(Role.SERVER, FIRST);
+        assertThat(admits(server, role, RESTORED)).isFalse();
+        boolean trusted = role == Role.SERVER || role == Role.ADMIN;
+        assertThat(server.stopped()).isEqualTo(trusted);
+        assertThat(admits(server, Role.HOST, FIRST)).isEqualTo(!trusted);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void onlyAnAdminCanStandAside(Role role) {
+        Eras server = in(Role.SERVER, FIRST);
+        server.heard(RESTORED);
+        assertThat(server.admit(new Identity(role, "peer"), Era.NONE, true).isEmpty())
+                .isEqualTo(role == Role.ADMIN);
+    }
+
+    @Test
+    void aHostTakesItsFirstEraOnTheLinkThatNamesItButNoLaterOne() {
+        Eras host = new Eras(Role.HOST);
+        assertThat(host.welcomed(FIRST, Era.NONE)).isTrue();
+        assertThat(host.welcomed(RESTORED, Era.NONE)).isFalse();
+        assertThat(host.own()).isEqualTo(RESTORED);
+        assertThat(host.welcomed(FIRST, Era.NONE)).isFalse();
+        assertThat(host.welcomed(RESTORED, FIRST))
+                .as("its node has yet to leave the first")
+                .isFalse();
+        assertThat(host.welcomed(RESTORED, RESTORED)).isTrue();
+    }
+
+    @Test
+    void dataWithNoEraTakesOneUnlessARestoreBeganIt() {
+        Eras server = new Eras(Role.SERVER);
+        assertThat(admits(server, Role.HOST, Era.NONE)).isFalse();
+        assertThat(server.stepTo(FIRST, false, false)).isEqualTo(Eras.Step.TAKE);
+        assertThat(server.stepTo(RESTORED, false, false)).isEqualTo(Eras.Step.STOP);
+        assertThat(server.stepTo(RESTORED, true, false)).isEqualTo(Eras.Step.SWITCH);
+        assertThat(server.stepTo(RESTORED, false, true)).isEqualTo(Eras.Step.SWITCH);
+        assertThat(in(Role.SERVER, FIRST).stepTo(new Era(300, false), false, false))
+                .isEqualTo(Eras.Step.STOP);
+    }
+
+    @Test
+    void theNextEraIsAboveWhatHostsHaveShownWhateverTheClockSays() {
+        Eras server = in(Role.SERVER, FIRST);
+        assertThat(admits(server, Role.HOST, RESTORED)).isFalse();
+        assertThat(admits(server, Role.HOST, new Era(Long.MAX_VALUE, true))).isFalse();
+        assertThat(Era.after(server.highestShown(), 0, new SplittableRandom(1))).isBetween(201L, 100_000L);
+    }
+}

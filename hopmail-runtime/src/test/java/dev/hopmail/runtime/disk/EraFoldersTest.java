@@ -1,0 +1,92 @@
+package dev.hopmail.runtime.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.core.node.Era;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EraFoldersTest {
+    private static final Era OLD = new Era(100, false);
+    private static final Era NEW = new Era(200, true);
+    private static final String OWNER = "server-0";
+
+    @TempDir
+    private Path data;
+
+    private Path staged;
+    private Path kept;
+
+    @BeforeEach
+    void stage() throws IOException {
+        staged = EraFolders.staged(data, NEW.number());
+        kept = EraFolders.kept(data, NEW.number());
+        try (DataFolder folder = DataFolder.open(data, OWNER)) {
+            folder.write(folder.identity().in(OLD));
+        }
+        for (String file : List.of("map", "wal/1.log", "snapshots/1.snapshot")) {
+            Files.writeString(data.resolve(file), "old");
+        }
+        Files.createDirectories(staged.resolve("snapshots"));
+        for (String file : List.of("map", "snapshots/1.snapshot")) {
+            Files.writeString(staged.resolve(file), "new");
+        }
+    }
+
+    private void announce() throws IOException {
+        new IdentityFile(OWNER, OLD, NEW).write(data);
+    }
+
+    private IdentityFile reopen() throws IOException {
+        try (DataFolder folder = DataFolder.open(data, OWNER)) {
+            return folder.identity();
+        }
+    }
+
+    @Test
+    void itSwitchesOnlyToAFolderThatIsCompleteAndAnnounced() throws IOException {
+        Files.createFile(staged.resolve(EraFolders.MARK));
+        assertThat(reopen()).isEqualTo(new IdentityFile(OWNER, OLD, Era.NONE));
+        Files.delete(staged.resolve(EraFolders.MARK));
+        announce();
+        assertThat(reopen()).isEqualTo(new IdentityFile(OWNER, OLD, NEW));
+        assertThat(data.resolve("map")).hasContent("old");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void aStartFinishesASwitchThatWasKilledAfterThatManySteps(int steps) throws IOException {
+        Files.createFile(staged.resolve(EraFolders.MARK));
+        announce();
+        Files.createDirectory(kept);
+        Files.copy(data.resolve("identity"), kept.resolve("identity"));
+        List<FileStorage.Chore> all = List.of(
+                () -> Files.move(data.resolve("wal"), kept.resolve("wal")),
+                () -> Files.move(data.resolve("snapshots"), kept.resolve("snapshots")),
+                () -> Files.move(data.resolve("map"), kept.resolve("map")),
+                () -> Files.move(staged.resolve(EraFolders.MARK), staged.resolve("cleared")),
+                () -> Files.move(staged.resolve("map"), data.resolve("map")),
+                () -> Files.move(staged.resolve("snapshots"), data.resolve("snapshots")),
+                () -> new IdentityFile(OWNER, NEW, Era.NONE).write(data));
+        for (FileStorage.Chore step : all.subList(0, steps)) {
+            step.run();
+        }
+
+        assertThat(reopen()).isEqualTo(new IdentityFile(OWNER, NEW, Era.NONE));
+        assertThat(data.resolve("map")).hasContent("new");
+        assertThat(data.resolve("snapshots/1.snapshot")).hasContent("new");
+        assertThat(data.resolve("wal")).isEmptyDirectory();
+        assertThat(staged).doesNotExist();
+        for (String file : List.of("map", "wal/1.log", "snapshots/1.snapshot")) {
+            assertThat(kept.resolve(file)).hasContent("old");
+        }
+        assertThat(IdentityFile.read(kept, "").era()).isEqualTo(OLD);
+    }
+}
