@@ -362,7 +362,7 @@ class MailScenariosTest {
     }
 
     @Test
-    void mailThatWaitsForANameDoesNotHoldBackTheAnswerToItsCreation() {
+    void mailThatWaitsForANameDoesNotHoldBackItsCreation() {
         rig.create("s", "host-1");
         List<String> mail = Rig.numbered("m", 600);
         rig.on("write", (turn, _) -> mail.forEach(text -> turn.send("late", text)));
@@ -371,9 +371,10 @@ class MailScenariosTest {
         rig.until(() -> rig.alerts().contains("unknown-receiver s"));
         rig.send("s", "create");
 
-        assertThat(rig.awaitDiary("s", 3)).endsWith("returned born");
-        rig.create("late", "host-3");
-        assertThat(rig.awaitDiary("late", 600)).isEqualTo(mail);
+        rig.until(() -> rig.inspect("s").outbox() == 0);
+        List<String> diary = rig.awaitDiary("late", 601);
+        assertThat(diary.subList(0, 600)).isEqualTo(mail);
+        assertThat(diary).hasSize(601).endsWith("born");
     }
 
     /** The refusal may be on its way to the sender, who will take it to mean that the message never arrives. */
