@@ -26,7 +26,7 @@ public interface Connector {
         return false;
     }
 
-    /** The devices that it reaches, by which {@link Turn#hostOf} finds its host. Ignored if it is shared. */
+    /** The devices that it reaches, which its host reports for {@link HostFilter#withDevice}. Ignored if it is shared. */
     default Set<String> devices() {
         return Set.of();
     }

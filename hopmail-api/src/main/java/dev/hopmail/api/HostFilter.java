@@ -38,7 +38,7 @@ public record HostFilter(String region, List<String> labels, String device) {
                 region, Stream.concat(labels.stream(), Stream.of(label)).toList(), device);
     }
 
-    /** Only hosts with a local connector that names this device. */
+    /** Only hosts that report a local connector with this device, whichever one it is assigned to. */
     public HostFilter withDevice(String name) {
         return new HostFilter(region, labels, Limits.checkText("a device's", name));
     }

@@ -102,18 +102,12 @@ public interface Turn {
     List<String> hosts(HostFilter filter);
 
     /**
-     * The host with a local connector that names this device, if there is one. See {@link #hosts}.
+     * The host that an operator has assigned this device to, or none if it is neither assigned nor reported by any host.
+     * It is fetched as in {@link #hosts}.
      *
-     * @throws IllegalStateException if several hosts have a device of that name
+     * @throws IllegalStateException if a host reports the device, and it is not assigned
      */
-    default Optional<String> hostOf(String device) {
-        List<String> found = hosts(HostFilter.all().withDevice(device));
-        if (found.size() > 1) {
-            throw new IllegalStateException(found.size() + " hosts have a device named " + device + ", among them "
-                    + found.get(0) + " and " + found.get(1));
-        }
-        return found.stream().findFirst();
-    }
+    Optional<String> hostOf(String device);
 
     /**
      * Creates an agent on a host, with a message from this one. That message is the new agent's first, unless this

@@ -14,6 +14,7 @@ import dev.hopmail.cli.agent.SpawnCommand;
 import dev.hopmail.cli.backup.BackupCommand;
 import dev.hopmail.cli.bench.BenchCommand;
 import dev.hopmail.cli.cluster.CredentialsCommand;
+import dev.hopmail.cli.cluster.DevicesCommand;
 import dev.hopmail.cli.cluster.DrainCommand;
 import dev.hopmail.cli.cluster.HostCommand;
 import dev.hopmail.cli.cluster.HostsCommand;
@@ -82,6 +83,7 @@ public final class Main {
             HostCommand.class,
             ServersCommand.class,
             HostsCommand.class,
+            DevicesCommand.class,
             CredentialsCommand.class,
             TokenCommand.class,
             JoinCommand.class,

@@ -310,7 +310,7 @@ public final class TestCluster {
             return this;
         }
 
-        /** Says which devices a host has, as the settings of its local connectors do. */
+        /** Says which devices a host has, and assigns it those that no other host has. */
         public Builder devices(String host, String... names) {
             devices.computeIfAbsent(host, _ -> new ArrayList<>()).addAll(List.of(names));
             return this;

@@ -139,6 +139,11 @@ final class ToyPlatform implements Surroundings {
         }
 
         @Override
+        public Optional<String> hostOf(String device) {
+            return Optional.empty();
+        }
+
+        @Override
         public List<String> hosts(HostFilter filter) {
             throw new UnsupportedOperationException();
         }

@@ -3,7 +3,10 @@ package dev.hopmail.core.cluster;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Limits;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** What a host says of itself, for agents to find it by. It is kept out of the map, which every server and client holds. */
 public record HostProfile(List<String> labels, List<String> devices) {
@@ -20,6 +23,23 @@ public record HostProfile(List<String> labels, List<String> devices) {
                                 .sorted()
                                 .toList())
                 .checked();
+    }
+
+    /** For each of those hosts that has any, the devices that no other reports. */
+    public static Map<String, List<String>> uncontested(Map<String, HostProfile> profiles) {
+        Map<String, Integer> reports = new HashMap<>();
+        profiles.values()
+                .forEach(profile ->
+                        profile.devices.stream().distinct().forEach(device -> reports.merge(device, 1, Integer::sum)));
+        Map<String, List<String>> own = new TreeMap<>();
+        profiles.forEach((host, profile) -> own.put(
+                host,
+                profile.devices.stream()
+                        .distinct()
+                        .filter(device -> reports.getOrDefault(device, 0) == 1)
+                        .toList()));
+        own.values().removeIf(List::isEmpty);
+        return own;
     }
 
     /** Itself, if it is within the limits. */

@@ -34,7 +34,7 @@ final class FleetView {
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
     private static final Logger LOG = LoggerFactory.getLogger(FleetView.class);
 
-    private record Listing(List<String> hosts, long sinceNanos) {}
+    private record Listing(RosterAnswer.Found hosts, long sinceNanos) {}
 
     private record Waiter(Set<HostFilter> missing, Runnable resume) {}
 
@@ -51,12 +51,11 @@ final class FleetView {
     }
 
     /** Null if it has to be fetched. From any thread. */
-    @Nullable
-    List<String> hosts(HostFilter filter) {
+    RosterAnswer.@Nullable Found hosts(HostFilter filter) {
         return hosts(filter, KEEP_NANOS);
     }
 
-    private @Nullable List<String> hosts(HostFilter filter, long mostAgeNanos) {
+    private RosterAnswer.@Nullable Found hosts(HostFilter filter, long mostAgeNanos) {
         Listing listing = listings.get(filter);
         return listing == null || env.nanos() - listing.sinceNanos() >= mostAgeNanos ? null : listing.hosts();
     }
@@ -94,9 +93,9 @@ final class FleetView {
                 .limit(Limits.HOST_FILTERS)
                 .toList();
         insist(new SupervisorRequest.FindHosts(filters), "list hosts for its agents", () -> true, answer -> {
-            List<List<String>> lists = ((RosterAnswer.Hosts) answer).lists();
+            List<RosterAnswer.Found> lists = ((RosterAnswer.Hosts) answer).lists();
             for (int i = 0; i < lists.size(); i++) {
-                learn(filters.get(i), new Listing(List.copyOf(lists.get(i)), env.nanos()));
+                learn(filters.get(i), new Listing(lists.get(i), env.nanos()));
             }
             fetching = false;
             proceed();

@@ -2,11 +2,14 @@ package dev.hopmail.core.host;
 
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Limits;
+import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.uplink.TurnLimits;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The lists of hosts that one turn has asked for. Each stays the same to the end of the turn. */
@@ -14,19 +17,32 @@ final class HostQuestions {
     private static final String AWAITED = "its host has fetched a list of hosts";
 
     private final FleetView fleet;
-    private final Map<HostFilter, @Nullable List<String>> asked = new LinkedHashMap<>();
+    private final Map<HostFilter, RosterAnswer.@Nullable Found> asked = new LinkedHashMap<>();
     private boolean unanswered;
 
     HostQuestions(FleetView fleet) {
         this.fleet = fleet;
     }
 
-    List<String> ask(HostFilter filter) {
+    List<String> hosts(HostFilter filter) {
+        return ask(filter).hosts();
+    }
+
+    Optional<String> hostOf(String device) {
+        RosterAnswer.Found found = ask(HostFilter.all().withDevice(device));
+        if (found.assigned().isEmpty() && !found.hosts().isEmpty()) {
+            throw new IllegalStateException("the device " + device + " is reported by " + Names.summary(found.hosts())
+                    + ", and assigned to no host; run: hopmail devices assign HOST " + device);
+        }
+        return Optional.of(found.assigned()).filter(host -> !host.isEmpty());
+    }
+
+    private RosterAnswer.Found ask(HostFilter filter) {
         if (!asked.containsKey(filter)) {
             TurnLimits.require(asked.size() < Limits.HOST_FILTERS, "a turn's lists of hosts", Limits.HOST_FILTERS);
             asked.put(filter, fleet.hosts(filter));
         }
-        List<String> hosts = asked.get(filter);
+        RosterAnswer.Found hosts = asked.get(filter);
         if (hosts == null) {
             unanswered = true;
             throw new Abandonment(AWAITED);

@@ -429,10 +429,19 @@ final class LiveTurn implements Turn {
 
     @Override
     public List<String> hosts(HostFilter filter) {
+        return questions().hosts(filter);
+    }
+
+    @Override
+    public Optional<String> hostOf(String device) {
+        return questions().hostOf(device);
+    }
+
+    private HostQuestions questions() {
         if (questions == null) {
             questions = new HostQuestions(workshop.fleet());
         }
-        return questions.ask(filter);
+        return questions;
     }
 
     @Override

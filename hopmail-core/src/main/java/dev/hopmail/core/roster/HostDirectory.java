@@ -13,16 +13,24 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** The roster's record of each host's labels and devices, indexed for the questions that agents ask. */
+/** The roster's record of the labels and devices that each host reports, indexed for the questions that agents ask. */
 final class HostDirectory {
     /** An answer ends with the list that takes it past this many names. The host asks again for the rest. */
     private static final int ANSWER_NAMES = 10_000;
 
+    private static final int LISTED_REPORTS = 4;
+
+    private final DeviceRegister register;
     private final Map<String, HostProfile> profiles = new TreeMap<>();
-    private final Map<String, Set<String>> byDevice = new HashMap<>();
+    private final NavigableMap<String, Set<String>> byDevice = new TreeMap<>();
     private final Map<String, Set<String>> byLabel = new HashMap<>();
     private final NavigableMap<String, String> regions = new TreeMap<>();
     private long indexedVersion;
+    private boolean trial;
+
+    HostDirectory(DeviceRegister register) {
+        this.register = register;
+    }
 
     HostProfile profile(String host) {
         return profiles.getOrDefault(host, HostProfile.NONE);
@@ -53,25 +61,68 @@ final class HostDirectory {
     }
 
     /** The hosts of the map that match each of the first filters: at least one, and as many as fit an answer. */
-    List<List<String>> find(List<HostFilter> filters, ClusterMap map) {
+    List<RosterAnswer.Found> find(List<HostFilter> filters, ClusterMap map) {
+        index(map);
+        List<RosterAnswer.Found> lists = new ArrayList<>();
+        for (int names = 0;
+                lists.size() < filters.size() && names < ANSWER_NAMES;
+                names += lists.getLast().hosts().size()) {
+            HostFilter filter = filters.get(lists.size());
+            lists.add(new RosterAnswer.Found(find(filter), hostOf(filter.device())));
+        }
+        return lists;
+    }
+
+    private void index(ClusterMap map) {
         if (indexedVersion != map.version()) {
             indexedVersion = map.version();
+            trial = !map.servers().isEmpty() && map.trial();
             regions.clear();
             map.hosts().forEach(host -> regions.put(host.name(), host.region()));
         }
-        List<List<String>> lists = new ArrayList<>();
-        for (int names = 0;
-                lists.size() < filters.size() && names < ANSWER_NAMES;
-                names += lists.getLast().size()) {
-            lists.add(find(filters.get(lists.size())));
-        }
-        return lists;
+    }
+
+    /** Empty if it has none. All of a trial cluster's keys are in one folder, so there a host's word is the operator's. */
+    private String hostOf(String device) {
+        String assigned = register.hostOf(device);
+        return assigned.isEmpty() && trial && reporters(device).size() == 1
+                ? reporters(device).iterator().next()
+                : assigned;
+    }
+
+    private Set<String> reporters(String device) {
+        return byDevice.getOrDefault(device, Set.of());
+    }
+
+    RosterAnswer.Devices list(RosterRequest.ListDevices request, ClusterMap map) {
+        index(map);
+        int limit = Math.clamp(request.limit(), 1, RosterRequest.ListDevices.MOST);
+        List<String> names = Stream.of(register.devices(), byDevice.navigableKeySet())
+                .flatMap(all -> all.tailSet(request.after(), false).stream().limit(limit + 1))
+                .distinct()
+                .sorted()
+                .toList();
+        return new RosterAnswer.Devices(
+                names.stream()
+                        .limit(limit)
+                        .map(name -> new RosterAnswer.Device(
+                                name,
+                                hostOf(name),
+                                reporters(name).stream().limit(LISTED_REPORTS).toList(),
+                                reporters(name).size()))
+                        .toList(),
+                names.size() > limit);
+    }
+
+    /** By host, the devices that it alone reports. */
+    Map<String, List<String>> uncontested() {
+        return HostProfile.uncontested(profiles);
     }
 
     private List<String> find(HostFilter filter) {
         List<Set<String>> required = new ArrayList<>();
         if (!filter.device().isEmpty()) {
-            required.add(byDevice.getOrDefault(filter.device(), Set.of()));
+            required.add(reporters(filter.device()));
         }
         filter.labels().forEach(label -> required.add(byLabel.getOrDefault(label, Set.of())));
         required.add(regions.keySet());

@@ -46,6 +46,7 @@ public final class Roster implements Service<RosterRecord> {
     private static final long HEARING_NANOS = 8_000_000_000L;
 
     private final GroupContext<RosterRecord> context;
+    private final Map<String, List<String>> firstDevices;
     private final ArrayDeque<Task> queue = new ArrayDeque<>();
     private final ShutdownLimit shutdowns = new ShutdownLimit();
     private RosterState state = new RosterState();
@@ -58,6 +59,12 @@ public final class Roster implements Service<RosterRecord> {
     private record Task(String caller, Function<Decision, Supplier<Answer>> decide, Consumer<Answer> reply) {}
 
     public Roster(GroupContext<RosterRecord> context) {
+        this(context, Map.of());
+    }
+
+    /** With the devices of each host, for the register of a cluster that it founds. */
+    public Roster(GroupContext<RosterRecord> context, Map<String, List<String>> firstDevices) {
+        this.firstDevices = firstDevices;
         this.context = context;
         this.watchers = new Watchers(context.env());
     }
@@ -111,12 +118,20 @@ public final class Roster implements Service<RosterRecord> {
             // Not from the clock, or a roster that has lost all its disks would outrank its own cluster.
             ClusterMap seed = context.topology().map();
             ClusterMap first = seed.era() != 0 ? seed : seed.inEra(Math.max(own, Era.FIRST), List.of());
-            decideAlone(decision -> decision.records.add(new RosterRecord.Founded(first)));
+            decideAlone(decision -> {
+                // First, so that a roster with a map and no register is always one of an earlier release.
+                new DeviceChanges(decision).open(firstDevices, "as the machines file lists them");
+                decision.records.add(new RosterRecord.Founded(first));
+            });
         } else if (state.map().era() == 0) {
             long era = own != 0
                     ? own
                     : Era.after(Era.FIRST, context.env().micros(), context.env().random());
             decideAlone(decision -> decision.records.add(new RosterRecord.EraTaken(era)));
+        }
+        if (state.founded() && !state.register.opened()) {
+            decideAlone(decision -> new DeviceChanges(decision)
+                    .open(state.directory.uncontested(), "each to the only host that reported it before the upgrade"));
         }
     }
 
@@ -221,6 +236,8 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.RemoveHosts remove -> new HostChanges(decision, watchers.up()).remove(remove.hosts());
             case RosterRequest.Drain drain ->
                 new HostChanges(decision, watchers.up()).drain(drain.hosts(), drain.draining());
+            case RosterRequest.AssignDevices assign -> new DeviceChanges(decision).assign(assign);
+            case RosterRequest.UnassignDevices unassign -> new DeviceChanges(decision).unassign(unassign.devices());
             case RosterRequest.PutToken token -> new AccessChanges(decision).put(token);
             case RosterRequest.Unlock unlock -> LockDesk.unlock(decision, unlock);
             case RosterRequest.Note note -> decision.audit(note.action(), note.subject(), note.detail());
@@ -253,6 +270,7 @@ public final class Roster implements Service<RosterRecord> {
             case SupervisorRequest.ReadVersion _ -> () -> new RosterAnswer.Version(state.version());
             case RosterRequest.ListLocks query -> () -> LockDesk.list(state, query);
             case RosterRequest.ListBundles _ -> state::bundles;
+            case RosterRequest.ListDevices list -> () -> state.directory.list(list, state.map());
             case RosterRequest.ReadMap _ -> () -> new ServerAnswer.CurrentMap(state.map());
             case ServerRequest.GetAudit _ -> () -> new ServerAnswer.Audit(state.audit.entries());
             case SupervisorRequest.FetchPiece fetch -> constant(BundleChanges.fetch(state.shelf, fetch));

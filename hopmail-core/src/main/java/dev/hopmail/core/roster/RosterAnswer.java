@@ -56,9 +56,28 @@ public sealed interface RosterAnswer extends Answer {
     @Tag(53)
     record Boot(long boot) implements RosterAnswer {}
 
-    /** The hosts that match each filter in turn. A long answer covers only the first filters. */
+    /** What matches each filter in turn. A long answer covers only the first filters. */
     @Tag(54)
-    record Hosts(List<List<String>> lists) implements RosterAnswer {}
+    record Hosts(List<Found> lists) implements RosterAnswer {}
+
+    /** The hosts that match a filter by their own word, and the one that its device is assigned to, or empty. */
+    record Found(List<String> hosts, String assigned) {
+        public Found {
+            hosts = List.copyOf(hosts);
+        }
+    }
+
+    /** Devices in alphabetical order, and whether others follow. */
+    @Tag(140)
+    record Devices(List<Device> devices, boolean more) implements RosterAnswer {}
+
+    /**
+     * A device that is assigned or reported.
+     *
+     * @param host the one that it is assigned to, or empty
+     * @param reportedBy the first few of the {@code reports} hosts that say that they have it
+     */
+    record Device(String name, String host, List<String> reportedBy, int reports) {}
 
     /** What the next order, or a host's next report of one kind, must give as {@code after}. */
     @Tag(55)

@@ -84,6 +84,14 @@ public sealed interface RosterRecord {
     @Tag(12)
     record Described(String host, HostProfile profile) implements RosterRecord {}
 
+    /** Gives devices to a host in the register, or takes them off it if the host is empty. */
+    @Tag(40)
+    record Assigned(String host, List<String> devices) implements RosterRecord {}
+
+    /** The register has its first entries. */
+    @Tag(41)
+    record RegisterOpened() implements RosterRecord {}
+
     /**
      * An operator's order has been decided.
      *

@@ -93,6 +93,24 @@ public sealed interface RosterRequest extends Request {
     @Tag(54)
     record Drain(List<String> hosts, boolean draining) implements Change {}
 
+    /** Enters devices in the register. Without {@code move}, one that another host has refuses them all. */
+    @Tag(140)
+    record AssignDevices(String host, List<String> devices, boolean move) implements Change {}
+
+    @Tag(141)
+    record UnassignDevices(List<String> devices) implements Change {}
+
+    /** Answered with {@link RosterAnswer.Devices}: those whose names come after that one. */
+    @Tag(142)
+    record ListDevices(String after, int limit) implements RosterRequest {
+        public static final int MOST = 1_000;
+
+        @Override
+        public Identity.Role needs() {
+            return Identity.Role.READ;
+        }
+    }
+
     /** Adds an entry to {@link ClusterMap#revoked}. */
     @Tag(55)
     record Revoke(String entry) implements RosterRequest {}

@@ -25,7 +25,8 @@ final class RosterState {
     final Map<String, RosterRecord.Token> tokens = new LinkedHashMap<>();
     final Set<String> stopping = new TreeSet<>();
     final Set<String> owed = new TreeSet<>();
-    final HostDirectory directory = new HostDirectory();
+    final DeviceRegister register = new DeviceRegister();
+    final HostDirectory directory = new HostDirectory(register);
     final AuditTrail audit = new AuditTrail();
     final Orders orders = new Orders();
     final DeviceLocks locks = new DeviceLocks();
@@ -74,8 +75,11 @@ final class RosterState {
                 locks.noteAdded(edit.hosts(), map());
                 map = edited(map(), edit);
                 directory.remove(edit.revoked());
+                register.remove(edit.revoked());
             }
             case RosterRecord.Described described -> directory.put(described.host(), described.profile());
+            case RosterRecord.Assigned assigned -> register.apply(assigned);
+            case RosterRecord.RegisterOpened _ -> register.open();
             case RosterRecord.Stopping hosts ->
                 hosts.hosts().forEach(hosts.stopping() ? stopping::add : stopping::remove);
             case RosterRecord.Owed share -> {
@@ -180,6 +184,7 @@ final class RosterState {
         records.add(new RosterRecord.Stopping(List.copyOf(stopping), true));
         owed.forEach(server -> records.add(new RosterRecord.Owed(server, true)));
         directory.asRecords().forEach(records::add);
+        register.asRecords().forEach(records::add);
         audit.asRecords().forEach(records::add);
         records.addAll(orders.asRecords());
         locks.asRecords().map(RosterRecord.Locking::new).forEach(records::add);

@@ -1,0 +1,87 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.cluster.HostProfile;
+import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.Topology;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Decides changes to the register of devices. */
+final class DeviceChanges {
+    private final Decision decision;
+    private final DeviceRegister register;
+
+    DeviceChanges(Decision decision) {
+        this.decision = decision;
+        this.register = decision.state.register;
+    }
+
+    /** Gives the register its first entries, by host, unless it has them. */
+    void open(Map<String, List<String>> first, String source) {
+        if (register.opened()) {
+            return;
+        }
+        new TreeMap<>(first).forEach((host, devices) -> decision.records.add(new RosterRecord.Assigned(host, devices)));
+        if (!first.isEmpty()) {
+            List<String> all =
+                    first.values().stream().flatMap(List::stream).sorted().toList();
+            decision.audit("assign devices", Names.summary(all), source);
+        }
+        decision.records.add(new RosterRecord.RegisterOpened());
+    }
+
+    void assign(RosterRequest.AssignDevices order) {
+        String host = order.host();
+        if (new Topology(decision.state.map()).host(host) == null) {
+            throw new HopmailException(Problem.UNKNOWN_HOST, "there is no host named " + host);
+        }
+        List<String> changed = checked(order.devices()).stream()
+                .filter(device -> !register.hostOf(device).equals(host))
+                .toList();
+        List<String> taken = changed.stream()
+                .filter(device -> !register.hostOf(device).isEmpty())
+                .toList();
+        // Two substations may each have a breaker-1, and agents that mean the first would go to the second.
+        if (!taken.isEmpty() && !order.move()) {
+            throw new HopmailException(
+                    Problem.CONFLICT,
+                    taken.getFirst() + " is assigned to " + register.hostOf(taken.getFirst())
+                            + "; if that very device has been rewired, add --move");
+        }
+        if (register.countOf(host) + changed.size() > Limits.HOST_DEVICES) {
+            throw new IllegalArgumentException("a host may have " + Limits.HOST_DEVICES + " devices, not "
+                    + (register.countOf(host) + changed.size()));
+        }
+        change(host, changed, "assign devices", "to " + host + (taken.isEmpty() ? "" : ", " + from(taken)));
+    }
+
+    void unassign(List<String> devices) {
+        List<String> assigned = checked(devices).stream()
+                .filter(device -> !register.hostOf(device).isEmpty())
+                .toList();
+        change("", assigned, "unassign devices", from(assigned));
+    }
+
+    private static List<String> checked(List<String> devices) {
+        return new HostProfile(List.of(), devices.stream().distinct().toList())
+                .checked()
+                .devices();
+    }
+
+    private String from(List<String> devices) {
+        return "from "
+                + Names.summary(
+                        devices.stream().map(register::hostOf).distinct().toList());
+    }
+
+    private void change(String host, List<String> devices, String action, String detail) {
+        if (!devices.isEmpty()) {
+            decision.records.add(new RosterRecord.Assigned(host, devices));
+            decision.audit(action, Names.summary(devices), detail);
+        }
+    }
+}
