@@ -18,10 +18,10 @@ cannot tell what wrote it. A signature would not help, since the writer is the h
 Only a rule from outside the turn can tell the runs apart, such as an operator's list of which types may be created, hop or
 act where. That is a new feature, and is not built.
 
-## It can claim a device
+## It cannot claim a device
 
-A host reports its own devices. If it names one that another host has, `hostOf` throws for every agent that asks. This
-stays, since each other answer is worse:
+A host reports its own devices, and in 0.4.0 `hostOf` answered from those reports. One that named another's device made it throw for
+every agent that asked. Each other rule over reports is worse:
 
 | Rule | What goes wrong with no thief at all |
 |---|---|
@@ -29,9 +29,13 @@ stays, since each other answer is worse:
 | The last claim wins | The same, and a thief is also sent the device's agents and their state |
 | A second claim is refused | As the first row, and `withDevice` no longer lists all the hosts with a device of that name |
 
-The thief's report is the same as that of an honest host with such a device, so no rule over reports separates them. That
-needs an operator's record of who owns each device, which is also a new feature.
+The thief's report is the same as that of an honest host with such a device, so no rule over reports separates them. So `hostOf` answers from an
+operator's register (`roster/DeviceRegister`), which like the reports is kept out of the map.
 
-As it is, a contested name sends no agent anywhere. The exception names the hosts, and revoking one ends its claims
-(`HostDirectoryTest.aDeviceFollowsItsHostsLatestReportAndLeavesWithIt`). An agent that must not depend on other hosts' word can
-name its host. A region in its filter, which only an operator sets, keeps out other regions' claims.
+| Question | Choice | Why |
+|---|---|---|
+| A name that is neither assigned nor reported | Empty | Programs that look up a name from a message keep working. A report turns that into an exception, and sends no agent anywhere |
+| `withDevice` | Still lists reports | Many substations may each have a `battery`. Listing only the assigned one would drop a new substation in silence |
+| Assigning a name that another host has | Refused without `--move` | It is more likely a second `breaker-1` than a rewired one |
+| A trial cluster | A sole report counts | All its keys are in one folder, and the quick start needs no step |
+| An upgrade | The first leader assigns each name with one report, and audits that | Those are the names for which 0.4.0 gave an answer |

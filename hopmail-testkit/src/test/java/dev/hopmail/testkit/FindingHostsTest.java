@@ -108,7 +108,7 @@ class FindingHostsTest {
 
         assertThat(cluster.ask("f", "s3", String.class)).isEqualTo("quarry");
         assertThat(cluster.ask("f", "s9", String.class)).isEqualTo("nowhere");
-        assertThatThrownBy(() -> cluster.send("f", "battery")).hasStackTraceContaining("among them mill and quarry");
+        assertThatThrownBy(() -> cluster.send("f", "battery")).hasStackTraceContaining("reported by mill, quarry, and assigned to no host");
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.runtime.cluster.ClusterFile;
 import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.cluster.DevicesFile;
 import dev.hopmail.runtime.cluster.Kit;
 import dev.hopmail.runtime.cluster.MachinesFile;
 import java.io.IOException;
@@ -15,7 +16,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,6 +49,9 @@ public final class InitCommand implements Callable<Integer> {
         List<String> apiNames = MachinesFile.apiNames(machines);
         Connectors.open(file.connectors());
         ClusterMap map = file.map();
+        Map<String, List<String>> devices = MachinesFile.devices(machines, map);
+        Set<String> serverMachines =
+                map.servers().stream().map(ClusterMap.Server::machine).collect(Collectors.toSet());
         Path kits = folder.folder().path().resolve("machines");
         if (!dryRun) {
             output.progress("Issuing credentials for " + map.servers().size() + " servers and "
@@ -57,10 +64,12 @@ public final class InitCommand implements Callable<Integer> {
                     // An interrupted attempt may have had another plan, which must not be merged with this one.
                     Files.deleteIfExists(kit.clusterFile());
                     Kit.pack(here, file, machine.getValue()).unpack(kit);
+                    DevicesFile.write(kit, serverMachines.contains(machine.getKey()) ? devices : Map.of());
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
             });
+            DevicesFile.write(here, devices);
             here.write(file);
         }
         output.print(map, () -> describe(map, kits));

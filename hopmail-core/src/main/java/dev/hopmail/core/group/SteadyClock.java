@@ -1,0 +1,78 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.node.Env;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group's clock that nobody can set: each member's monotonic clock plus an offset, which members learn from each other
+ * and keep only in memory. It outlasts any failover. A leader that could learn it from nobody begins a new run.
+ */
+final class SteadyClock {
+    private static final long RENEWAL_NANOS = 5_000_000_000L;
+    // Far more than two sound machines drift apart.
+    private static final int DRIFT_DIVISOR = 100;
+    // A restored group counts its terms again, and must not take up a run of its former life.
+    private static final int RANDOM_BITS = 12;
+
+    private record Asking(long term, long nanos) {}
+
+    private final Env env;
+    private final Map<String, Asking> asked = new HashMap<>();
+    private long run;
+    private long offsetMicros;
+    private long learntNanos;
+    /** The round trip in which the offset was learnt, by which it may be too high. */
+    private long doubtNanos;
+
+    SteadyClock(Env env) {
+        this.env = env;
+    }
+
+    SteadyTime now() {
+        return run == 0 ? SteadyTime.NONE : new SteadyTime(run, env.nanos() / 1_000 + offsetMicros);
+    }
+
+    /** As its member takes office. A run starts at the wall clock's time, so that entries can give the difference. */
+    void lead(long term) {
+        if (run == 0) {
+            run = (term << RANDOM_BITS) | env.random().nextInt(1 << RANDOM_BITS);
+            offsetMicros = env.micros() - env.nanos() / 1_000;
+            learntNanos = env.nanos();
+        }
+    }
+
+    /**
+     * What to send that member ahead of a frame of the log, if anything. So its answer comes ahead of its vote, and a
+     * restarted member knows the time before it can win.
+     */
+    GroupFrame.@Nullable AskTime question(String member, long term) {
+        Asking last = asked.get(member);
+        long now = env.nanos();
+        if (run != 0 && last != null && last.term == term && now - last.nanos < RENEWAL_NANOS) {
+            return null;
+        }
+        asked.put(member, new Asking(term, now));
+        return new GroupFrame.AskTime(now);
+    }
+
+    /** It takes the latest time that the answer allows, so that no age is too low. A leader's clock never goes back. */
+    void heard(GroupFrame.Time answer, boolean leads) {
+        long now = env.nanos();
+        long roundTrip = now - answer.askedNanos();
+        SteadyTime theirs = answer.time();
+        if (roundTrip < 0 || theirs.run() == 0 || theirs.run() < run) {
+            return;
+        }
+        // As after its machine was suspended, which stops a monotonic clock.
+        boolean behind = theirs.micros() - now().micros() > 2 * doubtNanos / 1_000 + 1_000_000;
+        boolean better = !leads && roundTrip <= doubtNanos + (now - learntNanos) / DRIFT_DIVISOR;
+        if (theirs.run() > run || behind || better) {
+            run = theirs.run();
+            offsetMicros = theirs.micros() - answer.askedNanos() / 1_000;
+            learntNanos = now;
+            doubtNanos = roundTrip;
+        }
+    }
+}
