@@ -35,6 +35,7 @@ operator's register (`roster/DeviceRegister`), which like the reports is kept ou
 | Question | Choice | Why |
 |---|---|---|
 | A name that is neither assigned nor reported | Empty | Programs that look up a name from a message keep working. A report turns that into an exception, and sends no agent anywhere |
+| The assigned host no longer reports it, and another does | `hostOf` throws | A restore takes the register back, and a command would go to where the device was |
 | `withDevice` | Still lists reports | Many substations may each have a `battery`. Listing only the assigned one would drop a new substation in silence |
 | Assigning a name that another host has | Refused without `--move` | It is more likely a second `breaker-1` than a rewired one |
 | A trial cluster | A sole report counts | All its keys are in one folder, and the quick start needs no step |

@@ -105,7 +105,7 @@ public interface Turn {
      * The host that an operator has assigned this device to, or none if it is neither assigned nor reported by any host.
      * It is fetched as in {@link #hosts}.
      *
-     * @throws IllegalStateException if a host reports the device, and it is not assigned
+     * @throws IllegalStateException if hosts report the device, and it is assigned to none of them
      */
     Optional<String> hostOf(String device);
 

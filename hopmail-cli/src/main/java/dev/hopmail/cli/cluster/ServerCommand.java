@@ -8,6 +8,7 @@ import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.gateway.Gateway;
 import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.cluster.DevicesFile;
 import dev.hopmail.runtime.net.Addresses;
 import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Network;
@@ -93,7 +94,8 @@ public final class ServerCommand implements Callable<Integer> {
                         address,
                         observer,
                         tuning,
-                        restartable ? exit : null));
+                        restartable ? exit : null,
+ DevicesFile.read(folder)));
 
         if (!"off".equals(http)) {
             Gateway.start(network, http == null ? Names.httpAddressOf(address) : http, seed.seeds());

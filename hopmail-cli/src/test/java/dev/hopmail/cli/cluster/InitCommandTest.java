@@ -3,9 +3,12 @@ package dev.hopmail.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.cluster.DevicesFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,5 +33,30 @@ class InitCommandTest {
 
         assertThat(ClusterFolder.open(edge).credentialNames()).containsExactly("host-0");
         assertThat(Run.in(office, "init", machines).failed()).contains("holds a cluster already");
+    }
+
+    @Test
+    void serversAreGivenTheDevicesAndEachHasOneHost() throws IOException {
+        String text = """
+                machine = [
+                  { name = "a", address = "10.0.0.1", region = "north" },
+                  { name = "b", address = "10.0.0.2", region = "north" },
+                  { name = "c", address = "10.0.0.3", region = "north" },
+                  { name = "mill", region = "north", hosts = 1, devices = ["s1"] },
+                  { name = "school", region = "north", hosts = %d, devices = ["s2", "%s"] },
+                ]
+                """;
+        Path machines = temp.resolve("machines.toml");
+        Path office = temp.resolve("office");
+
+        Files.writeString(machines, text.formatted(1, "s1"));
+        assertThat(Run.in(office, "init", machines.toString()).failed()).contains("s1 is listed already, at mill");
+        Files.writeString(machines, text.formatted(2, "s3"));
+        assertThat(Run.in(office, "init", machines.toString()).failed()).contains("devices needs hosts = 1");
+        Files.writeString(machines, text.formatted(1, "s3"));
+        Run.in(office, "init", machines.toString()).succeeded();
+
+        assertThat(DevicesFile.read(ClusterFolder.open(office.resolve("machines/b"))))
+                .isEqualTo(Map.of("host-0", List.of("s1"), "host-1", List.of("s2", "s3")));
     }
 }

@@ -30,11 +30,17 @@ final class HostQuestions {
 
     Optional<String> hostOf(String device) {
         RosterAnswer.Found found = ask(HostFilter.all().withDevice(device));
-        if (found.assigned().isEmpty() && !found.hosts().isEmpty()) {
+        String assigned = found.assigned();
+        // Only the assigned host's own silence lets another's report count: the device may have been rewired.
+        if (!found.hosts().isEmpty() && !found.hosts().contains(assigned)) {
             throw new IllegalStateException("the device " + device + " is reported by " + Names.summary(found.hosts())
-                    + ", and assigned to no host; run: hopmail devices assign HOST " + device);
+                    + (assigned.isEmpty()
+                            ? ", and assigned to no host; run: hopmail devices assign HOST "
+                            : ", and not by " + assigned + ", which it is assigned to; mend their settings, or run:"
+                                    + " hopmail devices assign --move HOST ")
+                    + device);
         }
-        return Optional.of(found.assigned()).filter(host -> !host.isEmpty());
+        return Optional.of(assigned).filter(host -> !host.isEmpty());
     }
 
     private RosterAnswer.Found ask(HostFilter filter) {

@@ -6,6 +6,7 @@ import dev.hopmail.api.HostFilter;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.codec.Codec;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -50,8 +51,38 @@ class HostDirectoryTest {
     @Test
     void aLongAnswerLeavesOutWholeListsAndCutsNone() {
         assertThat(state.directory.find(Collections.nCopies(256, HostFilter.all()), state.map()))
-                .map(List::size)
+                .map(found -> found.hosts().size())
                 .containsExactly(HOSTS, HOSTS);
+    }
+
+    @Test
+    void theRegisterSurvivesASnapshotAndLosesTheDevicesOfARemovedHost() {
+        state.apply(new RosterRecord.Assigned("h1", List.of("a", "b", "c")), 0);
+        state.apply(new RosterRecord.Assigned("h2", List.of("b")), 0);
+        state.apply(new RosterRecord.Assigned("", List.of("c")), 0);
+        state.apply(new RosterRecord.RegisterOpened(), 0);
+        RosterState restored = new RosterState();
+        state.asRecords().forEach(record -> restored.apply(RosterChunks.decode(RosterChunks.encode(record)), 0));
+
+        assertThat(restored.register.opened()).isTrue();
+        assertThat(List.of("a", "b", "c")).map(restored.register::hostOf).containsExactly("h1", "h2", "");
+        assertThat(restored.register.countOf("h1")).isOne();
+
+        restored.apply(RosterRecord.Edited.ofRevoked(List.of(RosterState.revocationOfHost("h2"))), 0);
+        assertThat(restored.register.devices()).containsExactly("a");
+    }
+
+    @Test
+    void pagesOfTheListingHoldEachDeviceOnce() {
+        state.apply(new RosterRecord.Assigned("h1", List.of("s1", "s2000-unreported")), 0);
+        List<String> names = new ArrayList<>(List.of(""));
+        RosterAnswer.Devices page;
+        do {
+            page = state.directory.list(new RosterRequest.ListDevices(names.getLast(), 999), state.map());
+            page.devices().forEach(device -> names.add(device.name()));
+        } while (page.more());
+
+        assertThat(names).hasSize(HOSTS + 2).isSorted().doesNotHaveDuplicates();
     }
 
     private void describe(String host, String device) {
@@ -61,6 +92,6 @@ class HostDirectoryTest {
     private static List<String> hostsWith(RosterState roster, String device) {
         return roster.directory
                 .find(List.of(HostFilter.all().withDevice(device)), roster.map())
-                .getFirst();
+                .getFirst().hosts();
     }
 }

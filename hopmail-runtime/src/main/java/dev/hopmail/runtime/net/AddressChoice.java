@@ -9,23 +9,23 @@ import java.util.Map;
 import java.util.SequencedSet;
 
 /**
- * Says which of a name's addresses to dial: the first that has not failed, or else the one that failed longest ago. Nodes
- * dial again by themselves, so each address gets its turn. Safe on any thread.
+ * Puts a name's addresses in the order for dialling: those that have not failed, and then the one that failed longest ago.
+ * A node may give a dial up before a silent address has timed out, and its next must not begin there. Safe on any thread.
  */
 final class AddressChoice {
     /** For each name with several addresses, those that have failed, with the latest last. */
     private final Map<String, SequencedSet<InetSocketAddress>> failures = new HashMap<>();
 
-    synchronized InetSocketAddress among(String name, List<InetSocketAddress> addresses) {
+    synchronized List<InetSocketAddress> order(String name, List<InetSocketAddress> addresses) {
         if (addresses.size() == 1) {
             failures.remove(name);
-            return addresses.getFirst();
+            return addresses;
         }
         SequencedSet<InetSocketAddress> failed = failures.computeIfAbsent(name, _ -> new LinkedHashSet<>());
         failed.removeIf(address -> !addresses.contains(address));
         return addresses.stream()
-                .min(Comparator.comparingInt(List.copyOf(failed)::indexOf))
-                .orElseThrow();
+                .sorted(Comparator.comparingInt(List.copyOf(failed)::indexOf))
+                .toList();
     }
 
     synchronized void failed(String name, InetSocketAddress address) {

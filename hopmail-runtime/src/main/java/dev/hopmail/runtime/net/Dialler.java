@@ -2,6 +2,7 @@ package dev.hopmail.runtime.net;
 
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -12,52 +13,72 @@ final class Dialler {
     private static final int CONNECT_MILLIS = 2_500;
     private static final AddressChoice CHOICE = new AddressChoice();
 
-    private Dialler() {}
+    private final NodeLoop loop;
+    private final String address;
+    private final SocketLink link;
+
+    private Dialler(NodeLoop loop, String address, SocketLink link) {
+        this.loop = loop;
+        this.address = address;
+        this.link = link;
+    }
 
     static SocketLink dial(NodeLoop loop, String server, String address, int group) {
-        Channel channel = Sockets.open();
-        Network network = loop.network();
-        TlsConnection connection = new TlsConnection(channel, network.dialling(), network.hook(), loop.buffers());
+        TlsConnection connection = open(loop);
         SocketLink link = SocketLink.dialled(loop, connection, server, address, group);
-        channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
-        loop.execute(() -> {
-            if (channel.isOpen()) {
-                loop.io().register(channel);
-                lookUp(address)
-                        .whenCompleteAsync(
-                                (remote, failure) -> {
-                                    if (failure != null) {
-                                        link.refuse(Sockets.describe(failure));
-                                    } else {
-                                        connect(channel, address, remote, link);
-                                    }
-                                },
-                                loop);
-            }
-        });
+        loop.execute(() -> new Dialler(loop, address, link).start(connection.channel()));
         return link;
     }
 
+    private static TlsConnection open(NodeLoop loop) {
+        Channel channel = Sockets.open();
+        channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
+        return new TlsConnection(channel, loop.network().dialling(), loop.network().hook(), loop.buffers());
+    }
+
+    private void start(Channel channel) {
+        if (channel.isOpen()) {
+            loop.io().register(channel);
+            lookUp().whenCompleteAsync(
+                            (remotes, failure) -> {
+                                if (failure != null) {
+                                    link.refuse(Sockets.describe(failure));
+                                } else if (!link.ended()) {
+                                    connect(channel, remotes);
+                                }
+                            },
+                            loop);
+        }
+    }
+
     /** A name server may take seconds to answer, so a name is looked up on a thread of its own. */
-    private static CompletableFuture<InetSocketAddress> lookUp(String address) {
+    private CompletableFuture<List<InetSocketAddress>> lookUp() {
         boolean literal = Addresses.isLiteral(address.substring(0, Math.max(0, address.lastIndexOf(':'))));
         Executor where = literal
                 ? Runnable::run
                 : task -> Thread.ofPlatform().daemon().name("look-up").start(task);
-        return CompletableFuture.supplyAsync(() -> CHOICE.among(address, Addresses.resolveAll(address)), where);
+        return CompletableFuture.supplyAsync(() -> CHOICE.order(address, Addresses.resolveAll(address)), where);
     }
 
-    private static void connect(Channel channel, String address, InetSocketAddress remote, SocketLink link) {
+    /** Tries each of those in turn. */
+    private void connect(Channel channel, List<InetSocketAddress> remotes) {
         // Whatever ended the dial: a refusal, silence, a node that gave up, or another program at that address.
         channel.closeFuture().addListener(_ -> {
             if (!link.welcomed()) {
-                CHOICE.failed(address, remote);
+                CHOICE.failed(address, remotes.getFirst());
             }
         });
-        channel.connect(remote).addListener(done -> {
-            if (!done.isSuccess()) {
+        channel.connect(remotes.getFirst()).addListener(done -> {
+            if (done.isSuccess()) {
+                return;
+            } else if (remotes.size() == 1 || link.ended()) {
                 link.lost(Sockets.describe(done.cause()));
+                return;
             }
+            TlsConnection next = open(loop);
+            link.replaceUnconnected(next);
+            loop.io().register(next.channel());
+            connect(next.channel(), remotes.subList(1, remotes.size()));
         });
     }
 }

@@ -38,7 +38,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
 
     private final NodeLoop loop;
     private final Network network;
-    private final TlsConnection connection;
+    private TlsConnection connection;
     private final String address;
     private final int peerGroup;
     private final SocketWriter writer;
@@ -116,6 +116,15 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     @Override
     public boolean ended() {
         return phase == Phase.ENDED;
+    }
+
+    /** For dialling another of its peer's addresses, since a channel that has failed to connect is closed. */
+    void replaceUnconnected(TlsConnection next) {
+        connection.close();
+        connection = next;
+        conduit = new Conduit.Direct(next, this);
+        next.giveTo(this, loop.buffers());
+        secondsSinceRead = 0;
     }
 
     /** Whether it was dialled and has been open. */

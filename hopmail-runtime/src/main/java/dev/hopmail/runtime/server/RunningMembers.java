@@ -36,6 +36,7 @@ final class RunningMembers implements Members {
     private final Tuning tuning;
     private final MemoryBudget memory = MemoryBudget.ofHeap(Runtime.getRuntime().maxMemory());
     private final Map<Integer, Running> running = new HashMap<>();
+    private Map<String, List<String>> firstDevices = Map.of();
 
     private record Running(NodeLoop loop, Member<?> member) {}
 
@@ -46,6 +47,11 @@ final class RunningMembers implements Members {
         this.seen = seen;
         this.observer = observer;
         this.tuning = tuning;
+    }
+
+    /** Before any member starts. */
+    void foundWith(Map<String, List<String>> devices) {
+        firstDevices = devices;
     }
 
     @Override
@@ -61,7 +67,7 @@ final class RunningMembers implements Members {
         ReplicatedLog.Factory log = Raft.factory(disk, server, group.founders());
         Member<?> member = switch (group.kind()) {
             case ROSTER ->
-                new Member<>(loop, group.id(), server, topology, log, Roster::new, observer, tuning, memory, seen);
+                new Member<>(loop, group.id(), server, topology, log, context -> new Roster(context, firstDevices), observer, tuning, memory, seen);
             case HOME ->
                 new Member<>(loop, group.id(), server, topology, log, Home::new, observer, tuning, memory, seen);
             case DEPOT ->

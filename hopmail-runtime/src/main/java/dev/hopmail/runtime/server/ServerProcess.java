@@ -17,6 +17,8 @@ import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -48,6 +50,7 @@ public final class ServerProcess implements AutoCloseable {
      * @param seed the cluster file's map
      * @param listen the address to listen on
      * @param exit ends the process when an operator asks for a restart; null if nothing would start it again
+     * @param firstDevices by host, for the register if it founds the roster
      */
     public record Settings(
             ClusterMap seed,
@@ -55,7 +58,13 @@ public final class ServerProcess implements AutoCloseable {
             String listen,
             Observer observer,
             Tuning tuning,
-            @Nullable Runnable exit) {}
+            @Nullable Runnable exit,
+            Map<String, List<String>> firstDevices) {
+        public Settings(
+                ClusterMap seed, Path data, String listen, Observer observer, Tuning tuning, @Nullable Runnable exit) {
+            this(seed, data, listen, observer, tuning, exit, Map.of());
+        }
+    }
 
     private ServerProcess(Network network, Settings settings) {
         this.network = network;
@@ -93,6 +102,7 @@ public final class ServerProcess implements AutoCloseable {
         eras.heard(files.identity().next());
         Seen seen = SeenFile.open(settings.data());
         members = new RunningMembers(name, network, files, seen, settings.observer(), settings.tuning());
+        members.foundWith(settings.firstDevices());
         NodeLoop loop = network.loop("steward", Link.SUPERVISOR);
         supervisor = loop;
         ServerSupervisor steward = new ServerSupervisor(loop, name, settings.seed(), maps, seen, members);

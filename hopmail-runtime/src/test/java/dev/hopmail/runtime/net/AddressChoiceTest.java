@@ -14,14 +14,14 @@ class AddressChoiceTest {
     @Test
     void anAddressIsKeptUntilItFailsInWhateverOrderTheNameGivesThem() {
         AddressChoice choice = new AddressChoice();
-        assertThat(choice.among("server", List.of(FIRST, SECOND))).isEqualTo(FIRST);
+        assertThat(choice.order("server", List.of(FIRST, SECOND))).startsWith(FIRST);
 
         choice.failed("server", FIRST);
         choice.failed("server", FIRST);
-        assertThat(choice.among("server", List.of(FIRST, SECOND))).isEqualTo(SECOND);
-        assertThat(choice.among("server", List.of(SECOND, FIRST))).isEqualTo(SECOND);
+        assertThat(choice.order("server", List.of(FIRST, SECOND))).startsWith(SECOND);
+        assertThat(choice.order("server", List.of(SECOND, FIRST))).startsWith(SECOND);
 
         choice.failed("server", SECOND);
-        assertThat(choice.among("server", List.of(SECOND, FIRST))).isEqualTo(FIRST);
+        assertThat(choice.order("server", List.of(SECOND, FIRST))).startsWith(FIRST);
     }
 }

@@ -2,7 +2,11 @@ package dev.hopmail.sim.cluster;
 
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.roster.Roster;
+import dev.hopmail.core.roster.RosterRecord;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -62,6 +66,11 @@ public final class SimCluster {
     }
 
     /** Starts every process, and runs until each group has a leader and each host an uplink. */
+    /** Its machines file lists each device that only one host has. */
+    Roster roster(GroupContext<RosterRecord> context) {
+        return new Roster(context, HostProfile.uncontested(software.profiles()));
+    }
+
     public void start() {
         servers.forEach(SimServer::start);
         hosts.values().forEach(SimHost::start);

@@ -180,7 +180,7 @@ public final class SimServer {
         @Override
         public void start(ClusterMap.Group group, Topology topology) {
             switch (group.kind()) {
-                case ROSTER -> start(group, topology, Roster::new);
+                case ROSTER -> start(group, topology, cluster::roster);
                 case HOME -> start(group, topology, Home::new);
                 case DEPOT -> start(group, topology, Depot::new);
             }

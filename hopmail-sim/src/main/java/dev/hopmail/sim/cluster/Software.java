@@ -4,7 +4,6 @@ import dev.hopmail.api.Agent;
 import dev.hopmail.api.Connector;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.sim.world.SimProcess;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -18,11 +17,6 @@ public record Software(
         Map<String, Function<SimHost, Agent>> agents,
         Function<SimProcess, Map<String, Connector>> connectors,
         Map<String, HostProfile> profiles) {
-    /** What its machines file would list: each device that one host has when the cluster starts. */
-    Map<String, List<String>> firstDevices() {
-        return HostProfile.uncontested(profiles);
-    }
-
     public Software(
             Map<String, Function<SimHost, Agent>> agents, Function<SimProcess, Map<String, Connector>> connectors) {
         this(agents, connectors, Map.of());

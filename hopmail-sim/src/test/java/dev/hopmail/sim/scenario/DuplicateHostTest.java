@@ -2,6 +2,7 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.api.HostFilter;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.world.Fiber;
@@ -58,9 +59,10 @@ class DuplicateHostTest {
         second.machine().kill();
         grid.runSeconds(30);
 
-        List<Optional<String>> found = new ArrayList<>();
-        grid.run(turn -> found.addAll(List.of(turn.hostOf("breaker-1"), turn.hostOf("breaker-2"))));
+        List<List<String>> found = new ArrayList<>();
+        grid.run(turn -> found.addAll(List.of(
+                turn.hosts(HostFilter.all().withDevice("breaker-1")), turn.hosts(HostFilter.all().withDevice("breaker-2")))));
         grid.runSeconds(3);
-        assertThat(found).endsWith(Optional.of("host-3"), Optional.empty());
+        assertThat(found).endsWith(List.of("host-3"), List.of());
     }
 }

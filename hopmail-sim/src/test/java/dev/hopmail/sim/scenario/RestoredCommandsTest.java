@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Effect;
+import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.Turn;
@@ -199,10 +200,10 @@ class RestoredCommandsTest {
         backup.restore();
         grid.runSeconds(3);
 
-        List<Optional<String>> found = new ArrayList<>();
-        int script = grid.script(turn -> found.add(turn.hostOf("breaker-7")));
+        List<List<String>> found = new ArrayList<>();
+        int script = grid.script(turn -> found.add(turn.hosts(HostFilter.all().withDevice("breaker-7"))));
         grid.await(grid.client.sender("ops/new").ask(CREW, script));
-        assertThat(found).endsWith(Optional.of("host-5"));
+        assertThat(found).endsWith(List.of("host-5"));
     }
 
     @Test

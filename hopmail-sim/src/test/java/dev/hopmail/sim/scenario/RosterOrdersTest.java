@@ -181,7 +181,7 @@ class RosterOrdersTest {
 
         assertThat(asHost(
                         new SupervisorRequest.FindHosts(List.of(HostFilter.all().withDevice("new")))))
-                .isEqualTo(new RosterAnswer.Hosts(List.of(List.of("host-1"))));
+                .isEqualTo(new RosterAnswer.Hosts(List.of(new RosterAnswer.Found(List.of("host-1"), ""))));
     }
 
     @Test
