@@ -86,6 +86,7 @@ public final class Depot implements Service<DepotRecord> {
     public void beginEntry(EntryHeader header) {
         machine.rules.format = header.format();
         machine.rules.cut = header.cut();
+        machine.rules.steady = header.steady();
     }
 
     @Override

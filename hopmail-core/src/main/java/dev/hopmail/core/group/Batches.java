@@ -98,7 +98,7 @@ final class Batches<R> implements OpenEntry {
         if (open.size() == 0) {
             micros = context.env().micros();
             openCut = cut.get();
-            new EntryHeader(Codec.FORMAT, micros, openCut).write(open);
+            new EntryHeader(Codec.FORMAT, micros, openCut, context.steady()).write(open);
         }
     }
 

@@ -10,16 +10,27 @@ import dev.hopmail.core.codec.Out;
  * @param micros the proposing leader's clock
  * @param cut its {@linkplain CutNumber cut number}: the entry is in a backup's cut {@code n} if this is at most {@code n}.
  *     It is 0 before format 5.
+ * @param steady the leader's steady clock, which only depots keep. It is written as its lead over {@code micros}, in
+ *     whole milliseconds, which is mostly one byte.
  */
-public record EntryHeader(int format, long micros, long cut) {
+public record EntryHeader(int format, long micros, long cut, SteadyTime steady) {
     /** Leaves the input at the first record, and set to its format. */
     public static EntryHeader read(In in) {
-        return new EntryHeader(in.readFormat(), in.readLong(), in.format() < 5 ? 0 : in.readLong());
+        int format = in.readFormat();
+        long micros = in.readLong();
+        long cut = format < 5 ? 0 : in.readLong();
+        long run = format < 5 ? 0 : in.readLong();
+        return new EntryHeader(
+                format, micros, cut, run == 0 ? SteadyTime.NONE : new SteadyTime(run, micros + 1_000 * in.readLong()));
     }
 
     public void write(Out out) {
         out.writeByte(format);
         out.writeLong(micros);
         out.writeLong(cut);
+        out.writeLong(steady.run());
+        if (steady.run() != 0) {
+            out.writeLong(Math.floorDiv(steady.micros() - micros, 1_000));
+        }
     }
 }

@@ -75,6 +75,11 @@ public interface GroupContext<R> {
 
     Headroom headroom();
 
+    /** The group's {@linkplain SteadyClock steady clock}. Only a depot has one. */
+    default SteadyTime steady() {
+        return SteadyTime.NONE;
+    }
+
     /** As {@link LineQuality#gatherNanos}. */
     default long gatherNanos() {
         return 0;

@@ -38,6 +38,14 @@ public sealed interface GroupFrame extends Frame {
     @Tag(41)
     record Hearing(int hosts, boolean well, long majorityNanos) implements GroupFrame, Control {}
 
+    /** From one member to another, with the asker's monotonic time. */
+    @Tag(210)
+    record AskTime(long nanos) implements GroupFrame, Control {}
+
+    /** Answers {@link AskTime} with the member's {@linkplain SteadyClock steady clock}. */
+    @Tag(211)
+    record Time(long askedNanos, SteadyTime time) implements GroupFrame, Control {}
+
     /** From each member to the others: its server's memory budget, and what other groups hold of it. */
     @Tag(38)
     record MemoryUse(long budget, long others, long micros) implements GroupFrame, Control {}

@@ -52,6 +52,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final Positions positions;
     private final Leaders leaders;
     private final StandbyLinks standbyLinks;
+    private final SteadyClock steadyClock;
     private final Succession succession = new Succession();
     private final long[] counters = new long[Counter.values().length];
     private final Service<R> service;
@@ -98,6 +99,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.state = new GroupState(service);
         this.cut = new CutNumber(state);
         this.leaders = new Leaders(this, service, seen, peers, positions, cut);
+        this.steadyClock = new SteadyClock(env, topology.depots().contains(group));
         this.standbyLinks = new StandbyLinks(leaders);
         this.batches = new Batches<>(this, service, positions, state, cut);
         this.headroom = new Headroom(this, memory, () -> service.footprint() + batches.pendingFootprint());
@@ -256,6 +258,12 @@ public final class Member<R> implements Node, GroupContext<R> {
             case GroupFrame.Reached reached -> positions.hear(reached);
             case GroupFrame.Marked marked -> fromMember(peer, link, cut.take(link, marked));
             case GroupFrame.MarkSeen seen -> cut.take(link, seen);
+            case GroupFrame.AskTime ask -> link.send(new GroupFrame.Time(ask.nanos(), steady()));
+            case GroupFrame.Time time -> {
+                if (peer.group == group) {
+                    steadyClock.heard(time, inOffice);
+                }
+            }
             case GroupFrame.MemoryUse use -> headroom.heard(peer.server, use);
             case GroupFrame.Remember later -> seen.replace(peer.group, later.judgedSeal(), later.landmark());
             case GroupFrame.Check check -> {
@@ -495,6 +503,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     @Override
+    public SteadyTime steady() {
+        return steadyClock.now();
+    }
+
+    @Override
     public Headroom headroom() {
         return headroom;
     }
@@ -575,6 +588,10 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final class Fellows implements ReplicatedLog.Network {
         @Override
         public void send(String member, LogFrame frame) {
+            GroupFrame.AskTime question = steadyClock.question(member, log.term());
+            if (question != null) {
+                peers.send(peers.peer(member, group), question);
+            }
             peers.send(peers.peer(member, group), frame);
         }
 
@@ -622,6 +639,9 @@ public final class Member<R> implements Node, GroupContext<R> {
                 return;
             }
             inOffice = leads;
+            if (leads) {
+                steadyClock.lead(log.term());
+            }
             event(
                     leads ? "leader-elected" : "leader-ended",
                     label(),

@@ -19,6 +19,7 @@ final class SteadyClock {
     private record Asking(long term, long nanos) {}
 
     private final Env env;
+    private final boolean kept;
     private final Map<String, Asking> asked = new HashMap<>();
     private long run;
     private long offsetMicros;
@@ -26,7 +27,9 @@ final class SteadyClock {
     /** The round trip in which the offset was learnt, by which it may be too high. */
     private long doubtNanos;
 
-    SteadyClock(Env env) {
+    /** One that is not {@code kept} never starts, and costs nothing. */
+    SteadyClock(Env env, boolean kept) {
+        this.kept = kept;
         this.env = env;
     }
 
@@ -36,7 +39,7 @@ final class SteadyClock {
 
     /** As its member takes office. A run starts at the wall clock's time, so that entries can give the difference. */
     void lead(long term) {
-        if (run == 0) {
+        if (kept && run == 0) {
             run = (term << RANDOM_BITS) | env.random().nextInt(1 << RANDOM_BITS);
             offsetMicros = env.micros() - env.nanos() / 1_000;
             learntNanos = env.nanos();
@@ -48,6 +51,9 @@ final class SteadyClock {
      * restarted member knows the time before it can win.
      */
     GroupFrame.@Nullable AskTime question(String member, long term) {
+        if (!kept) {
+            return null;
+        }
         Asking last = asked.get(member);
         long now = env.nanos();
         if (run != 0 && last != null && last.term == term && now - last.nanos < RENEWAL_NANOS) {

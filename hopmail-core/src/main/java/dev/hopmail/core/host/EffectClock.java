@@ -12,29 +12,23 @@ import org.jspecify.annotations.Nullable;
  * plus its known age, so a clock that is set back gives it no more. Safe on any thread.
  */
 final class EffectClock implements InstantSource {
-    // Further apart than any two hosts that follow sound servers.
-    private static final long SET_BACK_MICROS = 5_000_000;
-
     private final Env env;
     private final DepotClock clock;
-    private final boolean setBack;
+    private final boolean untimed;
     /** How far it is at least ahead of the monotonic clock. */
     private final long leadMicros;
 
-    /** {@code earlier} is that of the attempt before, if this host made it. */
-    EffectClock(Env env, DepotClock clock, DepotFrame.Perform order, @Nullable InstantSource earlier) {
+    EffectClock(Env env, DepotClock clock, DepotFrame.Perform order) {
         this.env = env;
         this.clock = clock;
-        long now = clock.latestMicros();
-        long recorded = order.effect().recordedMicros();
-        this.setBack = recorded - now > SET_BACK_MICROS;
-        long least = Math.max(recorded + order.ageMicros(), earlier == null ? 0 : earlier.millis() * 1_000);
-        this.leadMicros = Math.max(now, least) - env.nanos() / 1_000;
+        this.untimed = order.ageMicros() == DepotFrame.Perform.UNTIMED;
+        long least = order.effect().recordedMicros() + Math.max(0, order.ageMicros());
+        this.leadMicros = Math.max(clock.latestMicros(), least) - env.nanos() / 1_000;
     }
 
-    /** Whether the effect was recorded at a time that is yet to come, so that nobody can say how old it is. */
-    boolean setBack() {
-        return setBack;
+    /** Whether nobody can say how old the effect is, since the clocks may have been set back meanwhile. */
+    boolean untimed() {
+        return untimed;
     }
 
     @Override

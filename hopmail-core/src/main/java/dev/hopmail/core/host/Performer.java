@@ -34,7 +34,6 @@ final class Performer {
     private static final int REMEMBERED = 10_000;
     // In place of a time to wait.
     private static final long NEVER_AGAIN = Long.MIN_VALUE;
-    private static final String SET_BACK = "its deadline may have passed: it was recorded by a clock that was ahead";
     private static final Logger LOG = LoggerFactory.getLogger(Performer.class);
 
     private record Attempt(String id, int number) {}
@@ -53,8 +52,7 @@ final class Performer {
     private record Running(DepotFrame.Perform order, Mandates.Mandate mandate) {}
 
     /** An attempt that was made under that incarnation. */
-    private record Ended(
-            long incarnation, Ending ending, @Nullable InstantSource clock) {}
+    private record Ended(long incarnation, Ending ending) {}
 
     private final Env env;
     private final DepotClock clock;
@@ -114,8 +112,6 @@ final class Performer {
         Action.Act effect = order.effect();
         Attempt attempt = new Attempt(effect.id(order.agent(), order.number()), order.attempt());
         Ended known = ended.get(attempt);
-        Ended before = ended.get(new Attempt(attempt.id(), attempt.number() - 1));
-        InstantSource earlier = before == null ? null : before.clock();
         Running running = underWay.get(attempt);
         if (running != null) {
             if (order.incarnation() == running.order().incarnation()) {
@@ -131,21 +127,20 @@ final class Performer {
                     order,
                     new Ended(
                             order.incarnation(),
-                            new Ending(Result.LOST, "its host or its link failed after it was released"),
-                            null));
+                            new Ending(Result.LOST, "its host or its link failed after it was released")));
         } else if (!effect.read() && mandates.paused()) {
             // The order may have waited in the socket while its agent was fenced. If it still holds, it comes again.
-            putOff(attempt, order, earlier, " had been paused");
+            putOff(attempt, order, " had been paused");
         } else if (!clock.settled()) {
-            putOff(attempt, order, earlier, " had yet to check its clock");
+            putOff(attempt, order, " had yet to check its clock");
         } else {
-            start(attempt, order, new EffectClock(env, clock, order, earlier));
+            start(attempt, order, new EffectClock(env, clock, order));
         }
     }
 
-    private void putOff(Attempt attempt, DepotFrame.Perform order, @Nullable InstantSource earlier, String why) {
+    private void putOff(Attempt attempt, DepotFrame.Perform order, String why) {
         Ended putOff = new Ended(
-                order.incarnation(), new Ending(Result.PUT_OFF, Reach.NOT_SENT, host + why, 0, Payload.EMPTY), earlier);
+                order.incarnation(), new Ending(Result.PUT_OFF, Reach.NOT_SENT, host + why, 0, Payload.EMPTY));
         remember(attempt, putOff);
         report(order, putOff);
     }
@@ -177,8 +172,8 @@ final class Performer {
                             + (effect.predatesBinding()
                                     ? ", and an earlier release stored the effect without its host"
                                     : ", and the effect is not bound to that host")));
-        } else if (command.deadline() != null && time.setBack()) {
-            finish(attempt, command, new Ending(Result.LATE, SET_BACK));
+        } else if (command.deadline() != null && !effect.read() && time.untimed()) {
+            finish(attempt, command, new Ending(Result.LATE, HostFrame.Performed.UNTIMED));
         } else if (pastDeadline(command)) {
             finish(attempt, command, new Ending(Result.LATE, HostFrame.Performed.DEADLINE_PASSED));
         } else if (order.uncertain() && !connector.storesIds()) {
@@ -297,7 +292,7 @@ final class Performer {
         Running running = Objects.requireNonNull(underWay.remove(attempt));
         DepotFrame.Perform order = running.order();
         if (ending.reach() == Reach.NOT_SENT && running.mandate().wasCalledOff()) {
-            putOff(attempt, order, command.clock(), " had lost touch with its depot");
+            putOff(attempt, order, " had lost touch with its depot");
             return;
         }
         String detail = Limits.shortenDetail(ending.detail());
@@ -311,8 +306,7 @@ final class Performer {
         }
         Ended known = new Ended(
                 command.incarnation(),
-                new Ending(ending.result(), ending.reach(), detail, ending.retryAfterMicros(), ending.value()),
-                command.clock());
+                new Ending(ending.result(), ending.reach(), detail, ending.retryAfterMicros(), ending.value()));
         // A read may be large, and can simply be repeated.
         if (!order.effect().read()) {
             remember(attempt, known);

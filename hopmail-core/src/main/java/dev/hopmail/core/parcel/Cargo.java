@@ -8,6 +8,11 @@ public interface Cargo {
     /** Roughly its encoded size. */
     long weight();
 
+    /** Whether it holds readings of its sender's steady clock. */
+    default boolean timed() {
+        return false;
+    }
+
     /** The heap that it takes. */
     default long footprint() {
         return weight();

@@ -1,5 +1,6 @@
 package dev.hopmail.core.parcel;
 
+import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.codec.Tag;
@@ -14,6 +15,7 @@ public sealed interface ParcelFrame extends Frame {
      *
      * @param format that of the cargo's bytes, or 0 for any before 3
      * @param hop on the first piece of a hop that was asked for, for observers
+     * @param sent its sender's steady time, if the cargo has readings of that clock
      */
     @Tag(50)
     record Piece(
@@ -23,10 +25,11 @@ public sealed interface ParcelFrame extends Frame {
             Slice bytes,
             Observer.@Nullable Hop hop,
             @Since(3) int format,
-            @Since(4) @Nullable LastRestore restore)
+            @Since(4) @Nullable LastRestore restore,
+ @Since(5) @Nullable SteadyTime sent)
             implements ParcelFrame {
         public Piece(long number, int index, int count, Slice bytes, Observer.@Nullable Hop hop, int format) {
-            this(number, index, count, bytes, hop, format, null);
+            this(number, index, count, bytes, hop, format, null, null);
         }
 
         @Override

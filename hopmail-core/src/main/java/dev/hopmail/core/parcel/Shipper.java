@@ -184,7 +184,8 @@ public final class Shipper {
                             pieces.slice(index),
                             index == 0 ? shipment.hop : null,
                             Codec.FORMAT,
-                            lastRestore.get()));
+                            lastRestore.get(),
+ parcel.cargo().timed() ? context.steady() : null));
         }
     }
 

@@ -140,7 +140,8 @@ public sealed interface DepotFrame extends Frame {
      * @param uncertain an earlier attempt may have acted
      * @param cut the cut number of the entry that released it
      * @param recall this attempt may have been released before and must not be again, so only say what is known of it
-     * @param ageMicros at least this long has passed since the effect was recorded, whatever the wall clocks say
+     * @param ageMicros at least this long has passed since the effect was recorded, whatever the wall clocks say.
+     *     It is {@link #UNTIMED} if nobody knows
      */
     @Tag(89)
     record Perform(
@@ -155,6 +156,8 @@ public sealed interface DepotFrame extends Frame {
             long ageMicros,
             long cut)
             implements DepotFrame {
+        public static final long UNTIMED = -1;
+
         @Override
         public long orderKey() {
             return agent.hashCode();

@@ -95,8 +95,15 @@ public final class EffectsOnce extends Checker implements Observer {
 
     private final Set<String> resolving = new HashSet<>();
 
+    private final Deadlines deadlines;
+
     EffectsOnce(World world) {
         super(world);
+        deadlines = new Deadlines(world);
+    }
+
+    public Deadlines deadlines() {
+        return deadlines;
     }
 
     @Override
@@ -118,6 +125,7 @@ public final class EffectsOnce extends Checker implements Observer {
             queue(agent, recorded).add(entry);
             require(effects.put(recorded.effect(), entry) == null, () -> "two effects share " + recorded.effect());
             unfinished.add(recorded.effect());
+            deadlines.committed(recorded.effect());
         } else if (deed instanceof Step.Heard(String id, Outcome.Status status)) {
             heard(agent, id, status);
         } else if (deed instanceof Step.AskedToRead(String id, boolean shared)) {
@@ -212,6 +220,7 @@ public final class EffectsOnce extends Checker implements Observer {
         if (entry == null) {
             return;
         }
+        deadlines.attempted(id);
         require(entry.recorded.mayExpire() == (command.deadline() != null), () -> id + " lost its deadline");
         if (!entry.recorded.kind().shared) {
             require(

@@ -195,6 +195,13 @@ public final class Nemesis {
     }
 
     private void jumpClock() {
+        if (dice.chance(0.2)) {
+            // As when their one time server is mended. No clock is left to show it.
+            long back = dice.anyScale(World.SECOND, 30 * World.SECOND) / World.MICRO;
+            world.trace(() -> "every clock is set back by " + back + " us");
+            cluster.machines().forEach(each -> each.skewClock(each.skewMicros() - back));
+            return;
+        }
         SimMachine machine = anyMachine();
         long micros = dice.anyScale(1_000, MOST_SKEW_MICROS) * (dice.chance(0.5) ? 1 : -1);
         world.trace(() -> machine.name() + "'s clock is off by " + micros + " us");

@@ -48,6 +48,10 @@ public final class Devices {
     /** Lets that cluster's servers overrule a host's clock. */
     public void serve(SimCluster served) {
         cluster = served;
+        stage.ledger
+                .effectsOnce()
+                .deadlines()
+                .watch(() -> served.servers().stream().map(SimServer::machine).toList(), served::machines);
     }
 
     /** The host's own clock, unless most of all the clocks, its own and its depot's members', were behind it together, now or lately. */

@@ -100,6 +100,7 @@ public final class Worker implements Agent {
     @Override
     public void onOutcome(Turn turn, Outcome outcome) {
         stage.world.reach("effect " + outcome.status());
+        stage.ledger.effectsOnce().deadlines().heard(outcome);
         act(turn, () -> deeds.add(new Step.Heard(outcome.id(), outcome.status())));
     }
 
@@ -241,10 +242,12 @@ public final class Worker implements Agent {
             }
         }
         boolean mayExpire = dice.chance(0.3);
-        if (mayExpire) {
-            effect = effect.before(turn.now().plusNanos(dice.anyScale(World.MILLI, 2 * World.SECOND)));
+        long nanos = mayExpire ? dice.anyScale(World.MILLI, 2 * World.SECOND) : Effect.PATIENCE.toNanos();
+        String id = turn.effect(mayExpire ? effect.before(turn.now().plusNanos(nanos)) : effect);
+        if (mayExpire || !kind.storesIds) {
+            stage.ledger.effectsOnce().deadlines().allowed(id, nanos);
         }
-        deeds.add(new Step.Commanded(turn.effect(effect), kind, host, device, command, mayExpire));
+        deeds.add(new Step.Commanded(id, kind, host, device, command, mayExpire));
     }
 
     // Few names, so that creations collide with each other and with agents that have retired.

@@ -21,6 +21,7 @@ public final class SimMachine {
     private long skewMicros;
     private int driftPerThousand;
     private boolean powered = true;
+    private long restartedNanos = Long.MIN_VALUE;
     private @Nullable SimProcess process;
 
     public SimMachine(World world, String name, String region) {
@@ -59,9 +60,17 @@ public final class SimMachine {
     public SimProcess boot(Network network, Identity identity, Era era) {
         Invariant.check(!up(), "a machine runs one process at a time");
         powered = true;
+        if (world.now() > 0) {
+            restartedNanos = world.now();
+        }
         world.trace(() -> name + " starts");
         process = new SimProcess(world, network, this, identity, driftPerThousand, era);
         return process;
+    }
+
+    /** Whether a process has started here since that moment of the world's time, other than as the world began. */
+    public boolean restartedSince(long nanos) {
+        return restartedNanos >= nanos;
     }
 
     /** Ends the process as a kill does: its peers see their links close. */

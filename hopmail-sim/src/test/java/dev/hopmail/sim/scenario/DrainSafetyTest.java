@@ -6,6 +6,8 @@ import static dev.hopmail.sim.scenario.Substations.GATEWAY;
 import static dev.hopmail.sim.scenario.Substations.UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Effect;
@@ -309,7 +311,7 @@ class DrainSafetyTest {
         assertThat(grid.host()).isEqualTo("host-5");
     }
 
-    @KnownIssue
+    @Test
     void soIsOneWhoseFailuresTakeOverASecond() {
         grid.shared = true;
         Queue<Integer> waits = new ArrayDeque<>(List.of(1, 9));
@@ -328,7 +330,61 @@ class DrainSafetyTest {
         grid.runSeconds(25);
 
         assertThat(waits).isEmpty();
-        ExpectedFailure.rightBehaviour(() -> assertThat(grid.statuses()).contains(CONFIRMED));
+        assertThat(grid.statuses()).contains(CONFIRMED);
+    }
+
+    /** Each meter asks for its retry a second before its deadline, while that of the one before is under way. */
+    @ParameterizedTest
+    @ValueSource(strings = {"hop", "drain"})
+    void noRetryIsWithheldPastItsDeadlineHoweverLongTheAgentHasWaited(String how) {
+        grid.shared = true;
+        answerEachMetersRetryAfterThreeSeconds(new HashSet<>());
+        grid.run(turn -> {
+            for (int i = 0; i < 20; i++) {
+                turn.effect(Effect.of(GATEWAY, "meter-" + i, 5 + 2 * i)
+                        .before(turn.now().plusMillis(6_000 + 2_000 * i)));
+            }
+        });
+        grid.runSeconds(5.5);
+        if (how.equals("hop")) {
+            grid.run(turn -> turn.hop("host-5"));
+        } else {
+            drain(true);
+        }
+        grid.runSeconds(50);
+
+        assertThat(grid.statuses()).hasSize(20).containsOnly(CONFIRMED);
+        assertThat(grid.host()).isNotEqualTo("host-1");
+    }
+
+    @Test
+    void deadlinesThatFallDueAllThroughTheWaitDoNotHoldAnAgent() {
+        grid.shared = true;
+        grid.nextAttempt = this::timeOut;
+        for (int i = 0; i < 100; i++) {
+            String device = "meter-" + i;
+            int seconds = 26 + 2 * i;
+            grid.run(turn -> turn.effect(
+                    Effect.of(GATEWAY, device, "reset").before(turn.now().plusSeconds(seconds))));
+            grid.runSeconds(0.25);
+        }
+        grid.run(turn -> turn.hop("host-5"));
+        grid.runSeconds(30);
+
+        assertThat(grid.host()).isEqualTo("host-5");
+    }
+
+    /** The first attempt fails at once, and asks for as many seconds as its command says. */
+    private void answerEachMetersRetryAfterThreeSeconds(Set<String> tried) {
+        grid.nextAttempt = command -> {
+            answerEachMetersRetryAfterThreeSeconds(tried);
+            if (tried.add(command.id())) {
+                Duration wait = Duration.ofSeconds(command.payload().as(Integer.class));
+                return CompletableFuture.failedFuture(
+                        AttemptException.uncertain("busy").retryAfter(wait));
+            }
+            return failAfter(3 * World.SECOND, command).exceptionally(_ -> new Connector.Result(true, ""));
+        };
     }
 
     /** The pump asks for each of these waits, in seconds, and is then well. Other devices are silent. */

@@ -225,7 +225,7 @@ class WrongClockTest {
         grid.runSeconds(20);
 
         assertThat(grid.statuses()).as("%s", grid.operated).containsExactly(EXPIRED);
-        assertThat(grid.outcomes).allMatch(outcome -> outcome.detail().contains("a clock that was ahead"));
+        assertThat(grid.outcomes).allMatch(outcome -> outcome.detail().contains("its depot has restarted"));
     }
 
     @Test

@@ -143,6 +143,11 @@ public record AgentImage(
                 firstTracked);
     }
 
+    @Override
+    public boolean timed() {
+        return !effects.pending().isEmpty();
+    }
+
     /** Its weight leaves out what follows. */
     @Override
     public long footprint() {

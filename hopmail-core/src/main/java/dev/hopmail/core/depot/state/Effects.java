@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.group.SteadyTime;
+import java.util.OptionalLong;
 import dev.hopmail.api.AttemptException.Reach;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.store.Footprint;
@@ -75,6 +77,7 @@ public final class Effects {
      * @param unknown it may or may not have acted, and holds its device until an operator says which
      * @param behindBound if it is bound to no host, it waits for its device's older commands at every host. Older
      *     formats' effects do not, so that their logs replay as they did
+     * @param recorded when its turn was proposed, by its present depot's steady clock
      */
     public record Pending(
             long number,
@@ -82,7 +85,18 @@ public final class Effects {
             boolean released,
             boolean unknown,
             @Since(3) Attempts attempts,
-            @Since(4) boolean behindBound) {
+            @Since(4) boolean behindBound,
+            @Since(5) @Nullable SteadyTime recorded) {
+
+        /** Empty unless it has been timed without a break. */
+        public OptionalLong ageMicros(SteadyTime now) {
+            return recorded == null ? OptionalLong.empty() : recorded.ageAt(now);
+        }
+
+        private Pending retimed(SteadyTime sent, SteadyTime landed) {
+            SteadyTime here = recorded == null ? null : recorded.converted(sent, landed);
+            return new Pending(number, act, released, unknown, attempts, behindBound, here);
+        }
 
         boolean mayHaveActed() {
             return !act.read() && (released || uncertain());
@@ -99,15 +113,15 @@ public final class Effects {
         }
 
         private Pending recordedAt(long micros) {
-            return new Pending(number, act.recordedAt(micros), released, unknown, attempts, behindBound);
+            return new Pending(number, act.recordedAt(micros), released, unknown, attempts, behindBound, recorded);
         }
 
         Pending with(boolean nowReleased, Attempts changed) {
-            return new Pending(number, act, nowReleased, unknown, changed, behindBound);
+            return new Pending(number, act, nowReleased, unknown, changed, behindBound, recorded);
         }
 
         Pending asUnknown() {
-            return new Pending(number, act, true, true, attempts, behindBound);
+            return new Pending(number, act, true, true, attempts, behindBound, recorded);
         }
     }
 
@@ -162,8 +176,15 @@ public final class Effects {
         return releasedUnder == incarnation;
     }
 
-    void record(Action.Act act, boolean behindBound) {
-        enqueue(new Pending(++recorded, act, false, false, Attempts.NONE, behindBound));
+    void record(Action.Act act, boolean behindBound, SteadyTime now) {
+        enqueue(new Pending(++recorded, act, false, false, Attempts.NONE, behindBound, now));
+    }
+
+    /** Moves their ages to this depot's clock from that of the one that sent their parcel. */
+    void retime(SteadyTime sent, SteadyTime landed) {
+        if (size > 0) {
+            all().toList().forEach(effect -> replace(effect.retimed(sent, landed)));
+        }
     }
 
     void enqueue(Pending pending) {

@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.group.SteadyTime;
+import java.util.Objects;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Location;
@@ -140,6 +142,7 @@ final class HopRules {
                                 ? AgentImage.of(newborn, rules.restores.birthMicros(newborn))
                                 : (AgentImage) cargo);
         if (agent != null) {
+            agent.effects.retime(Objects.requireNonNullElse(receive.piece().sent(), SteadyTime.NONE), rules.steady);
             if (cargo instanceof Newborn) {
                 agent.firstWaits = rules.format >= 4 && agent.mailbox().size() > 0;
                 agent.firstTracked = rules.format >= 5;

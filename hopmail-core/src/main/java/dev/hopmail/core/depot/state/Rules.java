@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.EncodedContent;
 import dev.hopmail.core.mail.Entry;
@@ -17,6 +18,9 @@ public final class Rules {
 
     /** The cut number of that entry. */
     public long cut;
+
+    /** Its steady time. */
+    public SteadyTime steady = SteadyTime.NONE;
 
     private final GroupContext<DepotRecord> context;
 

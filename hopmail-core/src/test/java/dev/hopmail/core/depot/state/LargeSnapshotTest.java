@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.group.Chunks;
@@ -77,7 +78,7 @@ class LargeSnapshotTest {
 
     private void addEffects(Resident agent) {
         for (int i = 0; i < 70; i++) {
-            agent.effects.record(act("device " + i % 3, payload()), true);
+            agent.effects.record(act("device " + i % 3, payload()), true, new SteadyTime(1, i));
         }
     }
 

@@ -41,7 +41,8 @@ public final class EffectDispatcher implements Reviewer {
     // Long enough for a host that was wrongly suspected, or only restarted, to be back.
     private static final long AWAY_NANOS = 5_000_000_000L;
 
-    private static final long SLOW_ATTEMPT_NANOS = 1_000_000_000;
+    // Time for a release to commit and reach its device.
+    private static final long LAST_CALL_MICROS = 2_000_000;
     private static final long ASK_AGAIN_NANOS = 1_000_000_000;
     // A connector's own timeout normally ends an attempt within these.
     private static final long OVERDUE_AFTER_DEADLINE_MICROS = 5_000_000;
@@ -111,7 +112,6 @@ public final class EffectDispatcher implements Reviewer {
         Progress progress = Progress.of(agent);
         long steps = progress.steps;
         progress.recordedSeen = agent.effects.recorded();
-        progress.ages.note(agent.effects, context.env().nanos());
         expire(agent, progress);
         refuseStranded(agent, progress);
         boolean away = false;
@@ -119,16 +119,20 @@ public final class EffectDispatcher implements Reviewer {
         List<Effects.Pending> heads = agent.effects.heads();
         askHolders(agent, progress, heads);
         boolean lull = inLull(agent, progress, heads);
+        // All that have a deadline then start together, so that they end together and leave a gap.
+        boolean lastCall = lull && heads.stream().anyMatch(effect -> cannotWait(agent, progress, effect));
         for (Effects.Pending effect : heads) {
             if (effect.unknown() || progress.busy(effect.number())) {
                 watch(agent, progress, effect);
+            } else if (!effect.released() && mayBeLate(effect)) {
+                abandon(agent, effect, true, HostFrame.Performed.UNTIMED);
             } else if (Binding.awaitsOtherHost(agent, effect)) {
                 away = true;
                 awaitHost(agent, progress, effect, obstacles);
             } else if (lull
                     && !effect.released()
                     && retryHoldsDeparture(agent, effect)
-                    && !isUrgent(agent, progress, effect)) {
+                    && !(lastCall && effect.act().deadlineMicros() != 0)) {
                 wakeIn(agent, progress, POLL_NANOS);
             } else if (inSession(agent) && !stay.leaving) {
                 advance(agent, progress, effect);
@@ -152,16 +156,22 @@ public final class EffectDispatcher implements Reviewer {
         return progress.lull != null && progress.lull.holds(underWay, now);
     }
 
-    /** A lull could outlast its deadline. One slow attempt is not yet held against it. */
-    private boolean isUrgent(Resident agent, Progress progress, Effects.Pending effect) {
+    /** Whether its retry is due, and a lull that held it any longer could cost it that retry. */
+    private boolean cannotWait(Resident agent, Progress progress, Effects.Pending effect) {
         long deadline = effect.act().deadlineMicros();
-        boolean likelySlow = effect.attempts().failed() > 1
-                && progress.phase(effect.number()) instanceof Phase.BackingOff last
-                && last.wasSlow();
         return deadline != 0
-                && deadline - micros(agent, effect) < LONGEST_WAIT_MICROS
-                && Objects.requireNonNull(progress.lull)
-                        .sparesUrgent(likelySlow, context.env().nanos());
+                && !effect.released()
+                && !progress.busy(effect.number())
+                && retryHoldsDeparture(agent, effect)
+                && deadline - micros(agent, effect) < LAST_CALL_MICROS
+                && nanosUntilRetry(progress, effect) <= 0;
+    }
+
+    /** Whether it is a command with a deadline, and its age is unknown. The wall clocks may have been set back. */
+    private boolean mayBeLate(Effects.Pending effect) {
+        return effect.act().deadlineMicros() != 0
+                && !effect.act().read()
+                && effect.ageMicros(context.steady()).isEmpty();
     }
 
     /** Whether its agent is to leave, and waits for this failing effect only while an attempt is under way. */
@@ -198,7 +208,7 @@ public final class EffectDispatcher implements Reviewer {
             wakeIn(agent, progress, LONGEST_SLEEP_NANOS);
             return;
         }
-        progress.enter(effect.number(), new Phase.Overdue(attempt.startedNanos(), attempt.read()));
+        progress.enter(effect.number(), new Phase.Overdue(attempt.read()));
         if (attempt.read()) {
             context.propose(new DepotRecord.Abandon(
                     agent.name, agent.incarnation, effect.number(), true, HostFrame.Performed.DEADLINE_PASSED));
@@ -222,11 +232,8 @@ public final class EffectDispatcher implements Reviewer {
 
     /** The time by which an effect's deadline is judged. This leader's wrong clock, or one set back, does not move it. */
     private long micros(Resident agent, Effects.Pending effect) {
-        return Math.max(uplinks.soundMicros(agent.host), effect.act().recordedMicros() + ageMicros(agent, effect));
-    }
-
-    private long ageMicros(Resident agent, Effects.Pending effect) {
-        return Progress.of(agent).ages.micros(effect.number(), context.env().nanos());
+        long age = effect.ageMicros(context.steady()).orElse(0);
+        return Math.max(uplinks.soundMicros(agent.host), effect.act().recordedMicros() + age);
     }
 
     private void expire(Resident agent, Progress progress) {
@@ -314,12 +321,7 @@ public final class EffectDispatcher implements Reviewer {
         if (wait > 0) {
             wakeIn(agent, progress, wait);
         } else {
-            long now = context.env().nanos();
-            progress.enter(
-                    effect.number(), new Phase.Releasing(now, effect.act().read()));
-            if (progress.lull != null && retryHoldsDeparture(agent, effect)) {
-                progress.lull.retryStarted(effect.number(), now);
-            }
+            progress.enter(effect.number(), new Phase.Releasing(effect.act().read()));
             context.propose(new DepotRecord.Release(agent.name, agent.incarnation, effect.number(), boot(agent)));
         }
     }
@@ -353,15 +355,15 @@ public final class EffectDispatcher implements Reviewer {
         }
         Phase.BackingOff backOff = progress.phase(effect.number()) instanceof Phase.BackingOff known
                 ? known
-                : backOff(progress, effect, false);
+                : backOff(progress, effect);
         return backOff.retryNanos() - context.env().nanos();
     }
 
     /** The time of the failure is committed, so that an agent that hops does not start its back-off afresh. */
-    private Phase.BackingOff backOff(Progress progress, Effects.Pending effect, boolean wasSlow) {
+    private Phase.BackingOff backOff(Progress progress, Effects.Pending effect) {
         long waitMicros = effect.attempts().waitMicros();
         long waited = Math.clamp(context.env().micros() - effect.attempts().failedMicros(), 0, waitMicros);
-        Phase.BackingOff phase = new Phase.BackingOff(context.env().nanos() + (waitMicros - waited) * 1_000, wasSlow);
+        Phase.BackingOff phase = new Phase.BackingOff(context.env().nanos() + (waitMicros - waited) * 1_000);
         progress.enter(effect.number(), phase);
         return phase;
     }
@@ -416,12 +418,9 @@ public final class EffectDispatcher implements Reviewer {
         long deadline = effect.act().deadlineMicros();
         long byDeadline = deadline == 0 ? Long.MAX_VALUE : deadline + OVERDUE_AFTER_DEADLINE_MICROS;
         long byStart = micros(agent, effect) + OVERDUE_AFTER_START_MICROS;
-        long started = progress.phase(effect.number()) instanceof Phase.Attempt attempt
-                ? attempt.startedNanos()
-                : context.env().nanos();
         boolean read = effect.act().read();
         progress.enter(
-                effect.number(), new Phase.UnderWay(started, read, read ? byDeadline : Math.min(byDeadline, byStart)));
+                effect.number(), new Phase.UnderWay(read, read ? byDeadline : Math.min(byDeadline, byStart)));
         watch(agent, progress, effect);
         HostSessions.tell(
                 agent,
@@ -434,7 +433,7 @@ public final class EffectDispatcher implements Reviewer {
                         Binding.hostOf(agent, effect),
                         effect.uncertain(),
                         recall,
-                        ageMicros(agent, effect),
+effect.ageMicros(context.steady()).orElse(DepotFrame.Perform.UNTIMED),
                         context.appliedCut()));
     }
 
@@ -454,22 +453,17 @@ public final class EffectDispatcher implements Reviewer {
     /** Another may follow. */
     public void attemptEnded(Resident agent, long number) {
         Progress progress = Progress.of(agent);
-        boolean slow = progress.phase(number) instanceof Phase.Attempt attempt
-                && context.env().nanos() - attempt.startedNanos() >= SLOW_ATTEMPT_NANOS;
-        var _ = backOff(progress, Objects.requireNonNull(agent.effects.get(number)), slow);
-        afterAttempt(agent, progress, number);
+        var _ = backOff(progress, Objects.requireNonNull(agent.effects.get(number)));
+        afterAttempt(agent, progress);
     }
 
     public void ended(Resident agent, long number) {
         Progress progress = Progress.of(agent);
         progress.forget(number);
-        afterAttempt(agent, progress, number);
+        afterAttempt(agent, progress);
     }
 
-    private void afterAttempt(Resident agent, Progress progress, long number) {
-        if (progress.lull != null) {
-            progress.lull.attemptEnded(number, context.env().nanos());
-        }
+    private void afterAttempt(Resident agent, Progress progress) {
         if (progress.awayNanos != null
                 && agent.effects.all().noneMatch(effect -> Binding.awaitsOtherHost(agent, effect))) {
             progress.awayNanos = null;

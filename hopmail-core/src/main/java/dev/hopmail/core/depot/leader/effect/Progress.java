@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the leader knows of one agent's effects. */
 final class Progress implements AgentSession.Part {
-    final EffectAges ages = new EffectAges();
-
     /** How many effects it had recorded when they were last reviewed. */
     long recordedSeen;
 
@@ -85,7 +83,6 @@ final class Progress implements AgentSession.Part {
 
     void forget(long effect) {
         reads -= readsIn(phases.remove(effect));
-        ages.forget(effect);
         Invariant.check(reads >= 0 && reads <= phases.size(), "each read under way has a phase");
     }
 
