@@ -36,7 +36,7 @@ class InitCommandTest {
     }
 
     @Test
-    void serversAreGivenTheDevicesAndEachHasOneHost() throws IOException {
+    void serversAreGivenTheDevicesAndEachHasOneHost(@TempDir Path temp) throws IOException {
         String text = """
                 machine = [
                   { name = "a", address = "10.0.0.1", region = "north" },

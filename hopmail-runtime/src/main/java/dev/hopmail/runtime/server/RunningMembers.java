@@ -16,6 +16,7 @@ import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.Members;
 import dev.hopmail.core.roster.Roster;
+import dev.hopmail.core.roster.RosterRecord;
 import dev.hopmail.runtime.disk.FileStorage;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
@@ -67,7 +68,7 @@ final class RunningMembers implements Members {
         ReplicatedLog.Factory log = Raft.factory(disk, server, group.founders());
         Member<?> member = switch (group.kind()) {
             case ROSTER ->
-                new Member<>(loop, group.id(), server, topology, log, context -> new Roster(context, firstDevices), observer, tuning, memory, seen);
+                new Member<RosterRecord>(loop, group.id(), server, topology, log, context -> new Roster(context, firstDevices), observer, tuning, memory, seen);
             case HOME ->
                 new Member<>(loop, group.id(), server, topology, log, Home::new, observer, tuning, memory, seen);
             case DEPOT ->
