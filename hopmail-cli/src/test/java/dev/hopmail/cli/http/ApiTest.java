@@ -361,6 +361,19 @@ class ApiTest {
     }
 
     @Test
+    void devicesAreAssignedMovedAndListedInPages() throws Exception {
+        admin.order("/v1/devices/assign", "{'host':'host-0','devices':['zz-1','zz-2']}").expect(204);
+        admin.order("/v1/devices/assign", "{'host':'host-1','devices':['zz-2']}").expect(409, "conflict");
+        admin.order("/v1/devices/assign", "{'host':'host-1','devices':['zz-2'],'move':true}").expect(204);
+        admin.order("/v1/devices/assign", "{'host':'host-1','devices':[]}").expect(400);
+
+        assertThat(admin.get("/v1/devices?after=zz&limit=1").at("/next")).isEqualTo("zz-1");
+        assertThat(admin.get("/v1/devices?after=zz-1").at("/devices/0/host")).isEqualTo("host-1");
+        admin.order("/v1/devices/unassign", "{'devices':['zz-1','zz-2']}").expect(204);
+        assertThat(admin.get("/v1/devices?after=zz").text()).doesNotContain("zz-");
+    }
+
+    @Test
     void membershipChanges() throws Exception {
         admin.order("/v1/hosts", "{'hosts':[{'name':'extra','region':'region-1','machine':'local'}]}")
                 .expect(204);

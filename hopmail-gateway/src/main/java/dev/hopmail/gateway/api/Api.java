@@ -40,7 +40,8 @@ public final class Api {
                         LockRoutes.ALL,
                         MailRoutes.ALL,
                         ClusterRoutes.all(status, authority),
-                        BundleRoutes.ALL)
+                        BundleRoutes.ALL,
+ DeviceRoutes.ALL)
                 .flatMap(List::stream)
                 .toList();
     }

@@ -358,6 +358,24 @@ class DrainSafetyTest {
     }
 
     @Test
+    void aRetryThatItsDeviceGaveNoTimeForIsStillMadeBeforeItsDeadline() {
+        grid.shared = true;
+        grid.nextAttempt = this::timeOut;
+        grid.run(turn -> turn.effect(Effect.of(GATEWAY, "silent", "reset")));
+        grid.runSeconds(0.1);
+        grid.nextAttempt = _ -> new CompletableFuture<>();
+        grid.runSeconds(6);
+        grid.nextAttempt = _ -> CompletableFuture.failedFuture(AttemptException.uncertain("busy"));
+        grid.run(turn -> {
+            turn.effect(Effect.of(GATEWAY, "pump", "open").before(turn.now().plusSeconds(40)));
+            turn.hop("host-5");
+        });
+        grid.runSeconds(41);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
+    }
+
+    @Test
     void deadlinesThatFallDueAllThroughTheWaitDoNotHoldAnAgent() {
         grid.shared = true;
         grid.nextAttempt = this::timeOut;

@@ -132,7 +132,7 @@ public final class EffectDispatcher implements Reviewer {
             } else if (lull
                     && !effect.released()
                     && retryHoldsDeparture(agent, effect)
-                    && !(lastCall && effect.act().deadlineMicros() != 0)) {
+                    && !(effect.act().deadlineMicros() != 0 && (lastCall || deviceSetRetry(effect)))) {
                 wakeIn(agent, progress, POLL_NANOS);
             } else if (inSession(agent) && !stay.leaving) {
                 advance(agent, progress, effect);
@@ -154,6 +154,15 @@ public final class EffectDispatcher implements Reviewer {
             progress.lull = new RetryLull(now);
         }
         return progress.lull != null && progress.lull.holds(underWay, now);
+    }
+
+    /** Only our own back-off is ours to stretch. A device that named a time may have more steps to go before the deadline. */
+    private static boolean deviceSetRetry(Effects.Pending effect) {
+        return effect.attempts().waitMicros() > backOffMicros(effect.attempts().failed() - 1);
+    }
+
+    private static long backOffMicros(int earlierFailures) {
+        return Math.min(FIRST_WAIT_MICROS << Math.min(earlierFailures, 16), LONGEST_WAIT_MICROS);
     }
 
     /** Whether its retry is due, and a lull that held it any longer could cost it that retry. */
@@ -443,7 +452,7 @@ effect.ageMicros(context.steady()).orElse(DepotFrame.Perform.UNTIMED),
         if (effect == null || attempt.incarnation() != agent.incarnation || Binding.awaitsOtherHost(agent, effect)) {
             return;
         }
-        long backOff = Math.min(FIRST_WAIT_MICROS << Math.min(effect.attempts().failed(), 16), LONGEST_WAIT_MICROS);
+        long backOff = backOffMicros(effect.attempts().failed());
         // Spread out, or a gateway that comes back would get every agent's command at once.
         long wait = backOff - context.env().random().nextLong(backOff / 4);
         context.propose(new DepotRecord.EndAttempt(
