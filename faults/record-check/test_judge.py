@@ -169,6 +169,23 @@ def unknown_long_before_an_election(excused):
                                               dict(t="skew", begin=1000, end=4000, offsets={"server-1" if excused else "server-2": 7200})]
 
 
+def expires_early(why):
+    """It has a minute, and ends after a second."""
+    return agent("a-0", dict(outs=[["fx", "k", "k", "ids", "d0", 62_000, ""]]), dict(kind="outcome", id="k", src="EXPIRED", info=why))
+
+
+@breaks(judge.DEADLINE, "EXPIRED")
+def expires_while_most_clocks_are_wrong_by_too_little(excused):
+    return expires_early("its deadline passed") + [
+        dict(t="skew", begin=2100, end=2900, offsets={"server-0": 7200, "server-1": 130 if excused else 25, "server-2": -7200})]
+
+
+@breaks(judge.DEADLINE, "EXPIRED")
+def loses_its_age_while_a_server_runs_on(excused):
+    return expires_early("its deadline may have passed: its depot has restarted") + [
+        dict(t="proc", what="start", name=f"server-{i}", t1=2500 * MILLI) for i in range(3 if excused else 2)]
+
+
 @breaks(judge.AUDIT, "resolve-acted")
 def audit_says_the_opposite(excused):
     return (agent("a-0", fx("k", "plain"), end("k", "UNKNOWN"), end("k", "CONFIRMED")) + call("k", 2100, connector="plain", acted=True, status=200)

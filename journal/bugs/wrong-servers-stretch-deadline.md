@@ -11,7 +11,7 @@ the command (`EffectAges`), and a host carries it from one attempt to the next (
 over 5 s in the future is of unknown age, and expires with that reason. If the host and one member stand against the rest, the later time counts.
 `clock-skew` is now also raised when the host agrees with its leader, but not with the majority.
 
-[Two cases cannot be decided](../undecidable-clocks.md).
+Since 0.5.0 the age comes from [a steady clock](../steady-clock.md). [Two cases cannot be decided](../undecidable-clocks.md).
 
 **Test.** `WrongClockTest.aWrongClockOnMostServersStretchesNoDeadline`, `aSmallStepBackStretchesNoDeadline` and the two after that.
 
